@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use upwell_protocol::{Charter, DiskOp, Durability, Duration, Epoch, Files, ShardConfig, ShardId, Time, View};
+use upwell_protocol::{ClusterConfig, DiskOp, Durability, Duration, Epoch, Files, ShardConfig, ShardId, Time, View};
 use upwell_store::copies::{Contents, Copies, Event, Limits, read_logs};
 
 use crate::stored::peer;
@@ -20,19 +20,19 @@ const PAUSE: Duration = Duration::from_secs(1);
 const SETTLING_TURNS: usize = 4;
 
 pub(crate) fn check(input: &[u8]) -> bool {
-    let mut life = Life::begin(Disk::default(), Epoch(1));
+    let mut incarnation = Incarnation::begin(Disk::default(), Epoch(1));
     let (steps, _) = input.as_chunks();
     for &[step, a, b] in steps.iter().take(MAX_STEPS) {
         match step % 8 {
-            0 | 1 => life.append(a, b),
-            2 => life.turn(),
-            3 | 4 => life.sync(),
-            5 => life.snapshot(),
-            6 => life = life.lose_power(a, b),
-            _ => return life.spoil(step / 8, u16::from_le_bytes([a, b]).into()),
+            0 | 1 => incarnation.append(a, b),
+            2 => incarnation.turn(),
+            3 | 4 => incarnation.sync(),
+            5 => incarnation.snapshot(),
+            6 => incarnation = incarnation.lose_power(a, b),
+            _ => return incarnation.spoil(step / 8, u16::from_le_bytes([a, b]).into()),
         }
     }
-    !life.lose_power(0, 0).written.is_empty()
+    !incarnation.lose_power(0, 0).written.is_empty()
 }
 
 #[derive(Default)]
@@ -69,7 +69,7 @@ fn flatten(contents: &Contents) -> Vec<u8> {
     records
 }
 
-struct Life {
+struct Incarnation {
     copies: Copies,
     disk: Disk,
     epoch: Epoch,
@@ -78,15 +78,15 @@ struct Life {
     saved: usize,
 }
 
-impl Life {
+impl Incarnation {
     fn begin(disk: Disk, epoch: Epoch) -> Self {
         let limits = Limits { message_bytes: 16, snapshot_after_bytes: 64, segment_bytes: 256, ..Limits::default() };
         let now = Time::default();
         let mut copies = Copies::with_limits(peer(), disk.files(), &[], now, limits);
         copies.handle_view(now, &view(epoch));
-        let mut life = Life { copies, disk, epoch, now, written: Vec::new(), saved: 0 };
-        life.turn();
-        life
+        let mut incarnation = Incarnation { copies, disk, epoch, now, written: Vec::new(), saved: 0 };
+        incarnation.turn();
+        incarnation
     }
 
     fn append(&mut self, count: u8, first: u8) {
@@ -143,10 +143,10 @@ impl Life {
                 _ => {}
             }
         }
-        let next = Life::begin(self.disk, Epoch(self.epoch.0 + 1));
+        let next = Incarnation::begin(self.disk, Epoch(self.epoch.0 + 1));
         assert!(self.written.starts_with(&next.written), "a torn log has records that were never written");
         assert!(next.written.len() >= self.saved, "a torn log has lost saved records");
-        Life { saved: self.saved, ..next }
+        Incarnation { saved: self.saved, ..next }
     }
 
     /// Lets the log come to rest, and then spoils one place in it.
@@ -182,7 +182,7 @@ fn view(epoch: Epoch) -> Arc<View> {
     let config = ShardConfig { epoch, primary: Some(peer()), ..ShardConfig::default() };
     Arc::new(View {
         version: epoch.0.into(),
-        charter: Charter { durability: Durability::Disk, copies: 1, retention_s: 0, boot: None },
+        cluster_config: ClusterConfig { durability: Durability::Disk, copies: 1, retention_s: 0, boot: None },
         registry: SHARD,
         members: Default::default(),
         shards: [(SHARD, Arc::new(config))].into_iter().collect(),

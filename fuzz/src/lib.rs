@@ -1,5 +1,5 @@
-//! Feeds any bytes to whatever reads a socket, shared memory or a disk, and any requests and letters to nodes. It panics
-//! if they misbehave. See docs/fuzzing.md.
+//! Feeds any bytes to whatever reads a socket, shared memory or a disk, and any requests and shard messages to nodes.
+//! It panics if they misbehave. See docs/fuzzing.md.
 
 pub mod generate;
 pub mod log;
@@ -43,7 +43,7 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "records", check: stored::check_records },
     Target { name: "voter", check: stored::check_voter },
     Target { name: "requests", check: node::check_requests },
-    Target { name: "letters", check: node::check_letters },
+    Target { name: "letters", check: node::check_shard_messages },
 ];
 
 impl Target {

@@ -19,7 +19,7 @@ const LEAVE_UNSOUND: u8 = 0;
 const CHECKSUM: usize = 4;
 const LENGTH: usize = 12;
 const VERSION: usize = 16;
-const LIFE: usize = 20;
+const LIFETIME: usize = 20;
 const ENDS_SEGMENT: usize = 32;
 const PAYLOAD: usize = 33;
 
@@ -55,9 +55,9 @@ fn forge(mut input: &[u8]) -> Files {
             segment.extend_from_slice(frame);
             continue;
         }
-        let life = (&frame[LIFE..]).get_u32_le();
-        if life > number {
-            close(std::mem::replace(&mut number, life), &mut segment);
+        let incarnation = (&frame[LIFETIME..]).get_u32_le();
+        if incarnation > number {
+            close(std::mem::replace(&mut number, incarnation), &mut segment);
         }
         append_sound(frame, number, &mut segment);
         if frame[ENDS_SEGMENT] != 0 {

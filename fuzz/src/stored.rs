@@ -3,23 +3,25 @@
 use bytes::Bytes;
 use upwell_coordinator::Coordinator;
 use upwell_protocol::{Files, Incarnation, NodeId, NodeInfo, Peer, Resources, Time, codec};
-use upwell_store::tables::{Envelope, Job, Record, Tables};
+use upwell_store::tables::{Envelope, Record, Tables, WorkItem};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::encoding::{assert_round_trip, assert_round_trip_in_any_order};
 
 pub const BATCH: u8 = 0;
 pub const SNAPSHOT: u8 = 1;
-pub const LETTER: u8 = 2;
-/// A long queue's jobs stay encoded inside a snapshot.
-pub const SHELVED_JOB: u8 = 3;
+pub const SHARD_MESSAGE: u8 = 2;
+/// A long queue's work items stay encoded inside a snapshot.
+pub const ENCODED_WORK_ITEM: u8 = 3;
 
 pub(crate) fn check_records(input: &[u8]) -> bool {
     match input {
         [BATCH, bytes @ ..] => check_batch(bytes),
         [SNAPSHOT, bytes @ ..] => check_snapshot(bytes),
-        [LETTER, bytes @ ..] => check_letter(bytes),
-        [SHELVED_JOB, bytes @ ..] => codec::decode::<Job>(bytes).inspect(assert_round_trip_in_any_order).is_ok(),
+        [SHARD_MESSAGE, bytes @ ..] => check_shard_message(bytes),
+        [ENCODED_WORK_ITEM, bytes @ ..] => {
+            codec::decode::<WorkItem>(bytes).inspect(assert_round_trip_in_any_order).is_ok()
+        }
         _ => false,
     }
 }
@@ -28,8 +30,8 @@ pub(crate) fn check_records(input: &[u8]) -> bool {
 pub(crate) fn check_batch(mut batch: &[u8]) -> bool {
     while let Ok((record, rest)) = codec::decode_first::<Record>(batch) {
         assert_round_trip(&record);
-        if let Record::Letter { envelope, .. } = record {
-            check_letter(&envelope);
+        if let Record::ShardMessage { envelope, .. } = record {
+            check_shard_message(&envelope);
         }
         batch = rest;
     }
@@ -40,7 +42,7 @@ pub(crate) fn check_snapshot(bytes: &[u8]) -> bool {
     codec::decode::<Tables>(bytes).inspect(assert_round_trip_in_any_order).is_ok()
 }
 
-pub(crate) fn check_letter(bytes: &[u8]) -> bool {
+pub(crate) fn check_shard_message(bytes: &[u8]) -> bool {
     codec::decode::<Envelope>(bytes).inspect(assert_round_trip_in_any_order).is_ok()
 }
 

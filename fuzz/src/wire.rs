@@ -7,7 +7,7 @@ use upwell_link::{Error, frame::FrameReader};
 use upwell_protocol::coordination::{self, Body, Delta};
 use upwell_protocol::replication::{self, ToFollower};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{Mail, Message};
+use upwell_protocol::{Message, MessageBatch};
 
 use crate::encoding::{self, assert_round_trip};
 use crate::stored;
@@ -47,12 +47,12 @@ fn check_contents(message: Message) {
             ToFollower::Chunk(chunk) => _ = stored::check_snapshot(&chunk.bytes),
             ToFollower::Invite | ToFollower::Orders { .. } | ToFollower::Attest { .. } => {}
         },
-        Message::Mail(mail) => check_letters(&mail),
-        Message::AdvanceMail(advance) => check_letters(&advance.mail),
+        Message::MessageBatch(message_batch) => check_shard_messages(&message_batch),
+        Message::AdvanceMessageBatch(advance) => check_shard_messages(&advance.message_batch),
         _ => {}
     }
 }
 
-fn check_letters(mail: &Mail) {
-    mail.letters.iter().for_each(|letter| _ = stored::check_letter(letter));
+fn check_shard_messages(message_batch: &MessageBatch) {
+    message_batch.shard_messages.iter().for_each(|shard_message| _ = stored::check_shard_message(shard_message));
 }

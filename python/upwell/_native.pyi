@@ -36,7 +36,7 @@ before the call returns. Refs may repeat."""
 
 Incoming: TypeAlias = bytes | tuple[int, Buffer, list[Buffer], list[ObjectRef[Any]]] | Failure
 """(tag, stream, buffers, refs). Buffers are read-only, and aligned well enough for NumPy. Those in shared memory are
-not copies: the loan ends when the last is dropped, and they stay valid after the session closes. If the reader has no
+not copies: the pin ends when the last is dropped, and they stay valid after the session closes. If the reader has no
 step, `refs` are already held on its lease. The engine's own `Value::done()` reads as `b""`."""
 
 def main(argv: list[str], launcher: str) -> int:
@@ -295,7 +295,7 @@ class Recipe:
         """A placement group. It is submitted, named and killed as an actor is."""
     @staticmethod
     def call(label: str, actor: ObjectRef[Any], deterministic: bool, returns: int) -> Recipe: ...
-    def with_extras(
+    def with_extra_options(
         self,
         *,
         manner: bytes = b"",
@@ -341,13 +341,13 @@ class Run:
 
     @property
     def manner(self) -> bytes | None:
-        """As given to `Recipe.with_extras`."""
+        """As given to `Recipe.with_extra_options`."""
 
     @property
     def label(self) -> str: ...
     @property
     def may_crash(self) -> bool:
-        """Whether the job is sure to survive the death of its worker in this step."""
+        """Whether the work item is sure to survive the death of its worker in this step."""
 
     @property
     def deterministic(self) -> bool: ...
@@ -390,8 +390,8 @@ class Restore:
     @property
     def gpus(self) -> list[int]: ...
     @property
-    def has_fallback(self) -> bool:
-        """Whether the job would be replayed from further back, were its checkpoint not to load."""
+    def has_retained_log(self) -> bool:
+        """Whether the work item would be replayed from further back, were its checkpoint not to load."""
 
     def open(self) -> Incoming:
         """The checkpoint, once. Its refs are held on the lease."""
@@ -428,20 +428,20 @@ class Farewell:
     """An order to clean up and exit, for an actor whose last handle has gone."""
 
 @final
-class Branch:
+class InputStream:
     """One line of control within a step: its own, with the ID 0, or a thread or a piece of work that it started."""
 
     @property
     def id(self) -> int: ...
     @property
     def step(self) -> bytes: ...
-    def sibling(self, id: int) -> Branch: ...
+    def sibling(self, id: int) -> InputStream: ...
 
 @final
-class Tape:
+class InputLog:
     """The inputs of an actor's thread that belongs to no step. `past` is all that earlier attempts took, in order."""
 
-    def __new__(cls, past: bytes = b"") -> Tape: ...
+    def __new__(cls, past: bytes = b"") -> InputLog: ...
     def take(self) -> bytes:
         """What has been recorded since last time."""
 
@@ -449,7 +449,7 @@ class Tape:
 
 @final
 class FileEntry:
-    """What a checkpoint knows of one of its job's own files, folders or symbolic links."""
+    """What a checkpoint knows of one of its work item's own files, folders or symbolic links."""
 
     @property
     def mode(self) -> int: ...
@@ -465,7 +465,7 @@ class FileEntry:
 
     @property
     def is_mapped(self) -> bool:
-        """The job had it mapped for writing."""
+        """The work item had it mapped for writing."""
 
     @property
     def target(self) -> str | None:
@@ -473,12 +473,12 @@ class FileEntry:
 
 @final
 class ChildChanges:
-    """What the job's descendants do to files. Each change waits for a cut."""
+    """What the work item's descendants do to files. Each change waits for a cut."""
 
     @staticmethod
     def install(launch: list[str], listener: Callable[[bool], None]) -> None:
-        """For the template. The command is one that calls `supervise`. The listener is called on a thread of its own,
-        ahead of a change, with whether that may be a repeat by children that have come from an older snapshot."""
+        """For the fork server. The command is one that calls `supervise`. The listener is called on a thread of its
+        own, ahead of a change, with whether that may be a repeat by children that have come from an older snapshot."""
 
     @staticmethod
     def listen_for_change() -> None:
@@ -500,11 +500,11 @@ class ChildChanges:
 
     @staticmethod
     def set_scratch_token(token: int | None) -> None:
-        """Of the command that is about to be the job's only child, as logged. None once its end is logged too."""
+        """Of the command that is about to be the work item's only child, as logged. None once its end is logged too."""
 
     @staticmethod
     def expect_displacement() -> None:
-        """The job's children from now on will follow its files, if those are displaced."""
+        """The work item's children from now on will follow its files, if those are displaced."""
 
     @staticmethod
     def name_command(command: int | None) -> None:
@@ -517,11 +517,12 @@ class ChildChanges:
 
 @final
 class CoveredChanges:
-    """Changes to files that no tape has, and that each wait for a cut."""
+    """Changes to files that no input log has, and that each wait for a cut."""
 
     @staticmethod
     def begin_cuts_by(begin: Callable[[], bool | None]) -> None:
-        """It is called on a thread of its own, and returns whether the job may have any, or None if there is no job."""
+        """It is called on a thread of its own, and returns whether the work item may have any, or None if there is no
+        work item."""
 
     @staticmethod
     def threads() -> list[int]:
@@ -537,14 +538,14 @@ class CoveredChanges:
 
     @staticmethod
     def has_any() -> bool:
-        """Whether the job has made one that a replay would repeat, but for appends to logs."""
+        """Whether the work item has made one that a replay would repeat, but for appends to logs."""
 
     @staticmethod
-    def note_untaped_read() -> None:
-        """A replay would read that file as it is by then, so a cut goes ahead of the job's next change."""
+    def note_unlogged_read() -> None:
+        """A replay would read that file as it is by then, so a cut goes ahead of the work item's next change."""
 
     @staticmethod
-    def has_untaped_reads() -> bool:
+    def has_unlogged_reads() -> bool:
         """Whether the next save would take such a cut."""
 
     @staticmethod
@@ -591,7 +592,7 @@ class ProtectedMaps:
 
     @staticmethod
     def carry(path: str) -> None:
-        """This job has made that segment, and from now on takes a cut whenever another has stored there."""
+        """This work item has made that segment, and from now on takes a cut whenever another has stored there."""
 
     @staticmethod
     def release(address: int) -> None: ...
@@ -605,10 +606,10 @@ class ProtectedMaps:
 
     @staticmethod
     def begin_copied(address: int, shown: bytes | None, was_completed: bool) -> None:
-        """The step's tape has all that the map held as the stretch began. A replay is `shown` that."""
+        """The step's input log has all that the map held as the stretch began. A replay is `shown` that."""
 
     @staticmethod
-    def begin_taped(address: int, site: int, has_views: bool, is_enough: bool) -> None:
+    def begin_logged(address: int, site: int, has_views: bool, is_enough: bool) -> None:
         """Each block is recorded at `site` ahead of the first store to it. A cut is taken too, unless that `is_enough`.
         If it `has_views`, the blocks that earlier attempts have stored to are shown as those found them."""
 
@@ -625,11 +626,12 @@ class ProtectedMaps:
 
 @final
 class OwnFiles:
-    """The ledger of what this worker's job has made. Native code's files enter it by themselves. Paths are absolute."""
+    """The ledger of what this worker's work item has made. Native code's files enter it by themselves. Paths are
+    absolute."""
 
     @staticmethod
     def add(path: str, *, is_tree: bool = False) -> None:
-        """If it `is_tree`, all that is ever in it is the job's too."""
+        """If it `is_tree`, all that is ever in it is the work item's too."""
 
     @staticmethod
     def remove(path: str) -> None: ...
@@ -655,7 +657,7 @@ class OwnFiles:
 
     @staticmethod
     def is_logging() -> bool:
-        """Whether native code's uses of files are on the tape of the calling thread's step."""
+        """Whether native code's uses of files are in the input log of the calling thread's step."""
 
     @staticmethod
     def set_rebuilt(places: list[str]) -> None:
@@ -722,16 +724,17 @@ class Races:
         """Whether one has been noted since last time, or a thread that is followed has been woken."""
 
 @final
-class Noise:
+class Nondeterminism:
     """What no replay would repeat: native code's entropy or update of a file, or an address that is given away."""
 
     @staticmethod
     def watch() -> None:
-        """For the template. Native draws are noticed only on x86-64 with glibc, and only in Python's threads."""
+        """For the fork server. Native draws are noticed only on x86-64 with glibc, and only in Python's threads."""
 
     @staticmethod
     def prepare_net(installed: list[str], /) -> None:
-        """For the template, ahead of `watch`. It raises `OSError` where there can be none: see `crates/interpose`."""
+        """For the fork server, ahead of `watch`. It raises `OSError` where there can be none: see
+        `crates/interpose`."""
 
     @staticmethod
     def take_for_draw() -> bool:
@@ -751,7 +754,7 @@ class Noise:
 
     @staticmethod
     def start_net() -> None:
-        """For a new worker's main thread. It does nothing unless the template was prepared."""
+        """For a new worker's main thread. It does nothing unless the fork server was prepared."""
 
     @staticmethod
     def postpone_handlers(signal: int, /) -> None:
@@ -777,7 +780,7 @@ class Noise:
 
     @staticmethod
     def watch_id(is_users: Callable[[str], bool], /) -> None:
-        """A call of `id` is noise from now on, if it is from a file of which this is true."""
+        """A call of `id` is nondeterminism from now on, if it is from a file of which this is true."""
 
     @staticmethod
     def after_threads(listener: Callable[[bool, bool], object], /) -> None:
@@ -806,11 +809,12 @@ class Noise:
 
     @staticmethod
     def cause() -> str | None:
-        """The first thing that the net noted since noise was last taken, or else before that."""
+        """The first thing that the net noted since nondeterminism was last taken, or else before that."""
 
     @staticmethod
     def ahead_of_outputs(take_savepoint: Callable[[], object]) -> None:
-        """It is called ahead of each submission and each item, while there is noise that has not been taken."""
+        """It is called ahead of each submission and each item, while there is nondeterminism that has not been
+        taken."""
 
     @staticmethod
     def after_updates(listener: Callable[[], object]) -> None:
@@ -852,7 +856,7 @@ class Noise:
     def is_noted() -> bool: ...
     @staticmethod
     def save_ahead() -> None:
-        """Of a change that may rest on noise. The process may be a restored one when this returns."""
+        """Of a change that may rest on nondeterminism. The process may be a restored one when this returns."""
 
     @staticmethod
     def watch_for_secrets(is_beginning: bool) -> None: ...
@@ -899,7 +903,8 @@ class Noise:
         """Notes their addresses. If anything looks like one, returns their digests, with all such and without."""
 
 class Recorder:
-    """Each call is for the calling thread's step and branch, or its tape. With none, nothing is recalled or recorded.
+    """Each call is for the calling thread's step and input stream, or its input log. With none, nothing is recalled or
+    recorded.
 
     A site is a number of 64 bits, and has entries of one kind only. See `client::Recorder`.
     """
@@ -935,7 +940,7 @@ class Recorder:
 
     @staticmethod
     def note_unrecorded() -> None:
-        """The process is doing something that a re-run would do again, so its tasks are never made dormant."""
+        """The process is doing something that a re-run would do again, so its tasks are never evicted."""
 
     @staticmethod
     def set_paused(is_paused: bool) -> bool:
@@ -994,16 +999,16 @@ class Recorder:
         """How many bytes are yet to be logged, and whether there is a gap. None if the step has read nothing."""
 
     @staticmethod
-    def branch() -> Branch | None: ...
+    def input_stream() -> InputStream | None: ...
     @staticmethod
-    def start_branch(site: int, shares_work: bool) -> Branch | None: ...
+    def start_input_stream(site: int, shares_work: bool) -> InputStream | None: ...
     @staticmethod
-    def enter(branch: Branch | None) -> Branch | None:
+    def enter(input_stream: InputStream | None) -> InputStream | None:
         """Returns the one that the thread was in."""
 
     @staticmethod
-    def mount(tape: Tape | None) -> Tape | None:
-        """Has the thread use this tape, whatever step it acts for. Returns the one that it had."""
+    def mount(input_log: InputLog | None) -> InputLog | None:
+        """Has the thread use this input log, whatever step it acts for. Returns the one that it had."""
 
     @staticmethod
     def engines_reads() -> tuple[int, int]:
@@ -1033,10 +1038,10 @@ class GeneratorGuard:
     def ensure_after_waits(self) -> None: ...
 
 @final
-class StandIn:
+class Shim:
     """Calls the function, once past the guard. It is not bound to instances, and is pickled by its `__qualname__`."""
 
-    def __new__(cls, function: Callable[..., Any], guard: GeneratorGuard | None = None) -> StandIn: ...
+    def __new__(cls, function: Callable[..., Any], guard: GeneratorGuard | None = None) -> Shim: ...
     def __call__(self, *args: Any, **keywords: Any) -> Any: ...
 
 @final
@@ -1097,7 +1102,7 @@ class Gate:
     def wish_for_cut(self) -> None:
         """Has one taken soon, even if no output needs it."""
 
-    def forget_loans(self) -> None:
+    def forget_pins(self) -> None:
         """The next delta does not follow the last cut, so it must read all the stored values that are in use."""
 
     def pass_repeat(self) -> bool:
@@ -1169,10 +1174,10 @@ def continue_cpu_clocks(process_ns: int, thread_ns: int) -> None:
     """Has `time.process_time` and the main thread's `time.thread_time` go on from these."""
 
 @final
-class Performer:
-    """What a worker says and hears in the middle of its steps, which go by `Run.id`. See `client::Performer`."""
+class TaskContext:
+    """What a worker says and hears in the middle of its steps, which go by `Run.id`. See `client::TaskContext`."""
 
-    def __new__(cls, session: Session) -> Performer: ...
+    def __new__(cls, session: Session) -> TaskContext: ...
     def on_cancel(self, listener: Callable[[bytes], None]) -> None:
         """The listener is called on a thread of its own."""
 
@@ -1217,7 +1222,7 @@ class Performer:
         """The task fails if its replay differs from now on, unless it has a cut in reserve or has asked to go on."""
 
     def report_doubt(self) -> None:
-        """Has the job go on from the cut that it has in reserve, if any. This process is then heard no more."""
+        """Has the work item go on from the cut that it has in reserve, if any. This process is then heard no more."""
 
     def report_divergence(self, reason: str) -> None:
         """Says that the replay of this thread's step is not faithful. `reason` is a clause: "data.csv has changed"."""
@@ -1268,7 +1273,7 @@ class Session:
         """Sends what is pending and says goodbye, without hanging on a dead cluster. Blocked calls raise."""
 
     def submit(
-        self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], subject: int | None = None
+        self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], match_key: int | None = None
     ) -> Any:
         """Submits, and waits for whatever the rules ask: an identity, a save, or nothing (implied, or in a batch).
 
@@ -1364,7 +1369,7 @@ class Session:
         """Tells watchers what this driver's program is called."""
 
     def run_ahead(self) -> None:
-        """From now on this process's submissions and puts are provisional, and so are those of all its jobs."""
+        """From now on this process's submissions and puts are provisional, and so are those of all its work items."""
 
     @property
     def runs_ahead(self) -> bool:
@@ -1432,7 +1437,7 @@ class Spooler:
         """Python has set one. From now on it is noted who sends that signal."""
     @staticmethod
     def has_heard_stranger() -> bool:
-        """Whether a handler has been given a request to end from outside the job."""
+        """Whether a handler has been given a request to end from outside the work item."""
     @staticmethod
     def has_default_action(signal: int) -> bool:
         """By the kernel, which also knows of the handlers of native code."""
@@ -1561,8 +1566,8 @@ def capture_image(
     `carried_sockets`. The dictionary `frames` is given each thread's top frame, as of the pause.
     """
 
-def claim_file(path: str, *, is_mapped: bool = False, tenure: int | None = None) -> int:
-    """Has each change that this process makes to the file or its journals noted on the file. Returns the tenure.
+def claim_file(path: str, *, is_mapped: bool = False, ownership: int | None = None) -> int:
+    """Has each change that this process makes to the file or its journals noted on the file. Returns the ownership.
 
     A new one begins whenever something else has changed them, unless one is given.
     """
@@ -1573,8 +1578,8 @@ def keep_claims(paths: list[str]) -> None:
 def take_brief_locks() -> list[tuple[str, bool]]:
     """The files that native code has locked whole since this was last asked, and whether each was by `flock`."""
 
-def has_only_changes_of(path: str, tenure: int) -> bool:
-    """Whether the file and its journals are empty, or as the process that had this tenure left them."""
+def has_only_changes_of(path: str, ownership: int) -> bool:
+    """Whether the file and its journals are empty, or as the process that had this ownership left them."""
 
 def memory_file(name: str) -> int:
     """As `os.memfd_create`, which conda-forge's Python lacks."""
@@ -1604,7 +1609,7 @@ def image_libraries(requirements: bytes) -> list[os.PathLike[str]]:
 def is_library_of_image(requirements: bytes, library: os.PathLike[str], copy: os.PathLike[str]) -> bool:
     """Whether `copy` holds what the image knows as `library`."""
 
-def keep_spare_libraries(requirements: bytes) -> None:
+def cache_libraries(requirements: bytes) -> None:
     """Copies the image's libraries, so that this machine can still restore it once they have been upgraded."""
 
 def try_image(images: Sequence[Buffer], deltas: Sequence[Buffer] = (), *, is_on_disk: bool = False) -> float:

@@ -24,7 +24,7 @@ T = TypeVar("T")
 
 _DEFAULT_SIZE = Size(num_cpus=1, num_gpus=0, object_store_memory=150 << 20)
 _STORAGE_NODES = 2
-_PATIENCE_S = 30.0
+_TIMEOUT_S = 30.0
 _POLL_S = 0.02
 
 
@@ -117,7 +117,7 @@ class Cluster:
             self.head_node = None
         self.wait_for_nodes()
 
-    def wait_for_nodes(self, timeout: float = _PATIENCE_S) -> None:
+    def wait_for_nodes(self, timeout: float = _TIMEOUT_S) -> None:
         """Waits until just the running nodes are members, and it is safe to remove another."""
         _until(self._has_settled, timeout)
 
@@ -193,7 +193,7 @@ class Cluster:
         return is_safe and states == dict.fromkeys(running, "ready")
 
 
-def _until(condition: Callable[[], T | None], timeout_s: float = _PATIENCE_S) -> T:
+def _until(condition: Callable[[], T | None], timeout_s: float = _TIMEOUT_S) -> T:
     deadline = time.monotonic() + timeout_s
     while not (value := condition()):
         if time.monotonic() > deadline:

@@ -9,7 +9,7 @@ from upwell._core import environments
 from upwell._core.code import Code, name_of
 from upwell._core.process import Attachment, process
 from upwell._core.sources.storing import attached_for_new_job
-from upwell._core.submission import Remote, has_handles, needs_handles, pack, subject_of, submit_many
+from upwell._core.submission import Remote, has_handles, match_key_of, needs_handles, pack, submit_many
 from upwell._native import Recipe
 from upwell._remote import extras, option_parsing, placement
 from upwell._remote.signature import Signature, parameters_of
@@ -45,12 +45,12 @@ class RemoteFunction(Remote):
         if prepared is None or prepared[0] != attachment.program.token:
             prepared = self._prepared = attachment.program.token, self._recipe(attachment)
         payload, needs = pack(self.__name__, args, kwargs)
-        # Were such a task run anew for a little noise in its arguments, its calls would be applied twice.
+        # Were such a task run anew for a little nondeterminism in its arguments, its calls would be applied twice.
         is_like_a_call = process.is_worker and (
             self._code.reaches_actors or has_handles(payload) or needs_handles(needs)
         )
-        subject = subject_of((*args, *kwargs.values())) if is_like_a_call else None
-        return attachment.session.submit(prepared[1], payload, needs, subject)
+        match_key = match_key_of((*args, *kwargs.values())) if is_like_a_call else None
+        return attachment.session.submit(prepared[1], payload, needs, match_key)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
         """Like `map(f.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""

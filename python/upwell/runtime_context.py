@@ -12,19 +12,20 @@ from upwell._core.ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import locate, replayed, site_of
 from upwell._driver import connection
-from upwell._native import Noise, Recorder, Run, adopt
+from upwell._native import Nondeterminism, Recorder, Run, adopt
 from upwell.actor import ActorHandle
 from upwell.runtime_env import RuntimeEnv
 
 if TYPE_CHECKING:
-    from upwell._worker.run.actors import HostedActor
+    from upwell._worker.run.actors import ActorInstance
 
 _OTHER_ACCELERATORS = "FURIOSA", "HPU", "MBLT", "MLU", "NPU", "TPU", "TTNPU", "neuron_cores"
 _IS_CANCELLED = site_of("is_canceled")
 
 
 class RuntimeContext:
-    """Answers for whichever thread asks. A replay is told where the first run was. Declared code must not use that."""
+    """Answers for whichever thread asks. A replay is told where the first run was. Deterministic code must not use
+    that."""
 
     def get_node_id(self) -> str:
         """As in `nodes()`."""
@@ -59,7 +60,7 @@ class RuntimeContext:
             raise RuntimeError("This method is only available when the process is a worker.")
         if process.actor and process.actor.settings.concurrency and process.actor.settings.concurrency.is_async:
             raise RuntimeError("This method is not supported in an async actor, whose calls get CancelledError.")
-        return Recorder.decide(_IS_CANCELLED, process.engine.Performer(attached().session).is_cancelled())
+        return Recorder.decide(_IS_CANCELLED, process.engine.TaskContext(attached().session).is_cancelled())
 
     def get_node_labels(self) -> dict[str, str]:
         return replayed(site_of("node labels"), lambda: dict(cluster.this_node()["Labels"]))
@@ -109,7 +110,7 @@ class RuntimeContext:
     def gcs_address(self) -> str:
         """An address that `init()` takes. An old one would not do, so a call that asks is not replayed."""
         if process.actor and not process.is_script and Recorder.is_recording():
-            Noise.note()
+            Nondeterminism.note()
         return connection.current_address()
 
     @property
@@ -162,7 +163,7 @@ class RuntimeContext:
         if process.actor is None:
             raise AssertionError("This method can't be called outside an actor.")
         if not process.actor.recovered:
-            Noise.note()
+            Nondeterminism.note()
         return process.actor.recovered
 
 
@@ -187,7 +188,7 @@ def _full_name(target: Any) -> str:
     return f"{getattr(target, '__module__', '')}.{name_of(target)}"
 
 
-def _this_actor() -> HostedActor:
+def _this_actor() -> ActorInstance:
     if process.actor is None:
         raise RuntimeError("This method is only available in an actor.")
     return process.actor

@@ -13,7 +13,7 @@ from upwell._core.objects import get
 from upwell._core.process import attached
 from upwell._core.serialization import received
 from upwell._decorator import remote
-from upwell._native import Recorder, Tape
+from upwell._native import InputLog, Recorder
 from upwell._worker.checkpoint.pickle import actor_state, origins
 from upwell._worker.effects import randomness
 
@@ -64,11 +64,11 @@ def check_replay(
     places = sorted({len(script) * turn // restores for turn in range(restores)})
     code = [Code(cls).ref(attached())]
     prober: Any = remote(_Probe)
-    first, saved, tapes = get(prober.remote(code, script, list(ignore)).run.remote(args, kwargs or {}, places))
+    first, saved, input_logs = get(prober.remote(code, script, list(ignore)).run.remote(args, kwargs or {}, places))
     for place in reversed(places):  # The shortest way to go wrong is the easiest to understand.
         if isinstance(saved[place], str):
             raise ReplayDiverged(f"{cls.__name__} cannot be checkpointed after {place} calls: {saved[place]}", place)
-        again = get(prober.remote(code, script, list(ignore)).replay.remote(saved[place], place, tapes))
+        again = get(prober.remote(code, script, list(ignore)).replay.remote(saved[place], place, input_logs))
         for done, (before, after) in enumerate(zip(first[place:], again, strict=True), place):
             call = done - 1 if done > place else None
             if what := _difference(before, after, is_call=call is not None):
@@ -99,17 +99,17 @@ class _Probe:
         randomness.seed(os.urandom(16))
         self._instance = self._load()(*args, **kwargs)
         seen, saved = [self._look(None)], {}
-        tapes = [Tape() for _ in self._script]
+        input_logs = [InputLog() for _ in self._script]
         for done in range(len(self._script) + 1):
             if done in places:
                 saved[done] = self._checkpoint()
-            seen += [self._call(tapes[done], *call) for call in self._script[done : done + 1]]
-        return seen, saved, [tape.take() for tape in tapes]
+            seen += [self._call(input_logs[done], *call) for call in self._script[done : done + 1]]
+        return seen, saved, [input_log.take() for input_log in input_logs]
 
-    def replay(self, checkpoint: Any, done: int, tapes: list[bytes]) -> list[dict[str, Likeness]]:
+    def replay(self, checkpoint: Any, done: int, input_logs: list[bytes]) -> list[dict[str, Likeness]]:
         self._instance = actor_state.revive(self._load(), self._checkpointer.load(checkpoint))
-        rest = zip(tapes[done:], self._script[done:], strict=True)
-        return [self._look(None), *(self._call(Tape(tape), *call) for tape, call in rest)]
+        rest = zip(input_logs[done:], self._script[done:], strict=True)
+        return [self._look(None), *(self._call(InputLog(input_log), *call) for input_log, call in rest)]
 
     def _load(self) -> Any:
         used_modules = frozenset(origins.later_modules())
@@ -124,9 +124,9 @@ class _Probe:
         except Exception as error:
             return str(error)
 
-    def _call(self, tape: Tape, name: str, args: tuple[Any, ...]) -> dict[str, Likeness]:
+    def _call(self, input_log: InputLog, name: str, args: tuple[Any, ...]) -> dict[str, Likeness]:
         method = getattr(self._instance, name)
-        Recorder.mount(tape)
+        Recorder.mount(input_log)
         try:
             return self._look(method(*args))
         except Exception as error:

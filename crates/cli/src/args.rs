@@ -95,7 +95,7 @@ pub struct Up {
     #[command(flatten)]
     pub size: Size,
     #[command(flatten)]
-    pub charter: Charter,
+    pub cluster_config: ClusterConfig,
     #[command(flatten)]
     pub timeouts: Timeouts,
     /// Print JSON, as `status` does
@@ -253,7 +253,7 @@ pub struct Node {
     #[command(flatten)]
     pub size: Size,
     #[command(flatten)]
-    pub charter: Charter,
+    pub cluster_config: ClusterConfig,
     #[command(flatten)]
     pub timeouts: Timeouts,
 
@@ -290,7 +290,7 @@ pub struct Size {
 
 #[derive(Args, Default, PartialEq)]
 #[command(next_help_heading = "Fixed when a cluster is founded")]
-pub struct Charter {
+pub struct ClusterConfig {
     /// When a submission counts as saved [default: disk]
     #[arg(long)]
     pub durability: Option<Durability>,

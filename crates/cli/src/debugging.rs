@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use upwell_link::{private, unix};
 use upwell_protocol::debug::{Inquiry, MAX_PROFILE_S, RECORDING_PIECE_BYTES};
 use upwell_protocol::session::Notice;
-use upwell_protocol::watch::{JobReport, Query, State};
+use upwell_protocol::watch::{Query, State, WorkItemReport};
 use upwell_protocol::{NodeId, ObjectId, Peer};
 use upwell_runtime::{Playback, Recordings, WORKER_ENVIRONMENT};
 use upwell_watch::{Line, words};
@@ -245,7 +245,7 @@ fn profile(Profile { id, target, seconds, native, output }: &Profile) -> Result<
     Ok(())
 }
 
-fn worker_of(line: &mut Line, id: &str) -> Result<(Peer, u32, JobReport), Error> {
+fn worker_of(line: &mut Line, id: &str) -> Result<(Peer, u32, WorkItemReport), Error> {
     let id = upwell_watch::resolve(line, id)?;
     let peers = line.peers(None)?;
     match workers(line, &peers, &Query { about: Some(id), ..Query::default() }).pop() {
@@ -254,7 +254,7 @@ fn worker_of(line: &mut Line, id: &str) -> Result<(Peer, u32, JobReport), Error>
     }
 }
 
-fn busy_workers(line: &mut Line, node: Option<NodeId>) -> Result<Vec<(Peer, u32, JobReport)>, Error> {
+fn busy_workers(line: &mut Line, node: Option<NodeId>) -> Result<Vec<(Peer, u32, WorkItemReport)>, Error> {
     let peers = line.peers(node)?;
     let mut all = workers(line, &peers, &Query { tasks: u32::MAX, actors: u32::MAX, ..Query::default() });
     all.retain(|(_, _, job)| job.state != State::Idle && job.callee.is_none());
@@ -267,11 +267,11 @@ fn busy_workers(line: &mut Line, node: Option<NodeId>) -> Result<Vec<(Peer, u32,
     Ok(all)
 }
 
-fn workers(line: &Line, peers: &[Peer], query: &Query) -> Vec<(Peer, u32, JobReport)> {
+fn workers(line: &Line, peers: &[Peer], query: &Query) -> Vec<(Peer, u32, WorkItemReport)> {
     let mut workers = Vec::new();
     for sighting in line.ask(peers, |_| query.clone()) {
         let peer = peers.iter().find(|peer| peer.node == sighting.node());
-        workers.extend(sighting.seen.account.jobs.into_iter().filter_map(|job| Some((*peer?, job.pid?, job))));
+        workers.extend(sighting.seen.account.work_items.into_iter().filter_map(|job| Some((*peer?, job.pid?, job))));
     }
     workers
 }

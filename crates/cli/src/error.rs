@@ -14,7 +14,7 @@ pub enum Error {
     #[error("every node's folder in {0} is empty, so nothing is left to restart; delete it to start a new cluster")]
     NothingLeft(PathBuf),
     #[error("--durability, --copies and --retention-s are chosen by the node that founds a cluster, not with --join")]
-    CharterWhenJoining,
+    ClusterConfigWhenJoining,
     #[error("the cluster runs Python {theirs}, and this is Python {ours}; every machine needs the same minor version")]
     OtherPython { theirs: String, ours: String },
     #[error("this machine has too few free ports for {0} more nodes")]
@@ -39,7 +39,7 @@ pub enum Error {
     #[error("the cluster has no living node {0}; `upwell status` lists its nodes")]
     NoSuchNode(NodeId),
     #[error("too few other machines are left to take over from node {0}; add one first, or end it with SIGTERM")]
-    NoHeir(NodeId),
+    NoSuccessor(NodeId),
     #[error(
         "node {0} ended before it had handed everything over; its log says why. The cluster treats that as a crash"
     )]

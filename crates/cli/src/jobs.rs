@@ -37,7 +37,7 @@ pub fn run(args: &Run, python: &Python) -> Result<(), Error> {
 fn clock_of(target: &Target) -> Option<String> {
     let (endpoints, key) = target.contacts().ok()?;
     let answers = upwell_client::survey(endpoints, &Tls::new(&key), Viewing::Always, CLOCK_TIMEOUT);
-    let founder = answers.into_iter().find_map(|(_, answer)| answer.ok()?.status.view)?.charter.boot?;
+    let founder = answers.into_iter().find_map(|(_, answer)| answer.ok()?.status.view)?.cluster_config.boot?;
     let (own, id) = (boot::this_boot(), fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?);
     (own.id != founder.id).then(|| format!("{} {}", id.trim(), own.wall_ns.saturating_sub(founder.wall_ns)))
 }

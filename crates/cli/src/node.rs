@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use upwell_client::Viewing;
 use upwell_link::{Address, Fingerprint, KEY_FILE_VARIABLE, Key, tls::Tls};
-use upwell_protocol::{Awaited, Charter, Durability, PYTHON_LABEL, Resources, SPOT_LABEL, View};
+use upwell_protocol::{Awaited, ClusterConfig, Durability, PYTHON_LABEL, Resources, SPOT_LABEL, View};
 use upwell_runtime::{Listening, Options};
 use upwell_watch::Site;
 
@@ -28,15 +28,16 @@ pub fn node(args: Node, python: &Python) -> Result<(), Error> {
 fn embedded(args: &Node, python: &Python) -> Result<(), Error> {
     // Ctrl-C is to interrupt the script, and leave the cluster to it.
     crate::process::leave_terminal();
-    let charter = Charter { durability: Durability::None, copies: 1, ..charter(&args.charter) };
-    let options = Options { found: Some(charter), ..common_options(args, Key::generate(), python) };
+    let cluster_config =
+        ClusterConfig { durability: Durability::None, copies: 1, ..cluster_config(&args.cluster_config) };
+    let options = Options { found: Some(cluster_config), ..common_options(args, Key::generate(), python) };
     Ok(upwell_runtime::run(options, |listening| say(Address::Local(listening.socket)))?)
 }
 
 fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     let founds = args.join.is_none() || args.found;
-    if !founds && args.charter != args::Charter::default() {
-        return Err(Error::CharterWhenJoining);
+    if !founds && args.cluster_config != args::ClusterConfig::default() {
+        return Err(Error::ClusterConfigWhenJoining);
     }
     let mut contacts = args.join.as_ref().map(Address::resolve).transpose()?.unwrap_or_default();
     let own_ip = || machine::own_ip(contacts.first().copied());
@@ -58,7 +59,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     let has_lost_its_cluster = founds && !args.found && key.has_founded() && !upwell_runtime::has_record(&dir);
     let installed = (args.join.is_none() || args.dir.is_none()).then(|| key.install()).transpose()?;
     let own_key_file = path::absolute(key_file(args, &key, &dir)).ok();
-    let charter = charter(&args.charter);
+    let cluster_config = cluster_config(&args.cluster_config);
     let http = args.http.map(watch::listen).transpose()?;
     if let Some(log) = &args.log {
         rotation::keep_short(log.clone());
@@ -67,7 +68,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
         dir: Some(dir.clone()),
         listen,
         advertise,
-        found: (founds && !has_lost_its_cluster).then_some(charter),
+        found: (founds && !has_lost_its_cluster).then_some(cluster_config),
         contacts,
         key_file: own_key_file.clone(),
         ..common_options(args, key.clone(), python)
@@ -96,7 +97,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
             let files = Vec::from_iter(own_key_file.filter(|_| !had_key).into_iter().chain([installed.clone()]));
             std::thread::spawn(move || {
                 mark_once_founded(&listening, &key, &files);
-                explain_joining(&listening, &key, &installed, charter);
+                explain_joining(&listening, &key, &installed, cluster_config);
             });
         }
     })?)
@@ -165,8 +166,8 @@ fn common_options(args: &Node, key: Key, python: &Python) -> Options {
     }
 }
 
-fn charter(args: &args::Charter) -> Charter {
-    Charter {
+fn cluster_config(args: &args::ClusterConfig) -> ClusterConfig {
+    ClusterConfig {
         durability: match args.durability.unwrap_or_default() {
             args::Durability::Disk => Durability::Disk,
             args::Durability::Memory => Durability::Memory,
@@ -225,7 +226,7 @@ fn earlier_dir(args: &Node, port: u16, cluster: Fingerprint) -> Option<PathBuf> 
     vacant.map(|(its_port, dir)| (its_port != port, its_port, dir)).min().map(|(.., dir)| dir)
 }
 
-fn explain_joining(listening: &Listening, key: &Key, key_file: &Path, charter: Charter) {
+fn explain_joining(listening: &Listening, key: &Key, key_file: &Path, cluster_config: ClusterConfig) {
     let address = Address::new([listening.address], key);
     say(format_args!(
         "Address: {address}\n\n\
@@ -236,7 +237,7 @@ fn explain_joining(listening: &Listening, key: &Key, key_file: &Path, charter: C
          If this node ever loses its data, restart it with --join and another node's address.",
         key_file.display()
     ));
-    if charter.copies > 1 {
+    if cluster_config.copies > 1 {
         say("No work is accepted until a second machine has joined. For a cluster of one machine, use --copies 1.");
     }
 }

@@ -107,7 +107,7 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
     let view = console.view()?;
     let peer = view.living(*node).ok_or(Error::NoSuchNode(*node))?.peer;
     if !view.can_spare(*node) {
-        return Err(Error::NoHeir(*node));
+        return Err(Error::NoSuccessor(*node));
     }
     upwell_client::command(peer.address, &console.tls, Command::Drain, ANSWER_TIMEOUT)?;
     let (began, mut was_relieved, mut was_needed) = (Instant::now(), false, false);
@@ -124,7 +124,7 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
         }
         let is_needed = !view.can_spare(*node);
         match view.duty(*node) {
-            Duty::Working if is_needed => return Err(Error::NoHeir(*node)),
+            Duty::Working if is_needed => return Err(Error::NoSuccessor(*node)),
             Duty::Working if began.elapsed() > AGREEMENT_TIMEOUT => return Err(Error::NoAgreement),
             _ if is_needed && !was_needed => eprintln!(
                 "upwell: too few other machines are left to take over from node {node}, so it stays, with its vote and \
@@ -177,7 +177,7 @@ pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
     nodes.extend(dead.filter(|_| node.is_none()));
     nodes.iter().try_for_each(|node| check_forgettable(&view, *node))?;
     for node in &nodes {
-        let waiting = view.shards.iter().filter(|(_, it)| it.primary.is_none() && it.last_proven.contains_key(node));
+        let waiting = view.shards.iter().filter(|(_, it)| it.primary.is_none() && it.last_in_sync.contains_key(node));
         let homes = Vec::from_iter(waiting.map(|(shard, _)| shard.home().to_string())).join(", ");
         if !homes.is_empty() {
             eprintln!(
@@ -239,8 +239,8 @@ fn check_forgettable(view: &View, node: NodeId) -> Result<(), Error> {
     }
     // A shard goes on from whichever of its last copies are left, so one must be.
     let mut waiting = view.shards.iter().filter(|(_, it)| {
-        let has_other = it.last_proven.keys().any(|other| view.living(*other).is_some());
-        it.primary.is_none() && it.last_proven.contains_key(&node) && !has_other
+        let has_other = it.last_in_sync.keys().any(|other| view.living(*other).is_some());
+        it.primary.is_none() && it.last_in_sync.contains_key(&node) && !has_other
     });
     waiting.next().map_or(Ok(()), |(shard, _)| Err(Error::StillNeeded(node, Outage::observed(view, *shard))))
 }

@@ -14,8 +14,8 @@ pub enum Unready {
     NotJoined(NodeId),
     #[error("the shard of node {} is not at home", .0.0)]
     ShardAway(NodeId),
-    #[error("the shard of node {} has {proven} proven copies of {wanted}", .node.0)]
-    FewCopies { node: NodeId, proven: usize, wanted: usize },
+    #[error("the shard of node {} has {in_sync} proven copies of {wanted}", .node.0)]
+    FewCopies { node: NodeId, in_sync: usize, wanted: usize },
     #[error("there is no leader")]
     NoLeader,
     #[error("there are {found} {role} of {wanted}")]
@@ -33,10 +33,10 @@ pub fn check(status: &Status, nodes: &[NodeId]) -> Result<(), Unready> {
             continue;
         }
         view.working(node).ok_or(Unready::ShardAway(node))?;
-        let proven = 1 + view.shards[&node.shard()].backups.iter().filter(is_current).count();
-        let wanted = usize::from(view.charter.copies).min(nodes.len());
-        if proven < wanted {
-            return Err(Unready::FewCopies { node, proven, wanted });
+        let in_sync = 1 + view.shards[&node.shard()].backups.iter().filter(is_current).count();
+        let wanted = usize::from(view.cluster_config.copies).min(nodes.len());
+        if in_sync < wanted {
+            return Err(Unready::FewCopies { node, in_sync, wanted });
         }
     }
     let own = status.node.shard();

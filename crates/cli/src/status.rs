@@ -298,7 +298,7 @@ impl<'a> Account<'a> {
         }
     }
 
-    /// A dead voter keeps its seat until it is replaced, but a dead node leads and schedules nothing.
+    /// A dead voter keeps its slot until it is replaced, but a dead node leads and schedules nothing.
     fn roles(&self, node: NodeId, alive: bool) -> Vec<&'static str> {
         let roles = [
             ("leader", alive && self.leader == Some(node)),

@@ -48,9 +48,9 @@ fn create(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), 
     let settings = Settings {
         endpoints: claims.iter().map(|claim| claim.endpoint).collect(),
         share: Share::new(&args.size, nodes),
-        durability: args.charter.durability.unwrap_or_default(),
-        copies: args.charter.copies.unwrap_or(DEFAULT_COPIES).min(nodes.try_into().unwrap_or(u8::MAX)),
-        retention_s: args.charter.retention_s.unwrap_or(DEFAULT_RETENTION_S),
+        durability: args.cluster_config.durability.unwrap_or_default(),
+        copies: args.cluster_config.copies.unwrap_or(DEFAULT_COPIES).min(nodes.try_into().unwrap_or(u8::MAX)),
+        retention_s: args.cluster_config.retention_s.unwrap_or(DEFAULT_RETENTION_S),
         timeouts: args.timeouts,
         founded: false,
     };
@@ -73,7 +73,7 @@ fn create(dir: &Path, args: &Up, python: &Python) -> Result<(Cluster, Answers), 
 fn is_unused(cluster: &Cluster) -> bool {
     let witnesses: Vec<_> = cluster.nodes().filter(LocalNode::has_saved).collect();
     let answers = ask_local_nodes(cluster);
-    let traces = |it: &Counts| it.jobs + it.objects + it.tasks_started_where_made + it.tasks_started_for_others;
+    let traces = |it: &Counts| it.work_items + it.objects + it.tasks_started_where_made + it.tasks_started_for_others;
     witnesses.iter().all(|node| answers.get(&node.id).is_some_and(|status| traces(&status.counts) == 0))
 }
 
@@ -103,7 +103,7 @@ fn restart(mut cluster: Cluster, args: &Up, python: &Python) -> Result<(Cluster,
     start_and_wait(&cluster, python).map(|answers| (cluster, answers))
 }
 
-fn changed_flag(settings: &Settings, Up { nodes, size, charter, timeouts, .. }: &Up) -> Option<&'static str> {
+fn changed_flag(settings: &Settings, Up { nodes, size, cluster_config, timeouts, .. }: &Up) -> Option<&'static str> {
     fn differs<T: PartialEq>(asked: Option<T>, configured: T) -> bool {
         asked.is_some_and(|asked| asked != configured)
     }
@@ -114,9 +114,9 @@ fn changed_flag(settings: &Settings, Up { nodes, size, charter, timeouts, .. }: 
         ("gpus", differs(size.gpus, share.gpus)),
         ("resources", size.resources.iter().flatten().any(|(name, amount)| share.resources.get(name) != Some(amount))),
         ("store-bytes", differs(size.store_bytes, share.store_bytes)),
-        ("durability", differs(charter.durability, settings.durability)),
-        ("copies", differs(charter.copies.map(|n| usize::from(n).min(endpoints.len())), settings.copies.into())),
-        ("retention-s", differs(charter.retention_s, settings.retention_s)),
+        ("durability", differs(cluster_config.durability, settings.durability)),
+        ("copies", differs(cluster_config.copies.map(|n| usize::from(n).min(endpoints.len())), settings.copies.into())),
+        ("retention-s", differs(cluster_config.retention_s, settings.retention_s)),
         ("failure-timeout-s", differs(timeouts.failure_timeout_s.map(Some), settings.timeouts.failure_timeout_s)),
         ("longest-timeout-s", differs(timeouts.longest_timeout_s.map(Some), settings.timeouts.longest_timeout_s)),
     ];

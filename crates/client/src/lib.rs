@@ -1,16 +1,16 @@
 //! A driver's or a worker's side of a session. It blocks, and any number of threads may share it.
 //!
 //! The rules of what to send and what to wait for are [`upwell_session`]'s. `state` drives that state machine with
-//! sockets, under one lock. In `threads`, whichever of them is waiting reads the socket for all, and a background *keeper* sees
-//! to what nobody is waiting for, which includes finding a driver's shard again.
+//! sockets, under one lock. In `threads`, whichever of them is waiting reads the socket for all, and a background *IO
+//! thread* sees to what nobody is waiting for, which includes finding a driver's shard again.
 
-mod author;
 mod caller;
 mod error;
 mod inputs;
 mod long_wait;
 mod session;
 mod state;
+mod submitter;
 mod threads;
 mod transport;
 mod values;
@@ -18,7 +18,7 @@ mod worker;
 
 pub use caller::{Arrival, Caller};
 pub use error::{Ending, Error};
-pub use inputs::{Clock, InputFormats, OwnTape, Recorder, Site, Usage, stint};
+pub use inputs::{Clock, InputFormats, OwnInputLog, Recorder, Site, Usage, stint};
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::host::{Host, Plain};
 pub use transport::status::{Report, Viewing, command, inquire, local_status, observe, observe_local, status, survey};
@@ -29,7 +29,7 @@ pub use values::payload::{Incoming, Outcome, Outgoing};
 pub use values::recipe::Recipe;
 pub use worker::capturer::{Capturer, Holdings};
 pub use worker::gate::{Gate, Sealed};
-pub use worker::performer::Performer;
+pub use worker::task_context::TaskContext;
 pub use worker::{Inputs, Worker};
 pub use worker::{footprint, last_words, write_lease};
 

@@ -1,4 +1,5 @@
-//! Waits for a very long list, or gets it, in parts. A node serves a request in one turn, and is taken for dead if that is long.
+//! Waits for a very long list, or gets it, in parts. A node serves a request in one turn, and is taken for dead if that
+//! is long.
 
 use std::mem;
 use std::time::{Duration, Instant};
@@ -7,7 +8,7 @@ pub const PART_OBJECTS: usize = 1 << 17;
 /// Other programs' requests wait for each part. A step keeps to the longer ones, which old histories have.
 const DRIVERS_PART_OBJECTS: usize = 1 << 13;
 /// Between two looks at the whole list, its first part is waited for. This is how long, for each [`PART_OBJECTS`].
-const PATIENCE_PER_PART: Duration = Duration::from_millis(500);
+const TIMEOUT_PER_PART: Duration = Duration::from_millis(500);
 
 /// What is left of a timeout.
 pub struct Budget {
@@ -25,12 +26,13 @@ impl Budget {
         if self.counted_at.is_some() { DRIVERS_PART_OBJECTS } else { PART_OBJECTS }
     }
 
-    /// How long the next look at so many objects may wait, unless the time is up. `lapsed` is what the last one waited in vain.
-    fn patience(&mut self, objects: usize, lapsed: Duration) -> Option<Duration> {
+    /// How long the next look at so many objects may wait, unless the time is up. `lapsed` is what the last one waited
+    /// in vain.
+    fn max_wait(&mut self, objects: usize, lapsed: Duration) -> Option<Duration> {
         let parts = objects.div_ceil(PART_OBJECTS);
         let spent = self.counted_at.as_mut().map_or(lapsed, |at| mem::replace(at, Instant::now()).elapsed());
         self.left = self.left.map(|left| left.saturating_sub(spent));
-        Some((PATIENCE_PER_PART * parts as u32).min(self.left.unwrap_or(Duration::MAX))).filter(|it| !it.is_zero())
+        Some((TIMEOUT_PER_PART * parts as u32).min(self.left.unwrap_or(Duration::MAX))).filter(|it| !it.is_zero())
     }
 }
 
@@ -42,11 +44,11 @@ pub fn get_in_parts<T, V, E>(
     mut get: impl FnMut(&[T], Duration) -> Result<Option<Vec<V>>, E>,
 ) -> Result<Option<Vec<V>>, E> {
     let mut parts: Vec<_> = objects.chunks(budget.part_objects()).map(|part| (part, None)).collect();
-    let (mut patience, mut lacking) = (Duration::ZERO, objects.len());
+    let (mut max_wait, mut lacking) = (Duration::ZERO, objects.len());
     loop {
         let mut lapsed = Duration::ZERO;
         for (part, got) in parts.iter_mut().filter(|(_, got)| got.is_none()) {
-            let timeout = mem::take(&mut patience);
+            let timeout = mem::take(&mut max_wait);
             match get(part, timeout)? {
                 Some(mut values) => match values.iter().position(&is_error) {
                     Some(error) => return Ok(Some(vec![values.swap_remove(error)])),
@@ -54,7 +56,7 @@ pub fn get_in_parts<T, V, E>(
                         (*got, lacking) = (Some(values), lacking - part.len());
                         // A driver does not look at the rest for as long as its parts keep coming.
                         if budget.counted_at.is_some() && !timeout.is_zero() {
-                            patience = budget.patience(lacking, lapsed).unwrap_or_default();
+                            max_wait = budget.max_wait(lacking, lapsed).unwrap_or_default();
                         }
                     }
                 },
@@ -65,8 +67,8 @@ pub fn get_in_parts<T, V, E>(
             return Ok(Some(parts.into_iter().filter_map(|(_, got)| got).flatten().collect()));
         }
         let pending = parts.iter().filter(|(_, got)| got.is_none()).count() * budget.part_objects();
-        let Some(next) = budget.patience(pending, lapsed) else { return Ok(None) };
-        patience = next;
+        let Some(next) = budget.max_wait(pending, lapsed) else { return Ok(None) };
+        max_wait = next;
     }
 }
 
@@ -79,12 +81,12 @@ pub fn wait_in_parts<T: Copy, E>(
 ) -> Result<Vec<u32>, E> {
     let needs_all = count >= objects.len() && budget.left.is_none();
     let (mut is_ready, mut lacking) = (vec![false; objects.len()], count.min(objects.len()));
-    let mut patience = Duration::ZERO;
+    let mut max_wait = Duration::ZERO;
     loop {
         let pending: Vec<_> = (0..objects.len()).filter(|index| !is_ready[*index]).collect();
         let mut lapsed = Duration::ZERO;
         for part in pending.chunks(budget.part_objects()) {
-            let (wanted, timeout) = (lacking.min(part.len()), mem::take(&mut patience));
+            let (wanted, timeout) = (lacking.min(part.len()), mem::take(&mut max_wait));
             if wanted == 0 {
                 break;
             }
@@ -96,10 +98,10 @@ pub fn wait_in_parts<T: Copy, E>(
             lacking -= ready.len();
             ready.into_iter().for_each(|index| is_ready[part[index as usize]] = true);
         }
-        let Some(next) = budget.patience(pending.len(), lapsed).filter(|_| lacking > 0) else {
+        let Some(next) = budget.max_wait(pending.len(), lapsed).filter(|_| lacking > 0) else {
             return Ok((0..).zip(is_ready).filter_map(|(index, is_ready)| is_ready.then_some(index)).collect());
         };
-        patience = next;
+        max_wait = next;
     }
 }
 

@@ -21,14 +21,14 @@ use upwell_session::{
     self as session, Answer, Confirmation, Context, Get, Got, Made, Purpose, Question, Role, Urgency, Wait,
 };
 
-use crate::author::Author;
 use crate::long_wait::{Budget, PART_OBJECTS, get_in_parts, wait_in_parts};
 use crate::state::State;
+use crate::submitter::Submitter;
 use crate::threads::alarm::Bell;
 use crate::threads::context::{self, Contexts};
 use crate::threads::exchange::Exchange;
 use crate::threads::fork::Birthplace;
-use crate::threads::keeper;
+use crate::threads::io_thread;
 use crate::threads::waiters::Want;
 use crate::transport::connection::{Welcome, breach};
 use crate::transport::dial;
@@ -50,9 +50,9 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each request is made for the calling thread's step, or else for the actor's running step, or else on the lease.
 /// Objects are passed by ID, and the caller keeps its refs to them until the call returns.
 pub struct Session {
-    pub(crate) author: Author,
+    pub(crate) submitter: Submitter,
     pub(crate) lease: Arc<Lease>,
-    pub(crate) keeper: Mutex<Option<thread::JoinHandle<()>>>,
+    pub(crate) io_thread: Mutex<Option<thread::JoinHandle<()>>>,
     /// Shards that are known to be this cluster's.
     shards: Mutex<BTreeSet<ShardId>>,
     /// The state's, so that a read need not lock that again.
@@ -74,18 +74,18 @@ impl Session {
         let state = State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?);
         let has_unshown_warning = state.has_unshown_warning.clone();
         let exchange = Exchange::new(state, alarm, birthplace);
-        let keeper = Mutex::new(Some(keeper::spawn(exchange.clone(), roaming)?));
-        let author = Author { exchange, contexts: Contexts::new(), caller: caller.into(), role, saves };
-        Ok(Session { author, lease, keeper, shards: Mutex::new([caller.shard].into()), has_unshown_warning })
+        let io_thread = Mutex::new(Some(io_thread::spawn(exchange.clone(), roaming)?));
+        let submitter = Submitter { exchange, contexts: Contexts::new(), caller: caller.into(), role, saves };
+        Ok(Session { submitter, lease, io_thread, shards: Mutex::new([caller.shard].into()), has_unshown_warning })
     }
 
     pub fn caller(&self) -> CallerId {
-        *self.author.caller.lock()
+        *self.submitter.caller.lock()
     }
 
     /// The node that the process is attached to, or was last.
     pub fn node(&self) -> Result<NodeId, Error> {
-        Ok(self.author.exchange.lock()?.node)
+        Ok(self.submitter.exchange.lock()?.node)
     }
 
     pub fn id_of(&self, object: &Ref) -> Result<ObjectId, Error> {
@@ -103,21 +103,22 @@ impl Session {
         self.submit_about(host, recipe, args, needs, None)
     }
 
-    /// With the `subject` of its [call site](upwell_protocol::session::CallSite). A task is given one if it may call actors.
+    /// With the `match_key` of its [call site](upwell_protocol::session::CallSite). A task is given one if it may call
+    /// actors.
     pub fn submit_about(
         &self,
         host: &impl Host,
         recipe: &Recipe,
         args: &Outgoing,
         needs: &[ObjectId],
-        subject: Option<u16>,
+        match_key: Option<u16>,
     ) -> Result<Vec<Ref>, Error> {
         if let Some(target) = &recipe.target {
             self.id_of(target)?;
         }
         require(recipe.returns <= MAX_RETURNS, Invalid::ResultCount(recipe.returns as usize))?;
         let is_large = args.size_bytes() > INLINE_LIMIT_BYTES;
-        let digest = self.author.digest(host, args);
+        let digest = self.submitter.digest(host, args);
         let is_set_aside = self.pace(host, if is_large { ARGS_ELSEWHERE.len() } else { args.size_bytes() })?;
         let purpose = is_large.then_some(Purpose::Argument).or(is_set_aside.then_some(Purpose::Backlog));
         // Handles stay with the spec, where a history can let go of them.
@@ -133,19 +134,19 @@ impl Session {
             None => (args.to_bytes(), args.distinct_refs()),
         };
         let digest = recipe.digest(digest, needs);
-        let site = (self.author.role == Role::Worker).then(|| recipe.site(|it| host.stack(it), subject)).flatten();
+        let site = (self.submitter.role == Role::Worker).then(|| recipe.site(|it| host.stack(it), match_key)).flatten();
         let making = self.lease.begin_making();
-        let made = self.author.make(host, Purpose::Shown, Vec::new(), |id, program| {
+        let made = self.submitter.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };
             spec.needs.extend(elsewhere.as_ref().map(Ref::id));
             Op::Submit { spec: Arc::new(spec), digest, site }
         })?;
         let refs = recipe.creates(made.id).map(|id| self.own(&made, id)).collect();
         drop(making);
-        self.author.settle(host, made)?;
-        match elsewhere.filter(|_| made.needs_save && self.author.contexts.get().open_batches == 0) {
+        self.submitter.settle(host, made)?;
+        match elsewhere.filter(|_| made.needs_save && self.submitter.contexts.get().open_batches == 0) {
             Some(args) => {
-                let refusal = self.author.exchange.lock()?.session.refusal_of(args.id().task);
+                let refusal = self.submitter.exchange.lock()?.session.refusal_of(args.id().task);
                 refusal.map_or(Ok(refs), |failure| Err(Error::Refused(failure)))
             }
             None => Ok(refs),
@@ -154,17 +155,17 @@ impl Session {
 
     /// Returns whether the arguments are to be kept out of the node's memory.
     fn pace(&self, host: &impl Host, args_bytes: usize) -> Result<bool, Error> {
-        let mut state = self.author.exchange.open()?;
+        let mut state = self.submitter.exchange.open()?;
         if let Some(op) = state.session.pace(args_bytes) {
             drop(state);
             self.ask(host, op)?;
-            state = self.author.exchange.open()?;
+            state = self.submitter.exchange.open()?;
         }
         Ok(state.session.should_set_aside(args_bytes))
     }
 
     pub fn put(&self, host: &impl Host, payload: &Outgoing) -> Result<Ref, Error> {
-        let object = self.put_as(host, Purpose::Shown, payload, self.author.digest(host, payload))?;
+        let object = self.put_as(host, Purpose::Shown, payload, self.submitter.digest(host, payload))?;
         object.note_contents(payload.refs.iter().copied());
         Ok(object)
     }
@@ -177,24 +178,24 @@ impl Session {
     fn put_as(&self, host: &impl Host, purpose: Purpose, payload: &Outgoing, digest: Digest) -> Result<Ref, Error> {
         let mut blobs = Vec::new();
         let inline_limit_bytes = if purpose == Purpose::Backlog { 0 } else { INLINE_LIMIT_BYTES };
-        let value = self.author.stage_within(inline_limit_bytes, host, payload, || digest, &mut blobs)?;
+        let value = self.submitter.stage_within(inline_limit_bytes, host, payload, || digest, &mut blobs)?;
         let (is_code, is_large) = (purpose == Purpose::Code, value.blob().is_some());
         let making = self.lease.begin_making();
         let made =
-            self.author.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest, kind: purpose.into() })?;
+            self.submitter.make(host, purpose, blobs, |id, _| Op::Put { id, value, digest, kind: purpose.into() })?;
         let object = self.own(&made, made.id.result(0));
         drop(making);
         // It may be refused, and must then not be remembered as stored.
-        if is_code && is_large && self.author.saves {
-            self.author.confirm(host, Some(Confirmation::acceptance(made)))?;
+        if is_code && is_large && self.submitter.saves {
+            self.submitter.confirm(host, Some(Confirmation::acceptance(made)))?;
         }
         // It has passed the gate unconfirmed, and its checkpoint must know whether there was room for it.
         if purpose == Purpose::Shown && !made.needs_save && context::is_checkpointing() {
             self.wait(host, &[object.id()], 1, None)?;
-            let refusal = self.author.exchange.lock()?.session.refusal_of(made.id);
+            let refusal = self.submitter.exchange.lock()?.session.refusal_of(made.id);
             return refusal.map_or(Ok(object), |failure| Err(Error::Refused(failure)));
         }
-        self.author.settle(host, made).map(|()| object)
+        self.submitter.settle(host, made).map(|()| object)
     }
 
     /// Whoever made an object holds it already.
@@ -202,43 +203,44 @@ impl Session {
         if made.step.is_none() {
             return self.lease.take(id).0;
         }
-        if self.author.contexts.get().step.is_some() {
+        if self.submitter.contexts.get().step.is_some() {
             return self.lease.share(id);
         }
         // A thread that a step started may outlive it.
         let (object, is_new) = self.lease.take(id);
-        if is_new && let Ok(mut state) = self.author.exchange.open() {
+        if is_new && let Ok(mut state) = self.submitter.exchange.open() {
             state.speak().queue(None, Op::Hold(vec![id]));
         }
         object
     }
 
-    /// From now on this driver's or script's submissions and puts are provisional, and so are those of all its jobs.
+    /// From now on this driver's or script's submissions and puts are provisional, and so are those of all its work
+    /// items.
     pub fn run_ahead(&self) -> Result<(), Error> {
-        self.author.exchange.open()?.session.run_ahead(self.author.contexts.get());
+        self.submitter.exchange.open()?.session.run_ahead(self.submitter.contexts.get());
         Ok(())
     }
 
     /// Tells watchers what this driver's program is called.
     pub fn name_program(&self, name: String) -> Result<(), Error> {
-        self.author.exchange.open()?.speak().name_program(name);
+        self.submitter.exchange.open()?.speak().name_program(name);
         Ok(())
     }
 
     /// Whether the calling thread's program runs ahead.
     pub fn runs_ahead(&self) -> Result<bool, Error> {
-        Ok(self.author.exchange.lock()?.session.program_for(self.author.contexts.get()).runs_ahead)
+        Ok(self.submitter.exchange.lock()?.session.program_for(self.submitter.contexts.get()).runs_ahead)
     }
 
     /// Until the matching [`Session::end_batch`], this thread's submissions and puts do not wait for their save.
     pub fn begin_batch(&self) {
-        self.author.contexts.change(Context::begin_batch);
+        self.submitter.contexts.change(Context::begin_batch);
     }
 
     pub fn end_batch(&self, host: &impl Host) -> Result<(), Error> {
-        match self.author.contexts.change(Context::end_batch) {
-            None => self.author.exchange.lock().map(|mut state| state.flush()),
-            owed => self.author.confirm(host, owed),
+        match self.submitter.contexts.change(Context::end_batch) {
+            None => self.submitter.exchange.lock().map(|mut state| state.flush()),
+            owed => self.submitter.confirm(host, owed),
         }
     }
 
@@ -278,9 +280,13 @@ impl Session {
             let get = |part: &[ObjectId], timeout| self.fetch(host, part, Some(timeout));
             return get_in_parts(objects, self.budget(timeout), |it: &Delivery| it.is_error, get);
         }
-        let state = self.author.exchange.open()?;
+        let state = self.submitter.exchange.open()?;
         Ok(
-            match self.author.exchange.drive(host, state, Get::new(self.author.contexts.get(), objects, timeout))?? {
+            match self.submitter.exchange.drive(
+                host,
+                state,
+                Get::new(self.submitter.contexts.get(), objects, timeout),
+            )?? {
                 Got::All(deliveries) => Some(deliveries),
                 Got::Error(_, delivery) => Some(vec![delivery]),
                 Got::TimedOut => None,
@@ -289,7 +295,7 @@ impl Session {
     }
 
     fn budget(&self, timeout: Option<Duration>) -> Budget {
-        Budget::new(timeout, self.author.role != Role::Worker)
+        Budget::new(timeout, self.submitter.role != Role::Worker)
     }
 
     fn fetch_one(&self, host: &impl Host, object: ObjectId) -> Result<Delivery, Error> {
@@ -310,9 +316,9 @@ impl Session {
                 self.wait(host, part, count, timeout)
             });
         }
-        let (mut state, context) = (self.author.exchange.open()?, self.author.contexts.get());
+        let (mut state, context) = (self.submitter.exchange.open()?, self.submitter.contexts.get());
         let wait = Wait::new(state.now(), &mut state.session, context, objects, count, timeout, false);
-        Ok(self.author.exchange.drive(host, state, wait)??)
+        Ok(self.submitter.exchange.drive(host, state, wait)??)
     }
 
     pub fn describe(&self, host: &impl Host) -> Result<Vec<NodeReport>, Error> {
@@ -361,10 +367,10 @@ impl Session {
     }
 
     pub(crate) fn ask(&self, host: &impl Host, op: Op) -> Result<Option<Answer>, Error> {
-        let mut state = self.author.exchange.open()?;
-        let step = state.session.within(self.author.contexts.get());
+        let mut state = self.submitter.exchange.open()?;
+        let step = state.session.within(self.submitter.contexts.get());
         let question = Question::new(state.now(), &mut state.session, step, op);
-        Ok(self.author.exchange.drive(host, state, question)??)
+        Ok(self.submitter.exchange.drive(host, state, question)??)
     }
 
     /// A named actor, and its name's handle.
@@ -379,7 +385,7 @@ impl Session {
 
     /// Whatever `act` asks enters no history, so a replay need not ask it.
     pub fn outside_history<T>(&self, act: impl FnOnce() -> T) -> T {
-        let (contexts, no_step) = (&self.author.contexts, ObjectId::from_bytes([0; ObjectId::BYTES]).task);
+        let (contexts, no_step) = (&self.submitter.contexts, ObjectId::from_bytes([0; ObjectId::BYTES]).task);
         let context = contexts.get();
         contexts.set(upwell_session::Context { step: Some(no_step), ..Default::default() });
         let outcome = act();
@@ -414,8 +420,8 @@ impl Session {
     }
 
     fn hold_all(&self, objects: &[ObjectId], from_outside: bool) -> Result<Vec<Ref>, Error> {
-        let mut state = self.author.exchange.open()?;
-        let step = state.session.within(self.author.contexts.get());
+        let mut state = self.submitter.exchange.open()?;
+        let step = state.session.within(self.submitter.contexts.get());
         let mut unheld = Vec::new();
         let take = |id: &ObjectId| {
             let (object, is_new) =
@@ -438,39 +444,39 @@ impl Session {
 
     /// Call before a fork. The child is to keep this, and the parent is to drop it.
     pub fn lend_to_child(&self) -> Result<Option<Bequest>, Error> {
-        let memory = self.author.exchange.lock()?.memory();
+        let memory = self.submitter.exchange.lock()?.memory();
         Ok(memory.map(|memory| memory.lend_to_child()).transpose()?.flatten())
     }
 
     /// Makes an ID safe to write down: once this returns, the object is saved, and is kept for the retention period.
     pub fn pin(&self, host: &impl Host, object: ObjectId) -> Result<(), Error> {
-        let confirmation = self.author.exchange.open()?.speak().pin(self.author.contexts.get(), object);
-        self.author.confirm(host, confirmation)
+        let confirmation = self.submitter.exchange.open()?.speak().pin(self.submitter.contexts.get(), object);
+        self.submitter.confirm(host, confirmation)
     }
 
     /// Waits until all that this process has sent is as safe as a submission that has returned.
     pub fn flush(&self, host: &impl Host) -> Result<(), Error> {
-        let number = self.author.exchange.open()?.speak().ask_for_save();
-        self.author.exchange.wait(host, Want::Heard(session::Want::Mirrored(number)), None).map(drop)
+        let number = self.submitter.exchange.open()?.speak().ask_for_save();
+        self.submitter.exchange.wait(host, Want::Heard(session::Want::Replicated(number)), None).map(drop)
     }
 
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
-        self.author.exchange.open()?.speak().tell(None, Op::Notify { driver, notice });
+        self.submitter.exchange.open()?.speak().tell(None, Op::Notify { driver, notice });
         Ok(())
     }
 
     /// The warning is saved no later than anything that this process sends after it.
     pub fn warn_once(&self, driver: CallerId, warning: Warning) -> Result<(), Error> {
-        self.author.exchange.open()?.speak().tell(None, Op::Warn { driver, warning });
+        self.submitter.exchange.open()?.speak().tell(None, Op::Warn { driver, warning });
         Ok(())
     }
 
     /// Waits for notices. Those that came before the session ended are returned before the error.
     pub fn next_notices(&self, host: &impl Host) -> Result<Vec<Notice>, Error> {
-        let state = self.author.exchange.lock()?;
+        let state = self.submitter.exchange.lock()?;
         self.has_unshown_warning.fetch_and(state.session.is_met(session::Want::Notice), Relaxed);
         drop(state);
-        Ok(self.author.exchange.wait(host, Want::Notice, None)?.session.take_notices())
+        Ok(self.submitter.exchange.wait(host, Want::Notice, None)?.session.take_notices())
     }
 
     /// Call before handing a result to the user, who should first see any warning that came ahead of it.
@@ -486,7 +492,7 @@ impl Session {
 
     /// Gives what is pending a little time to be saved, and says goodbye. Blocked calls fail.
     pub fn close(&self) {
-        let exchange = &self.author.exchange;
+        let exchange = &self.submitter.exchange;
         let Ok(mut state) = exchange.open() else { return };
         let deadline = Some(Instant::now() + CLOSE_TIMEOUT);
         state.queue_chores();

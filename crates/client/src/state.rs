@@ -33,8 +33,8 @@ const COALESCE_BYTES: usize = 32 << 10;
 const BACKLOG_BYTES: usize = 4 << 20;
 /// How long a thread may stay awake for an answer. That covers a save on a quick disk.
 const SPIN_WINDOW: Duration = Duration::from_millis(1);
-/// How often the keeper looks in on a driver that is busy.
-pub const KEEPER_TICK: Duration = Duration::from_millis(20);
+/// How often the IO thread looks in on a driver that is busy.
+pub const IO_THREAD_TICK: Duration = Duration::from_millis(20);
 
 pub type Machine = session::Session<Inputs>;
 
@@ -65,10 +65,10 @@ pub struct State {
     pub allocations: Map<BlobId, Allocation>,
     /// A worker's blobs that have been given room, and are in no request that has been sent.
     pub staged: Vec<BlobId>,
-    /// Some thread has used the session since the keeper last looked.
+    /// Some thread has used the session since the IO thread last looked.
     pub is_busy: bool,
-    /// The keeper will look again by this time.
-    pub keeper_due: Option<Time>,
+    /// The IO thread will look again by this time.
+    pub io_thread_due: Option<Time>,
     pub spinner: Spinner,
     burst: Burst,
     origin: (Instant, Time),
@@ -95,7 +95,7 @@ impl State {
             allocations: Map::default(),
             staged: Vec::new(),
             is_busy: false,
-            keeper_due: None,
+            io_thread_due: None,
             spinner: Spinner::new(SPIN_WINDOW),
             burst: Burst::new(Instant::now()),
             origin: (Instant::now(), Time(0)),
@@ -135,7 +135,7 @@ impl State {
         }
     }
 
-    /// Queues the releases and the returned loans that destructors have left.
+    /// Queues the releases and the returned pins that destructors have left.
     pub fn queue_chores(&mut self) {
         if let Some(Connection { outbox, memory: Some(memory), .. }) = &mut self.connection {
             memory.returns().into_iter().for_each(|blob| outbox.push(&ClientFrame::Return(blob)));
@@ -187,7 +187,7 @@ impl State {
         (self.node, self.connection) = (connection.welcome.node, Some(connection));
         // This may be another machine, with another clock.
         (self.origin, self.burst) = ((Instant::now(), self.gated_at), Burst::new(Instant::now()));
-        (self.pool, self.keeper_due) = (self.pool.restored(), None);
+        (self.pool, self.io_thread_due) = (self.pool.restored(), None);
         self.staged.clear();
         self.wake_everyone();
         Ok(())
@@ -196,7 +196,7 @@ impl State {
     pub fn note_use(&mut self) {
         if !self.is_busy && self.session.role != Role::Worker {
             self.is_busy = true;
-            self.alarm.ring_within(KEEPER_TICK);
+            self.alarm.ring_within(IO_THREAD_TICK);
         }
     }
 
@@ -211,9 +211,9 @@ impl State {
                 Output::Read if self.waiters.has_leader() => {}
                 Output::Read => self.read(),
                 Output::Interrupt(step) => self.pool.on_cancel.iter().for_each(|listener| listener(step)),
-                Output::OfferDormancy(read) => {
+                Output::OfferEviction(read) => {
                     if self.pool.footprint.as_ref().is_some_and(Footprint::is_unchanged) {
-                        self.session.tell(None, Op::AcceptDormancy(read));
+                        self.session.tell(None, Op::AcceptEviction(read));
                     }
                 }
                 Output::Carrier { value, actors } => self.lease.note_unread(value, &actors),
@@ -225,8 +225,8 @@ impl State {
             self.session.bypass_gate(false);
             self.wake_satisfied();
         }
-        if let Some(at) = self.session.deadline().filter(|at| self.keeper_due.is_none_or(|due| *at < due)) {
-            self.keeper_due = Some(at);
+        if let Some(at) = self.session.deadline().filter(|at| self.io_thread_due.is_none_or(|due| *at < due)) {
+            self.io_thread_due = Some(at);
             self.alarm.ring_within(at - self.now());
         }
     }
@@ -244,7 +244,7 @@ impl State {
         outbox.push(&ClientFrame::Request(request));
     }
 
-    /// Writes what the socket will take, and leaves the rest to the keeper.
+    /// Writes what the socket will take, and leaves the rest to the IO thread.
     fn write(&mut self, urgency: Urgency) {
         match urgency {
             Urgency::Soon if self.burst.add(Instant::now()) && self.unwritten_bytes() < COALESCE_BYTES => {}
@@ -344,9 +344,9 @@ impl State {
     /// Finds the socket a reader, if it has none and anyone is waiting.
     pub fn hand_over(&self) {
         if !self.waiters.has_leader()
-            && let Some(heir) = self.waiters.iter().find(|waiter| self.may_lead(waiter.want))
+            && let Some(successor) = self.waiters.iter().find(|waiter| self.may_lead(waiter.want))
         {
-            self.waiters.wake(heir);
+            self.waiters.wake(successor);
         }
     }
 

@@ -12,7 +12,7 @@ use upwell_protocol::{Durability, session::Op};
 fn a_forked_child_neither_uses_nor_ends_its_parents_session() {
     let node = Node::alone(Place::SameMachine, Durability::None);
     let address = upwell_link::Address::Local(node.socket.clone());
-    let (session, mut wire) = node.attach(|| Session::driver(&Plain, &address, PATIENCE).unwrap());
+    let (session, mut wire) = node.attach(|| Session::driver(&Plain, &address, TIMEOUT).unwrap());
     let held = call(&session, b"").unwrap();
     wire.request();
 

@@ -2,32 +2,32 @@
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::coordination::{Ancestry, Body, ClusterId, Message, Position, Request, Rival};
+use upwell_protocol::coordination::{Body, ClusterId, Message, Position, RecoveryHistory, Request, Rival};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
-    Awaited, Charter, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Slowness, Time,
-    Timeouts, Vacancy, View, earliest,
+    Awaited, ClusterConfig, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Slowness,
+    Time, Timeouts, Vacancy, View, earliest,
 };
 
-use crate::ancestry::{self, Kinship};
 use crate::clock::Clock;
+use crate::cluster_state::ClusterState;
 use crate::courier::Courier;
 use crate::disk::{Caveats, Record};
 use crate::genesis::{GENESIS, genesis};
 use crate::joining::Joining;
 use crate::leader::Leader;
-use crate::ledger::Ledger;
-use crate::office::Office;
 use crate::outbox::{Event, Outbox};
 use crate::petitions::Petitions;
 use crate::probation::Probation;
 use crate::random::Random;
 use crate::recovery::Recovery;
+use crate::recovery_history::{self, Kinship};
 use crate::relay::Relay;
+use crate::role::Role;
 use crate::topology;
 use crate::watch::Watch;
 
-enum Life {
+enum Membership {
     Joining(Box<Joining>),
     Member(Watch),
     /// It has met a rival. It starts again once that is on its disk.
@@ -42,9 +42,9 @@ pub struct Coordinator {
     clock: Clock,
     random: Random,
     outbox: Outbox,
-    ledger: Ledger,
-    life: Life,
-    office: Office,
+    cluster_state: ClusterState,
+    membership: Membership,
+    role: Role,
     /// The position that the parts above were last brought into line with.
     aligned: Position,
     view: Option<Arc<View>>,
@@ -60,10 +60,10 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Founds a cluster if given a charter, unless there are `files`, however damaged.
+    /// Founds a cluster if given a cluster config, unless there are `files`, however damaged.
     pub fn new(
         info: NodeInfo,
-        found: Option<Charter>,
+        found: Option<ClusterConfig>,
         contacts: Vec<SocketAddr>,
         files: Files,
         timeouts: Timeouts,
@@ -75,27 +75,33 @@ impl Coordinator {
         let record = Record::read(&files);
         let mut outbox = Outbox::new(me.address, record.as_ref());
         let remembered = record.as_ref().map(|record| record.contacts.clone()).unwrap_or_default();
-        let ledger = match record {
-            Some(record) => Ledger::recall(me, record),
-            None if files.is_empty() => Ledger::new(me, found.map(|charter| genesis(me, charter, &mut random))),
+        let cluster_state = match record {
+            Some(record) => ClusterState::recall(me, record),
+            None if files.is_empty() => {
+                ClusterState::new(me, found.map(|cluster_config| genesis(me, cluster_config, &mut random)))
+            }
             None => {
                 outbox.log(LogEvent::RecordUnreadable);
-                Ledger::new(me, None)
+                ClusterState::new(me, None)
             }
         };
-        if let Some(state) = ledger.state() {
+        if let Some(state) = cluster_state.state() {
             outbox.stamp_with(state);
         }
-        ledger.rivals().standing().into_iter().for_each(|it| outbox.log(LogEvent::Awaits(Awaited::Rival(it.node))));
+        cluster_state
+            .rivals()
+            .standing()
+            .into_iter()
+            .for_each(|it| outbox.log(LogEvent::Awaits(Awaited::Rival(it.node))));
         let mut coordinator = Coordinator {
-            life: Life::Joining(Box::new(Joining::new(info.clone(), contacts, remembered))),
+            membership: Membership::Joining(Box::new(Joining::new(info.clone(), contacts, remembered))),
             info,
             timeouts,
             clock: Clock::new(now),
             random,
             outbox,
-            ledger,
-            office: Office::new(timeouts),
+            cluster_state,
+            role: Role::new(timeouts),
             aligned: Position::default(),
             view: None,
             logged_leader: None,
@@ -110,9 +116,9 @@ impl Coordinator {
         coordinator
     }
 
-    /// For a node that knows its file to have all that these lives had.
-    pub fn heir_of(mut self, lives: &[Incarnation]) -> Self {
-        self.office.lives.extend(lives);
+    /// For a node that knows its file to have all that these incarnations had.
+    pub fn successor_of(mut self, incarnations: &[Incarnation]) -> Self {
+        self.role.incarnations.extend(incarnations);
         self
     }
 
@@ -134,11 +140,10 @@ impl Coordinator {
     pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
         let now = self.stir(now);
         let Some(peer) = self.member_at(address) else { return };
-        self.office.handle_gone(now, peer);
+        self.role.handle_gone(now, peer);
         // Any number of nodes may have been talking to the dead one, but its neighbours were for certain.
-        let is_watched = matches!(&self.life, Life::Member(watch) if watch.includes(peer));
-        if (is_watched || self.office.leader.is_some()) && self.view.is_some() && self.courier.may_report(now, address)
-        {
+        let is_watched = matches!(&self.membership, Membership::Member(watch) if watch.includes(peer));
+        if (is_watched || self.role.leader.is_some()) && self.view.is_some() && self.courier.may_report(now, address) {
             self.request(now, Request::Suspect(peer));
         }
     }
@@ -146,8 +151,8 @@ impl Coordinator {
     /// As good as an answer to a ping.
     pub fn handle_busy(&mut self, now: Time, peer: Peer) {
         let now = self.stir(now);
-        if let Some(leader) = &mut self.office.leader {
-            leader.handle_pong(now, peer, &mut self.office.delays);
+        if let Some(leader) = &mut self.role.leader {
+            leader.handle_pong(now, peer, &mut self.role.delays);
         }
     }
 
@@ -168,7 +173,7 @@ impl Coordinator {
     pub fn propose(&mut self, now: Time, change: ShardChange) {
         let now = self.stir(now);
         if let (ShardChange::Demote { copy, .. }, Some(view)) = (&change, &self.view)
-            && !self.office.demotions.allow(now, view, *copy)
+            && !self.role.demotions.allow(now, view, *copy)
         {
             return;
         }
@@ -220,10 +225,10 @@ impl Coordinator {
     /// Gives an operator's word to go on in spite of a doubt or a rival. It must be repeated, and needs no view.
     pub fn resume(&mut self, now: Time) {
         self.stir(now);
-        while let Some(rival) = self.ledger.rivals().standing().filter(|_| !self.is_over()) {
-            self.ledger.note_rival(Rival { is_overruled: true, ..rival }, &mut self.outbox);
+        while let Some(rival) = self.cluster_state.rivals().standing().filter(|_| !self.is_over()) {
+            self.cluster_state.note_rival(Rival { is_overruled: true, ..rival }, &mut self.outbox);
         }
-        self.office.recovery.iter_mut().for_each(Recovery::vouch);
+        self.role.recovery.iter_mut().for_each(Recovery::vouch);
         self.tell_voters(Body::Resume);
     }
 
@@ -236,7 +241,7 @@ impl Coordinator {
         self.work(now);
         let first = events.len();
         self.outbox.drain_into(events);
-        if self.office.recovery.as_ref().is_some_and(|recovery| recovery.needs_relay()) {
+        if self.role.recovery.as_ref().is_some_and(|recovery| recovery.needs_relay()) {
             events.extend(self.relay.copies(now, self.info.peer, &events[first..]));
         }
         self.due = self.next_timer();
@@ -253,7 +258,7 @@ impl Coordinator {
 
     /// When a neighbour last said that it hears this node, if it has any.
     pub fn heard_at(&self) -> Option<Time> {
-        if let Life::Member(watch) = &self.life { watch.heard_at() } else { None }
+        if let Membership::Member(watch) = &self.membership { watch.heard_at() } else { None }
     }
 
     /// A voter names the leader that it follows now, and any other node the one that made the latest view.
@@ -266,12 +271,12 @@ impl Coordinator {
     }
 
     pub fn awaited(&self) -> Option<Awaited> {
-        match (&self.life, self.ledger.rivals().standing()) {
+        match (&self.membership, self.cluster_state.rivals().standing()) {
             (_, Some(rival)) => Some(Awaited::Rival(rival.node)),
-            (Life::Joining(joining), _) if joining.contacts().is_empty() && self.cluster().is_none() => {
+            (Membership::Joining(joining), _) if joining.contacts().is_empty() && self.cluster().is_none() => {
                 Some(Awaited::Cluster)
             }
-            _ => self.office.recovery.as_ref()?.awaited.clone(),
+            _ => self.role.recovery.as_ref()?.awaited.clone(),
         }
     }
 
@@ -280,111 +285,117 @@ impl Coordinator {
     }
 
     fn is_over(&self) -> bool {
-        matches!(self.life, Life::Stopping | Life::Expelled)
+        matches!(self.membership, Membership::Stopping | Membership::Expelled)
     }
 
     fn tell_voters(&mut self, body: Body) {
-        let voters = match (self.ledger.state(), &self.life) {
-            (Some(state), _) => state.council.seats.iter().map(|seat| seat.address).collect(),
-            (None, Life::Joining(joining)) => joining.contacts().to_vec(),
+        let voters = match (self.cluster_state.state(), &self.membership) {
+            (Some(state), _) => state.raft_group.voter_slots.iter().map(|voter_slot| voter_slot.address).collect(),
+            (None, Membership::Joining(joining)) => joining.contacts().to_vec(),
             (None, _) => Vec::new(),
         };
         voters.into_iter().for_each(|voter| self.outbox.send(voter, body.clone()));
     }
 
     fn is_founding(&self) -> bool {
-        self.ledger.position().version == GENESIS && self.office.is_seated()
+        self.cluster_state.position().version == GENESIS && self.role.has_voter_slot()
     }
 
     /// With those that this node, if it leads, is about to admit.
     fn members(&self) -> usize {
-        let joining = self.office.leader.as_ref().map_or(0, Leader::joining);
-        joining + self.ledger.state().map_or(0, |state| state.roll.len())
+        let joining = self.role.leader.as_ref().map_or(0, Leader::joining);
+        joining + self.cluster_state.state().map_or(0, |state| state.roll.len())
     }
 
     fn member_at(&self, address: SocketAddr) -> Option<Peer> {
-        let mut peers = self.ledger.state()?.view.living_nodes().map(|info| info.peer);
+        let mut peers = self.cluster_state.state()?.view.living_nodes().map(|info| info.peer);
         peers.find(|peer| peer.address == address && *peer != self.info.peer)
     }
 
     fn leader_peer(&self) -> Option<Peer> {
-        self.office.leader_peer(self.info.peer, &self.ledger)
+        self.role.leader_peer(self.info.peer, &self.cluster_state)
     }
 
     fn receive(&mut self, now: Time, from: Peer, message: Message, is_relayed: bool) {
         let Message { cluster, last_recovery, position, body } = message;
-        let mine = self.ledger.position();
+        let mine = self.cluster_state.position();
         if cluster.is_some()
             && last_recovery != self.outbox.last_recovery()
-            && let Some(ancestry) = self.ledger.ancestry()
+            && let Some(recovery_history) = self.cluster_state.recovery_history()
         {
-            if let Body::Ancestry(theirs) = body {
-                return self.handle_ancestry(from, position, ancestry, theirs);
+            if let Body::RecoveryHistory(theirs) = body {
+                return self.handle_recovery_history(from, position, recovery_history, theirs);
             }
-            self.outbox.send(from.address, Body::Ancestry(ancestry));
+            self.outbox.send(from.address, Body::RecoveryHistory(recovery_history));
             // These mean something only within one history, and are repeated.
             if matches!(body, Body::Referral { .. } | Body::Join { .. } | Body::Request { .. }) {
-                return self.ledger.note_position(from.address, position);
+                return self.cluster_state.note_position(from.address, position);
             }
         }
         let is_own_history = last_recovery == self.outbox.last_recovery();
-        match (&body, self.ledger.rivals().standing()) {
+        match (&body, self.cluster_state.rivals().standing()) {
             (Body::Rival(rival), _) if is_own_history => return self.handle_rival(from, *rival),
             (Body::Rival(_), _) => return,
             // Those that are only behind must be able to catch up, and so learn whose history this is.
             (Body::Pull | Body::News(_) | Body::State(_), _) | (_, None) => {}
             (_, Some(rival)) => return self.outbox.send(from.address, Body::Rival(rival)),
         }
-        if let (Body::Referral { .. }, Some(later)) = (&body, self.ledger.remembered_beyond(position.version)) {
-            self.outbox.send(from.address, Body::Ancestry(later.clone()));
+        if let (Body::Referral { .. }, Some(later)) = (&body, self.cluster_state.remembered_beyond(position.version)) {
+            self.outbox.send(from.address, Body::RecoveryHistory(later.clone()));
         }
         // A leader that it has never met shows that this node is new.
         if let (Body::Referral { leader: Some(leader), known_as: None, .. }, Some(cluster)) = (&body, cluster)
             && *leader == from
         {
-            self.ledger.enrol(cluster, from.address, &mut self.outbox);
+            self.cluster_state.enrol(cluster, from.address, &mut self.outbox);
         }
-        let same_council = position.council == mine.council;
+        let same_raft_group = position.raft_group == mine.raft_group;
         let gets_no_answer = match body {
             Body::Beat(_) | Body::Request { .. } => true,
-            Body::Raft(_) | Body::Recovery(_) => !same_council,
+            Body::Raft(_) | Body::Recovery(_) => !same_raft_group,
             _ => false,
         };
         // This is how a node that was cut off, perhaps declared dead, finds out.
         if gets_no_answer && position.version < mine.version {
             self.outbox.show_position(from.address);
         }
-        if let Some(recovery) = &mut self.office.recovery {
+        if let Some(recovery) = &mut self.role.recovery {
             recovery.note_sender(now, from, position);
         }
-        if same_council {
-            self.office.note_sender(now, from);
+        if same_raft_group {
+            self.role.note_sender(now, from);
         }
-        let is_worth_following = match (&mut self.life, &body) {
-            (Life::Joining(joining), Body::Referral { known_as, .. }) => joining.should_pull(*known_as),
+        let is_worth_following = match (&mut self.membership, &body) {
+            (Membership::Joining(joining), Body::Referral { known_as, .. }) => joining.should_pull(*known_as),
             _ => true,
         };
         self.dispatch(now, from, position, body);
         // A sender that is out of reach would take every pull, and answer none.
-        if !is_relayed && (is_worth_following || self.ledger.state().is_some()) {
-            self.ledger.note_position(from.address, position);
+        if !is_relayed && (is_worth_following || self.cluster_state.state().is_some()) {
+            self.cluster_state.note_position(from.address, position);
         }
         self.align(now);
     }
 
-    fn handle_ancestry(&mut self, from: Peer, position: Position, mine: Ancestry, theirs: Ancestry) {
-        match (ancestry::compare(&mine, &theirs), self.outbox.cluster()) {
+    fn handle_recovery_history(
+        &mut self,
+        from: Peer,
+        position: Position,
+        mine: RecoveryHistory,
+        theirs: RecoveryHistory,
+    ) {
+        match (recovery_history::compare(&mine, &theirs), self.outbox.cluster()) {
             (Kinship::Same, _) => {
                 self.note_remembered(from, position, &theirs);
-                self.ledger.note_position(from.address, position);
+                self.cluster_state.note_position(from.address, position);
             }
             (Kinship::Yields, Some(cluster)) => self.give_up_history(from, cluster, theirs),
             (Kinship::Prevails, _) => {
                 self.log_stranger(from);
-                self.outbox.send(from.address, Body::Ancestry(mine));
+                self.outbox.send(from.address, Body::RecoveryHistory(mine));
             }
             (Kinship::Yields | Kinship::Stale, _) => {
-                let last_recovery = ancestry::last_recovery(&theirs.recoveries);
+                let last_recovery = recovery_history::last_recovery(&theirs.recoveries);
                 self.log_stranger(from);
                 self.note_rival(Rival { last_recovery, node: from.node, is_overruled: false });
             }
@@ -392,59 +403,67 @@ impl Coordinator {
     }
 
     /// From a node that has a state, the state itself can be had.
-    fn note_remembered(&mut self, from: Peer, position: Position, theirs: &Ancestry) {
-        if let Some(recovery) = self.office.recovery.as_mut().filter(|_| position == Position::default()) {
+    fn note_remembered(&mut self, from: Peer, position: Position, theirs: &RecoveryHistory) {
+        if let Some(recovery) = self.role.recovery.as_mut().filter(|_| position == Position::default()) {
             recovery.note_remembered(from.node, theirs.version);
         }
     }
 
     fn handle_rival(&mut self, from: Peer, rival: Rival) {
         self.note_rival(rival);
-        if let Some(known) = self.ledger.rivals().get(rival).filter(|known| known.is_overruled && !rival.is_overruled) {
+        if let Some(known) =
+            self.cluster_state.rivals().get(rival).filter(|known| known.is_overruled && !rival.is_overruled)
+        {
             self.outbox.send(from.address, Body::Rival(known));
         }
     }
 
     fn note_rival(&mut self, rival: Rival) {
         // A node without a state serves nothing, and has nowhere to write it down.
-        let is_moot = self.ledger.state().is_none() && !rival.is_overruled;
-        if is_moot || !self.ledger.note_rival(rival, &mut self.outbox) {
+        let is_moot = self.cluster_state.state().is_none() && !rival.is_overruled;
+        if is_moot || !self.cluster_state.note_rival(rival, &mut self.outbox) {
             return;
         }
         self.tell_voters(Body::Rival(rival));
         if !rival.is_overruled {
-            (self.life, self.office) = (Life::Stopping, Office::new(self.timeouts));
+            (self.membership, self.role) = (Membership::Stopping, Role::new(self.timeouts));
         }
     }
 
     /// A founder that has lost its disk but not its key founds a second cluster. It gives that up if it can have saved
     /// nothing, and one with the same key says that its own founder had this address.
     fn handle_other_cluster(&mut self, from: Peer, cluster: ClusterId, body: Body) {
-        let Some(state) = self.ledger.state().filter(|_| !self.is_over()) else {
+        let Some(state) = self.cluster_state.state().filter(|_| !self.is_over()) else {
             return self.log_stranger(from);
         };
-        let (mine, founder) = (state.ancestry(), state.view.members.get(&state.view.registry.home()));
+        let (mine, founder) = (state.recovery_history(), state.view.members.get(&state.view.registry.home()));
         let is_from_founder = founder.is_some_and(|founder| founder.info.peer.address == from.address);
         match (body, mine.members) {
             (_, 1) if state.view.copies_to_save() == 1 => {}
-            (Body::Ancestry(theirs), 1) if theirs.members > 1 => return self.give_up_history(from, cluster, theirs),
-            (Body::Ancestry(theirs), 2..) if theirs.members == 1 && is_from_founder => {
-                self.outbox.send(from.address, Body::Ancestry(mine))
+            (Body::RecoveryHistory(theirs), 1) if theirs.members > 1 => {
+                return self.give_up_history(from, cluster, theirs);
             }
-            (Body::Ancestry(_), _) => {}
-            (_, 1) => self.outbox.send(from.address, Body::Ancestry(mine)),
+            (Body::RecoveryHistory(theirs), 2..) if theirs.members == 1 && is_from_founder => {
+                self.outbox.send(from.address, Body::RecoveryHistory(mine))
+            }
+            (Body::RecoveryHistory(_), _) => {}
+            (_, 1) => self.outbox.send(from.address, Body::RecoveryHistory(mine)),
             _ => {}
         }
         self.log_stranger(from);
     }
 
-    fn give_up_history(&mut self, from: Peer, cluster: ClusterId, ancestry: Ancestry) {
+    fn give_up_history(&mut self, from: Peer, cluster: ClusterId, recovery_history: RecoveryHistory) {
         let (me, other) = (self.info.peer.node, from.node);
         let reason = format!("node {me} had gone on from an old or empty disk, and node {other} knows a later history");
-        let record =
-            Record::without_state(cluster, ancestry, from.address, Caveats { was_emptied: true, rivals: Vec::new() });
+        let record = Record::without_state(
+            cluster,
+            recovery_history,
+            from.address,
+            Caveats { was_emptied: true, rivals: Vec::new() },
+        );
         self.outbox.announce(Event::Disowned { reason, files: record.to_files() });
-        (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
+        (self.membership, self.role) = (Membership::Expelled, Role::new(self.timeouts));
     }
 
     fn log_stranger(&mut self, peer: Peer) {
@@ -454,17 +473,17 @@ impl Coordinator {
     }
 
     fn dispatch(&mut self, now: Time, from: Peer, position: Position, body: Body) {
-        let same_council = position.council == self.ledger.position().council;
+        let same_raft_group = position.raft_group == self.cluster_state.position().raft_group;
         match body {
             Body::Knock => {
-                let member = self.ledger.state().and_then(|state| state.view.members.get(&from.node));
+                let member = self.cluster_state.state().and_then(|state| state.view.members.get(&from.node));
                 let known_as = member.map(|member| member.info.peer.incarnation);
                 let referral = Body::Referral { leader: self.leader_peer(), known_as, members: self.members() };
                 self.outbox.send(from.address, referral);
             }
             Body::Referral { leader, known_as, members } => {
-                if let Life::Joining(joining) = &mut self.life {
-                    if position.version <= self.ledger.position().version {
+                if let Membership::Joining(joining) = &mut self.membership {
+                    if position.version <= self.cluster_state.position().version {
                         joining.note_agreement(from.address);
                     }
                     joining.note_crowd(members);
@@ -472,49 +491,57 @@ impl Coordinator {
                 }
             }
             Body::Join { info, replaces } => {
-                if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state()) {
-                    if leader.hears(now, info.peer, from, &state.council) {
+                if let (Some(leader), Some(state)) = (&mut self.role.leader, self.cluster_state.state()) {
+                    if leader.hears(now, info.peer, from, &state.raft_group) {
                         leader.handle_join(now, &state.view, *info, replaces);
                     }
-                } else if let Some(leader) = self.leader_peer().filter(|_| from == info.peer && self.office.is_seated())
+                } else if let Some(leader) =
+                    self.leader_peer().filter(|_| from == info.peer && self.role.has_voter_slot())
                 {
                     self.outbox.send(leader.address, Body::Join { info, replaces });
                 }
             }
             Body::Beat(beat) => {
-                if let Life::Member(watch) = &mut self.life {
+                if let Membership::Member(watch) = &mut self.membership {
                     watch.handle_beat(now, from, beat);
                 }
             }
             Body::Slow { between, round_trip_ms, forwarded } => {
                 let round_trip = Duration::from_millis(round_trip_ms.into());
-                between.into_iter().for_each(|node| self.office.delays.note(now, node, round_trip));
+                between.into_iter().for_each(|node| self.role.delays.note(now, node, round_trip));
                 // One of them may have to take over, and would otherwise convict in haste.
-                let seats = self.ledger.state().filter(|_| !forwarded).into_iter().flat_map(|it| &it.council.seats);
-                for seat in seats.filter(|seat| **seat != self.info.peer) {
-                    self.outbox.send(seat.address, Body::Slow { between, round_trip_ms, forwarded: true });
+                let voter_slots = self
+                    .cluster_state
+                    .state()
+                    .filter(|_| !forwarded)
+                    .into_iter()
+                    .flat_map(|it| &it.raft_group.voter_slots);
+                for voter_slot in voter_slots.filter(|voter_slot| **voter_slot != self.info.peer) {
+                    self.outbox.send(voter_slot.address, Body::Slow { between, round_trip_ms, forwarded: true });
                 }
             }
             Body::Ping => self.outbox.send(from.address, Body::Pong),
             Body::Pong => {
-                if let Some(leader) = &mut self.office.leader {
-                    leader.handle_pong(now, from, &mut self.office.delays);
+                if let Some(leader) = &mut self.role.leader {
+                    leader.handle_pong(now, from, &mut self.role.delays);
                 }
             }
             Body::Detour { leader, suspect, is_answered } => {
                 self.handle_detour(now, from, leader, suspect, is_answered)
             }
             Body::Request { request, forwarded } => self.handle_request(now, from, request, forwarded),
-            Body::Pull => self.ledger.answer_pull(from.address, position, &mut self.outbox),
-            Body::News(deltas) => deltas.into_iter().for_each(|delta| self.ledger.commit(delta, &mut self.outbox)),
-            Body::State(state) => self.ledger.adopt(state, &mut self.outbox),
-            Body::Raft(message) if same_council => self.office.handle_raft(now, from, message),
-            Body::Recovery(message) if same_council => {
-                self.office.handle_recovery(now, from, position, message, &mut self.ledger, &mut self.outbox);
+            Body::Pull => self.cluster_state.answer_pull(from.address, position, &mut self.outbox),
+            Body::News(deltas) => {
+                deltas.into_iter().for_each(|delta| self.cluster_state.commit(delta, &mut self.outbox))
             }
-            Body::Gone(node) => self.office.recovery.iter_mut().for_each(|recovery| recovery.give_up_on(node)),
-            Body::Resume => self.office.recovery.iter_mut().for_each(Recovery::vouch),
-            Body::Ancestry(theirs) => self.note_remembered(from, position, &theirs),
+            Body::State(state) => self.cluster_state.adopt(state, &mut self.outbox),
+            Body::Raft(message) if same_raft_group => self.role.handle_raft(now, from, message),
+            Body::Recovery(message) if same_raft_group => {
+                self.role.handle_recovery(now, from, position, message, &mut self.cluster_state, &mut self.outbox);
+            }
+            Body::Gone(node) => self.role.recovery.iter_mut().for_each(|recovery| recovery.give_up_on(node)),
+            Body::Resume => self.role.recovery.iter_mut().for_each(Recovery::vouch),
+            Body::RecoveryHistory(theirs) => self.note_remembered(from, position, &theirs),
             Body::Raft(_) | Body::Recovery(_) | Body::Rival(_) | Body::Relay { .. } => {}
         }
     }
@@ -527,27 +554,27 @@ impl Coordinator {
             }
         } else if !is_answered {
             self.outbox.send(from.address, Body::Detour { leader, suspect, is_answered: true });
-        } else if let (Some(leader), Some(state)) = (&mut self.office.leader, self.ledger.state())
-            && leader.hears(now, suspect, from, &state.council)
+        } else if let (Some(leader), Some(state)) = (&mut self.role.leader, self.cluster_state.state())
+            && leader.hears(now, suspect, from, &state.raft_group)
         {
-            leader.handle_pong(now, suspect, &mut self.office.delays);
+            leader.handle_pong(now, suspect, &mut self.role.delays);
         }
     }
 
     fn handle_request(&mut self, now: Time, from: Peer, request: Request, forwarded: bool) {
-        let Some(state) = self.ledger.state() else { return };
-        if self.office.leader.is_some() && !self.office.upholds(now, &state.view, &request) {
+        let Some(state) = self.cluster_state.state() else { return };
+        if self.role.leader.is_some() && !self.role.upholds(now, &state.view, &request) {
             return;
         }
-        if let Some(leader) = &mut self.office.leader {
+        if let Some(leader) = &mut self.role.leader {
             let source = Suspicion::Reported { by: from.node, forwarded };
-            return leader.handle_request(now, &state.view, request, source, &self.office.delays);
+            return leader.handle_request(now, &state.view, request, source, &self.role.delays);
         }
         match (self.leader_peer(), request) {
             (leader, request @ (Request::Lags { copy, .. } | Request::Change(ShardChange::Demote { copy, .. })))
                 if leader.is_none_or(|leader| leader == copy) =>
             {
-                self.office.handle_appeal(now, &state.view, request, &mut self.outbox)
+                self.role.handle_appeal(now, &state.view, request, &mut self.outbox)
             }
             // If the leader is dead, this is refused, and the election need not wait for a timeout.
             (Some(leader), Request::Suspect(peer)) if peer == leader => self.outbox.show_position(leader.address),
@@ -559,15 +586,9 @@ impl Coordinator {
     }
 
     fn request(&mut self, now: Time, request: Request) {
-        let Some(state) = self.ledger.state() else { return };
-        let route = self.courier.route(
-            now,
-            &request,
-            state,
-            self.leader_peer(),
-            self.office.leader.is_some(),
-            &mut self.random,
-        );
+        let Some(state) = self.cluster_state.state() else { return };
+        let route =
+            self.courier.route(now, &request, state, self.leader_peer(), self.role.leader.is_some(), &mut self.random);
         for peer in route {
             self.outbox.send(peer.address, Body::Request { request: request.clone(), forwarded: false });
         }
@@ -577,23 +598,23 @@ impl Coordinator {
     fn work(&mut self, now: Time) {
         loop {
             self.align(now);
-            if matches!(self.life, Life::Stopping) && self.outbox.is_synced() {
+            if matches!(self.membership, Membership::Stopping) && self.outbox.is_synced() {
                 self.outbox.announce(Event::Expelled { reason: "its cluster went on from old disks".to_owned() });
-                self.life = Life::Expelled;
+                self.membership = Membership::Expelled;
             }
             if self.is_over() {
                 return;
             }
-            self.ledger.poll(now, &mut self.outbox);
-            self.poll_life(now);
-            let proposed = self.poll_council(now);
+            self.cluster_state.poll(now, &mut self.outbox);
+            self.poll_membership(now);
+            let proposed = self.poll_raft_group(now);
             let mut received = false;
             while let Some(message) = self.outbox.take_message_to_self() {
                 self.align(now);
                 self.receive(now, self.info.peer, message, false);
                 received = true;
             }
-            if !proposed && !received && self.aligned == self.ledger.position() {
+            if !proposed && !received && self.aligned == self.cluster_state.position() {
                 break;
             }
         }
@@ -601,12 +622,12 @@ impl Coordinator {
         self.log_leader();
     }
 
-    fn poll_life(&mut self, now: Time) {
-        match &mut self.life {
-            Life::Joining(joining) if !self.office.is_seated() => {
-                joining.poll(now, self.ledger.state().map(Arc::as_ref), &mut self.outbox);
+    fn poll_membership(&mut self, now: Time) {
+        match &mut self.membership {
+            Membership::Joining(joining) if !self.role.has_voter_slot() => {
+                joining.poll(now, self.cluster_state.state().map(Arc::as_ref), &mut self.outbox);
             }
-            Life::Member(watch) => {
+            Membership::Member(watch) => {
                 let (suspects, slow) = (watch.poll(now, &mut self.outbox), watch.poll_slow());
                 slow.into_iter().for_each(|(neighbour, round_trip)| self.report_slow(now, neighbour, round_trip));
                 suspects.into_iter().for_each(|suspect| self.request(now, Request::Suspect(suspect)));
@@ -621,23 +642,23 @@ impl Coordinator {
     fn report_slow(&mut self, now: Time, neighbour: NodeId, round_trip: Duration) {
         self.outbox.log(LogEvent::SlowLink { to: neighbour, round_trip });
         let between = [self.info.peer.node, neighbour];
-        between.into_iter().for_each(|node| self.office.delays.note(now, node, round_trip));
+        between.into_iter().for_each(|node| self.role.delays.note(now, node, round_trip));
         let slow = Body::Slow { between, round_trip_ms: round_trip.as_millis() as u32, forwarded: false };
         // Only a voter can know of no leader, and it passes the report on itself.
         self.outbox.send(self.leader_peer().unwrap_or(self.info.peer).address, slow);
     }
 
     /// Returns whether a change was proposed.
-    fn poll_council(&mut self, now: Time) -> bool {
-        if self.ledger.rivals().standing().is_some() {
+    fn poll_raft_group(&mut self, now: Time) -> bool {
+        if self.cluster_state.rivals().standing().is_some() {
             return false;
         }
-        let doubters = match (&self.life, self.ledger.state()) {
-            (Life::Joining(joining), Some(state)) => joining.doubters(state),
+        let doubters = match (&self.membership, self.cluster_state.state()) {
+            (Membership::Joining(joining), Some(state)) => joining.doubters(state),
             _ => Vec::new(),
         };
-        self.office.poll_recovery(now, doubters, &mut self.ledger, &mut self.outbox);
-        self.office.poll(now, &self.info, &mut self.ledger, &mut self.outbox, &mut self.random)
+        self.role.poll_recovery(now, doubters, &mut self.cluster_state, &mut self.outbox);
+        self.role.poll(now, &self.info, &mut self.cluster_state, &mut self.outbox, &mut self.random)
     }
 
     /// Takes up or lays down whatever roles a new state calls for.
@@ -645,38 +666,38 @@ impl Coordinator {
         if self.is_over() {
             return;
         }
-        let Some(state) = self.ledger.state().filter(|state| state.position() != self.aligned) else { return };
+        let Some(state) = self.cluster_state.state().filter(|state| state.position() != self.aligned) else { return };
         let me = self.info.peer;
-        if state.council.id != self.aligned.council {
-            self.office.handle_council(now, &self.info, state, &mut self.random);
+        if state.raft_group.id != self.aligned.raft_group {
+            self.role.handle_raft_group(now, &self.info, state, &mut self.random);
         }
         self.aligned = state.position();
         self.courier.handle_news();
 
         let is_on_record = state.view.members.get(&me.node).is_some_and(|member| member.info.peer == me);
         let is_alive = topology::is_living(&state.view, me);
-        if is_alive && matches!(self.life, Life::Joining(_)) {
-            self.life = Life::Member(Watch::new(self.timeouts));
+        if is_alive && matches!(self.membership, Membership::Joining(_)) {
+            self.membership = Membership::Member(Watch::new(self.timeouts));
         }
-        let fate = match &mut self.life {
-            Life::Member(watch) if is_alive => {
+        let fate = match &mut self.membership {
+            Membership::Member(watch) if is_alive => {
                 return watch.set_neighbours(now, topology::neighbours(state, me.node));
             }
-            Life::Member(_) | Life::Joining(_) if is_on_record => "was declared dead",
-            Life::Member(_) => "was superseded by another process with its ID",
-            Life::Joining(_) | Life::Stopping | Life::Expelled => return,
+            Membership::Member(_) | Membership::Joining(_) if is_on_record => "was declared dead",
+            Membership::Member(_) => "was superseded by another process with its ID",
+            Membership::Joining(_) | Membership::Stopping | Membership::Expelled => return,
         };
         let reason = format!("node {} {fate}, as of view {}", me.node, state.view.version);
         self.outbox.announce(Event::Expelled { reason });
-        (self.life, self.office) = (Life::Expelled, Office::new(self.timeouts));
+        (self.membership, self.role) = (Membership::Expelled, Role::new(self.timeouts));
     }
 
     fn publish_view(&mut self, now: Time) {
-        if let (Life::Member(_), Some(state)) = (&self.life, self.ledger.state())
+        if let (Membership::Member(_), Some(state)) = (&self.membership, self.cluster_state.state())
             && self.view.as_ref().is_none_or(|view| view.version < state.view.version)
         {
             if let Some(before) = self.view.replace(state.view.clone()) {
-                self.office.note_view(now, &before, &state.view);
+                self.role.note_view(now, &before, &state.view);
             }
             self.probation.set(now, state.view.slowness(self.info.peer.node));
             self.outbox.announce(Event::ViewChanged);
@@ -692,12 +713,12 @@ impl Coordinator {
     }
 
     fn next_timer(&self) -> Option<Time> {
-        let life = match &self.life {
-            Life::Joining(joining) => (!self.office.is_seated()).then(|| joining.deadline()),
-            Life::Member(watch) => watch.deadline(),
-            Life::Stopping | Life::Expelled => return None,
+        let membership = match &self.membership {
+            Membership::Joining(joining) => (!self.role.has_voter_slot()).then(|| joining.deadline()),
+            Membership::Member(watch) => watch.deadline(),
+            Membership::Stopping | Membership::Expelled => return None,
         };
-        let office = self.office.deadline().filter(|_| self.ledger.rivals().standing().is_none());
-        earliest([life, self.ledger.deadline(), office])
+        let role = self.role.deadline().filter(|_| self.cluster_state.rivals().standing().is_none());
+        earliest([membership, self.cluster_state.deadline(), role])
     }
 }

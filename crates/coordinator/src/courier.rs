@@ -36,7 +36,7 @@ impl Courier {
             | Request::Change(ShardChange::Demote { copy: peer, .. })
                 if leader.is_none_or(|leader| leader == peer) =>
             {
-                state.council.seats.clone()
+                state.raft_group.voter_slots.clone()
             }
             _ => leader.into_iter().collect(),
         };

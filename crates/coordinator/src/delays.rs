@@ -1,7 +1,8 @@
 //! How slow the network has lately been, as far as this node knows.
 //!
 //! On a congested network the living are slow too. Each that was declared dead would add the traffic of a recovery, and
-//! its neighbours would be the next to be asked. So every wait for a node is longer by a multiple of how slow it has been.
+//! its neighbours would be the next to be asked. So every wait for a node is longer by a multiple of how slow it has
+//! been.
 
 use std::collections::BTreeMap;
 

@@ -4,20 +4,21 @@ use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::coordination::{Ancestry, Ballot, ClusterId, Proposal, Rival, State};
+use upwell_protocol::coordination::{Ballot, ClusterId, Proposal, RecoveryHistory, Rival, State};
 use upwell_protocol::{DiskOp, Files, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const FILE: &str = "cluster";
 
-/// What a node remembers. It holds no Raft term or vote, because a seat ends with its process.
+/// What a node remembers. It holds no Raft term or vote, because a voter slot ends with its process.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     pub cluster: ClusterId,
-    pub ancestry: Ancestry,
+    #[serde(rename = "ancestry")]
+    pub recovery_history: RecoveryHistory,
     /// Where to look for the cluster after a restart.
     pub contacts: Vec<SocketAddr>,
-    /// Kept only by nodes that have ever had a seat.
+    /// Kept only by nodes that have ever had a voter slot.
     pub state: Option<Arc<State>>,
     pub accepted: Option<Proposal>,
     pub promised: Option<Ballot>,
@@ -34,8 +35,21 @@ pub struct Caveats {
 }
 
 impl Record {
-    pub fn without_state(cluster: ClusterId, ancestry: Ancestry, contact: SocketAddr, caveats: Caveats) -> Self {
-        Record { cluster, ancestry, contacts: vec![contact], state: None, accepted: None, promised: None, caveats }
+    pub fn without_state(
+        cluster: ClusterId,
+        recovery_history: RecoveryHistory,
+        contact: SocketAddr,
+        caveats: Caveats,
+    ) -> Self {
+        Record {
+            cluster,
+            recovery_history,
+            contacts: vec![contact],
+            state: None,
+            accepted: None,
+            promised: None,
+            caveats,
+        }
     }
 
     /// The file has the record twice, since a node that is alone has nobody to learn it from again.

@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use upwell_protocol::coordination::{ClusterId, Council, CouncilId, State};
-use upwell_protocol::{Charter, Peer, View};
+use upwell_protocol::coordination::{ClusterId, RaftGroup, RaftGroupId, State};
+use upwell_protocol::{ClusterConfig, Peer, View};
 
 use crate::random::Random;
 
 /// The version of a cluster that has been founded, but that not even its founder has joined.
 pub(crate) const GENESIS: u64 = 1;
 
-pub(crate) fn genesis(founder: Peer, charter: Charter, random: &mut Random) -> Arc<State> {
+pub(crate) fn genesis(founder: Peer, cluster_config: ClusterConfig, random: &mut Random) -> Arc<State> {
     let view = View {
         version: GENESIS,
-        charter,
+        cluster_config,
         registry: founder.node.shard(),
         members: Default::default(),
         shards: Default::default(),
@@ -23,7 +23,7 @@ pub(crate) fn genesis(founder: Peer, charter: Charter, random: &mut Random) -> A
     Arc::new(State {
         cluster: ClusterId(random.draw()),
         view: Arc::new(view),
-        council: Council { id: CouncilId(random.draw()), seats: vec![founder] },
+        raft_group: RaftGroup { id: RaftGroupId(random.draw()), voter_slots: vec![founder] },
         leader: founder,
         veterans: [founder.node].into(),
         roll: Vec::new(),

@@ -1,11 +1,11 @@
 //! The voters through which a node has been heard that the leader cannot reach.
 //!
-//! Half of them are as good as the leader, both to stay a member and to become one. So one broken link costs no node its
-//! life, and one that is all but cut off is still declared dead.
+//! Half of them are as good as the leader, both to stay a member and to become one. So one broken link costs no node
+//! its incarnation, and one that is all but cut off is still declared dead.
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::coordination::Council;
+use upwell_protocol::coordination::RaftGroup;
 use upwell_protocol::{Duration, Peer, Time};
 
 /// Longer than a node of the largest cluster leaves between two attempts to join.
@@ -16,15 +16,15 @@ pub(crate) struct GoBetweens(BTreeMap<Peer, Vec<(Peer, Time)>>);
 
 impl GoBetweens {
     /// Returns whether enough have now spoken for the node. They must then do so again to count again.
-    pub fn note(&mut self, now: Time, node: Peer, voter: Peer, council: &Council, leader: Peer) -> bool {
+    pub fn note(&mut self, now: Time, node: Peer, voter: Peer, raft_group: &RaftGroup, leader: Peer) -> bool {
         self.0.retain(|_, heard| {
             heard.retain(|(_, at)| now - *at < MEMORY);
             !heard.is_empty()
         });
         let heard = self.0.entry(node).or_default();
         heard.push((voter, now));
-        let (spoken, silent): (Vec<_>, Vec<_>) =
-            candidates(council, leader, node).partition(|seat| heard.iter().any(|(voter, _)| voter == seat));
+        let (spoken, silent): (Vec<_>, Vec<_>) = candidates(raft_group, leader, node)
+            .partition(|voter_slot| heard.iter().any(|(voter, _)| voter == voter_slot));
         let is_enough = spoken.len() >= silent.len().max(1);
         if is_enough {
             self.0.remove(&node);
@@ -33,6 +33,10 @@ impl GoBetweens {
     }
 }
 
-pub(crate) fn candidates(council: &Council, leader: Peer, node: Peer) -> impl Iterator<Item = Peer> {
-    council.seats.iter().copied().filter(move |seat| *seat != leader && seat.node != node.node)
+pub(crate) fn candidates(raft_group: &RaftGroup, leader: Peer, node: Peer) -> impl Iterator<Item = Peer> {
+    raft_group
+        .voter_slots
+        .iter()
+        .copied()
+        .filter(move |voter_slot| *voter_slot != leader && voter_slot.node != node.node)
 }

@@ -25,7 +25,7 @@ pub(crate) struct Joining {
     last_round: Time,
     next_round: Time,
     retry: Duration,
-    /// The round in which a contact first said that this life has been admitted.
+    /// The round in which a contact first said that this incarnation has been admitted.
     admitted_in: Option<Time>,
     /// The leader that others name, and since when it has not answered.
     unanswered: Option<(Peer, Time)>,
@@ -74,10 +74,11 @@ impl Joining {
     }
 
     /// Whether a node that has no state should get it from a contact. A newcomer waits for its parent in the tree,
-    /// or thousands would ask the same few nodes. One that had an earlier life may be needed to recover a council.
+    /// or thousands would ask the same few nodes. One that had an earlier incarnation may be needed to recover a Raft
+    /// group.
     pub fn should_pull(&mut self, known_as: Option<Incarnation>) -> bool {
         match known_as {
-            Some(life) if life == self.info.peer.incarnation => {
+            Some(incarnation) if incarnation == self.info.peer.incarnation => {
                 *self.admitted_in.get_or_insert(self.last_round) < self.last_round
             }
             earlier => earlier.is_some(),
@@ -116,9 +117,9 @@ impl Joining {
             self.next_contact = (self.next_contact + 1) % self.contacts.len();
             self.knock(self.contacts[self.next_contact], outbox);
         }
-        // Besides finding the leader, this tells a council that one of its voters has restarted.
-        for seat in state.iter().flat_map(|state| &state.council.seats) {
-            self.knock(seat.address, outbox);
+        // Besides finding the leader, this tells a Raft group that one of its voters has restarted.
+        for voter_slot in state.iter().flat_map(|state| &state.raft_group.voter_slots) {
+            self.knock(voter_slot.address, outbox);
         }
     }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{mem, net::SocketAddr};
 
-use upwell_protocol::coordination::{Council, CouncilId, Delta, Request, State};
+use upwell_protocol::coordination::{Delta, RaftGroup, RaftGroupId, Request, State};
 use upwell_protocol::events::Suspicion;
 use upwell_protocol::{
     Duration, Duty, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, ShardId, Slowness, Time, Timeouts, View,
@@ -12,18 +12,20 @@ use upwell_protocol::{
 };
 
 use crate::go_betweens::GoBetweens;
-use crate::plan::{self, Draft, Evictions, Offer, Offers};
-use crate::{delays::Delays, inquest::Inquest, outbox::Outbox, petitions, slow_copies::SlowCopies, topology};
+use crate::plan::{self, Draft, Evictions, ReplicaReport, ReplicaReports};
+use crate::{
+    delays::Delays, failure_probe::FailureProbe, outbox::Outbox, petitions, slow_copies::SlowCopies, topology,
+};
 
 /// Every member pays for every view, so the pause between views grows with the cluster.
 const PAUSE_PER_MEMBER: Duration = Duration::from_micros(50);
-/// How often a dead founder is called. Only its disk can remember a council of one, which would recover by itself.
+/// How often a dead founder is called. Only its disk can remember a Raft group of one, which would recover by itself.
 const FOUNDER_CALL_INTERVAL: Duration = Duration::from_millis(300);
 
 pub(crate) struct Leader {
     me: Peer,
     timeouts: Timeouts,
-    inquest: Inquest,
+    failure_probe: FailureProbe,
     go_betweens: GoBetweens,
     slow_copies: SlowCopies,
     joins: BTreeMap<NodeId, (NodeInfo, Option<Incarnation>)>,
@@ -32,9 +34,9 @@ pub(crate) struct Leader {
     slownesses: BTreeMap<Peer, Option<Slowness>>,
     drains: BTreeSet<Peer>,
     changes: BTreeSet<ShardChange>,
-    offers: Offers,
+    replica_reports: ReplicaReports,
     evictions: Evictions,
-    /// Nodes that should have a seat, once they have shown that they are there.
+    /// Nodes that should have a voter slot, once they have shown that they are there.
     candidates: Vec<Peer>,
     has_news: bool,
     next_plan: Time,
@@ -44,12 +46,12 @@ pub(crate) struct Leader {
 impl Leader {
     /// The former leader has as long from when it was `last_heard` as any node has, however soon it was deposed.
     pub fn new(now: Time, me: Peer, state: &State, last_heard: Time, timeouts: Timeouts) -> Self {
-        let mut inquest = Inquest::new(timeouts);
-        inquest.open_from(now, now.max(last_heard + timeouts.suspicion()), state.leader, Suspicion::FormerLeader);
+        let mut failure_probe = FailureProbe::new(timeouts);
+        failure_probe.open_from(now, now.max(last_heard + timeouts.suspicion()), state.leader, Suspicion::FormerLeader);
         Leader {
             me,
             timeouts,
-            inquest,
+            failure_probe,
             go_betweens: GoBetweens::default(),
             slow_copies: SlowCopies::default(),
             joins: BTreeMap::new(),
@@ -58,7 +60,7 @@ impl Leader {
             changes: BTreeSet::new(),
             rooms: BTreeMap::new(),
             slownesses: BTreeMap::new(),
-            offers: Offers::default(),
+            replica_reports: ReplicaReports::default(),
             evictions: Evictions::default(),
             candidates: Vec::new(),
             has_news: true,
@@ -72,9 +74,9 @@ impl Leader {
             return;
         }
         match view.living(info.peer.node) {
-            // Two processes cannot share an address, but a life elsewhere may well be going on.
+            // Two processes cannot share an address, but an incarnation elsewhere may well be going on.
             Some(other) if other.peer.address != info.peer.address => {
-                self.inquest.open(now, other.peer, Suspicion::Duplicate)
+                self.failure_probe.open(now, other.peer, Suspicion::Duplicate)
             }
             _ => {
                 self.joins.insert(info.peer.node, (info, replaces));
@@ -84,8 +86,8 @@ impl Leader {
     }
 
     /// Whether what `from` has brought counts as the node's own word.
-    pub fn hears(&mut self, now: Time, node: Peer, from: Peer, council: &Council) -> bool {
-        from == node || self.go_betweens.note(now, node, from, council, self.me)
+    pub fn hears(&mut self, now: Time, node: Peer, from: Peer, raft_group: &RaftGroup) -> bool {
+        from == node || self.go_betweens.note(now, node, from, raft_group, self.me)
     }
 
     pub fn joining(&self) -> usize {
@@ -94,7 +96,7 @@ impl Leader {
 
     pub fn handle_request(&mut self, now: Time, view: &View, request: Request, source: Suspicion, delays: &Delays) {
         match request {
-            Request::Suspect(peer) => self.inquest.open(now, peer, source),
+            Request::Suspect(peer) => self.failure_probe.open(now, peer, source),
             Request::Withdraw(peer, duty) => {
                 if view.duty(peer.node) < duty && !self.withdrawals.contains(&(peer, duty)) {
                     self.withdrawals.push((peer, duty));
@@ -105,8 +107,9 @@ impl Leader {
             Request::Lags { copy, how, .. } => self.has_news |= self.slownesses.insert(copy, Some(how)).is_none(),
             Request::Recovered(peer) => self.has_news |= self.slownesses.insert(peer, None).is_none(),
             Request::Drain(peer) => self.has_news |= view.duty(peer.node) == Duty::Working && self.drains.insert(peer),
-            Request::Change(ShardChange::Offer { shard, version, from, reach, damaged, is_sure }) => {
-                self.has_news |= self.offers.record(view, shard, Offer { from, reach, damaged, is_sure, version });
+            Request::Change(ShardChange::ReplicaReport { shard, version, from, reach, damaged, is_sure }) => {
+                self.has_news |=
+                    self.replica_reports.record(view, shard, ReplicaReport { from, reach, damaged, is_sure, version });
             }
             Request::Change(ShardChange::Evict { shard, copy, .. })
                 if !self.may_evict(now, view, shard, copy, delays) => {}
@@ -123,17 +126,17 @@ impl Leader {
     }
 
     pub fn handle_pong(&mut self, now: Time, from: Peer, delays: &mut Delays) {
-        self.inquest.acquit(now, from, delays);
+        self.failure_probe.acquit(now, from, delays);
         self.has_news |= self.candidates.contains(&from);
     }
 
     pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
-        self.inquest.handle_refused(now, address);
+        self.failure_probe.handle_refused(now, address);
     }
 
     pub fn poll(&mut self, now: Time, state: &State, delays: &Delays, outbox: &mut Outbox) {
         let view = &state.view;
-        self.inquest.poll(now, self.me, state, delays, outbox);
+        self.failure_probe.poll(now, self.me, state, delays, outbox);
         self.has_news |= self.evictions.poll(now);
         let Some(founder) = view.members.get(&view.registry.home()).filter(|founder| !founder.alive) else {
             self.next_founder_call = None;
@@ -145,8 +148,8 @@ impl Leader {
         }
     }
 
-    /// The next change, if one is due. A new council takes `next_council` as its ID, and `renew` calls for one.
-    pub fn plan(&mut self, now: Time, state: &State, next_council: CouncilId, renew: bool) -> Option<Delta> {
+    /// The next change, if one is due. A new Raft group takes `next_raft_group` as its ID, and `renew` calls for one.
+    pub fn plan(&mut self, now: Time, state: &State, next_raft_group: RaftGroupId, renew: bool) -> Option<Delta> {
         if self.plan_due().is_none_or(|due| now < due) {
             return None;
         }
@@ -154,14 +157,15 @@ impl Leader {
         self.next_plan = now + PAUSE_PER_MEMBER * state.view.members.len() as u32;
 
         let mut draft = Draft::new(state, self.me);
-        let mut seated = state.council.seats.clone();
-        for peer in self.inquest.verdicts(now) {
-            // A council of one could be brought back by one old disk, so the last two seats are never given up.
-            if seated.len() > 2 || !seated.contains(&peer) {
-                seated.retain(|seat| *seat != peer);
+        let mut slot_holders = state.raft_group.voter_slots.clone();
+        for peer in self.failure_probe.verdicts(now) {
+            // A Raft group of one could be brought back by one old disk, so the last two voter slots are never given
+            // up.
+            if slot_holders.len() > 2 || !slot_holders.contains(&peer) {
+                slot_holders.retain(|voter_slot| *voter_slot != peer);
                 draft.bury(peer);
             } else {
-                self.inquest.dismiss(peer);
+                self.failure_probe.dismiss(peer);
             }
         }
         self.withdrawals.drain(..).for_each(|(peer, duty)| draft.withdraw(peer, duty));
@@ -180,45 +184,52 @@ impl Leader {
             }
         }
 
-        let seats = self.choose_seats(now, state, draft.view(), &joined);
-        if renew || seats != state.council.seats {
-            draft.seat(Council { id: next_council, seats });
+        let voter_slots = self.choose_voter_slots(now, state, draft.view(), &joined);
+        if renew || voter_slots != state.raft_group.voter_slots {
+            draft.voter_slot(RaftGroup { id: next_raft_group, voter_slots });
         }
-        draft.vouch_for([self.me]);
-        draft.settle(now, &Vec::from_iter(mem::take(&mut self.changes)), &mut self.offers, &mut self.evictions);
+        draft.report_alive([self.me]);
+        draft.settle(
+            now,
+            &Vec::from_iter(mem::take(&mut self.changes)),
+            &mut self.replica_reports,
+            &mut self.evictions,
+        );
         Some(draft.finish()).filter(|delta| delta.leader != state.leader || plan::changes_anything(delta))
     }
 
     /// `can_propose` is false while an earlier proposal is under way.
     pub fn deadline(&self, can_propose: bool) -> Option<Time> {
         let plan = self.plan_due().filter(|_| can_propose);
-        earliest([plan, self.inquest.deadline(), self.evictions.deadline(), self.next_founder_call])
+        earliest([plan, self.failure_probe.deadline(), self.evictions.deadline(), self.next_founder_call])
     }
 
     fn plan_due(&self) -> Option<Time> {
-        let due = if self.has_news { Some(self.next_plan) } else { self.inquest.verdicts_due() };
+        let due = if self.has_news { Some(self.next_plan) } else { self.failure_probe.verdicts_due() };
         due.map(|due| due.max(self.next_plan))
     }
 
-    /// Seats only nodes that were heard from just now: a council whose majority is already dead could never act.
-    fn choose_seats(&mut self, now: Time, state: &State, view: &View, joined: &[Peer]) -> Vec<Peer> {
-        let seated = &state.council.seats;
-        let is_present = |peer| seated.contains(&peer) || joined.contains(&peer) || self.inquest.vouches_for(peer);
+    /// Gives voter slots only to nodes that were heard from just now: a Raft group whose majority is already dead could
+    /// never act.
+    fn choose_voter_slots(&mut self, now: Time, state: &State, view: &View, joined: &[Peer]) -> Vec<Peer> {
+        let slot_holders = &state.raft_group.voter_slots;
+        let is_present =
+            |peer| slot_holders.contains(&peer) || joined.contains(&peer) || self.failure_probe.reports_alive(peer);
         let staying = topology::staying(view);
         let mut present: Vec<_> = staying.iter().copied().filter(|info| is_present(info.peer)).collect();
         if present.len() < 2 {
-            // A node that is leaving keeps its seat, rather than leave a council of one.
+            // A node that is leaving keeps its voter slot, rather than leave a Raft group of one.
             present = view.living_nodes().filter(|info| is_present(info.peer)).collect();
         }
-        let seats = plan::choose_voters(view, present, self.me, seated, is_present);
-        self.candidates = plan::choose_voters(view, staying, self.me, &seats, is_present);
+        let voter_slots = plan::choose_voters(view, present, self.me, slot_holders, is_present);
+        self.candidates = plan::choose_voters(view, staying, self.me, &voter_slots, is_present);
         self.candidates.retain(|peer| !is_present(*peer));
-        self.candidates.iter().for_each(|peer| self.inquest.check(now, *peer, Suspicion::Candidate));
-        seats
+        self.candidates.iter().for_each(|peer| self.failure_probe.check(now, *peer, Suspicion::Candidate));
+        voter_slots
     }
 }
 
-/// Whether a join would replace the very life that it was meant to.
+/// Whether a join would replace the very incarnation that it was meant to.
 fn is_current(view: &View, peer: Peer, replaces: Option<Incarnation>) -> bool {
     let on_record = view.members.get(&peer.node).map(|member| member.info.peer.incarnation);
     on_record == replaces && on_record != Some(peer.incarnation)

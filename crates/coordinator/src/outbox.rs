@@ -2,11 +2,11 @@
 
 use std::{collections::VecDeque, net::SocketAddr};
 
-use upwell_protocol::coordination::{Body, ClusterId, CouncilId, Message, Position, State};
+use upwell_protocol::coordination::{Body, ClusterId, Message, Position, RaftGroupId, State};
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::{DiskOp, Files};
 
-use crate::{ancestry, disk::Record};
+use crate::{disk::Record, recovery_history};
 
 #[derive(Debug)]
 pub enum Event {
@@ -35,7 +35,7 @@ pub enum Event {
 pub(crate) struct Outbox {
     address: SocketAddr,
     cluster: Option<ClusterId>,
-    last_recovery: Option<CouncilId>,
+    last_recovery: Option<RaftGroupId>,
     position: Position,
     events: Vec<Event>,
     to_self: VecDeque<Message>,
@@ -50,7 +50,8 @@ impl Outbox {
         Outbox {
             address,
             cluster: record.map(|record| record.cluster),
-            last_recovery: record.and_then(|record| ancestry::last_recovery(&record.ancestry.recoveries)),
+            last_recovery: record
+                .and_then(|record| recovery_history::last_recovery(&record.recovery_history.recoveries)),
             position: Position::default(),
             events: Vec::new(),
             to_self: VecDeque::new(),
@@ -64,13 +65,13 @@ impl Outbox {
         self.cluster
     }
 
-    pub fn last_recovery(&self) -> Option<CouncilId> {
+    pub fn last_recovery(&self) -> Option<RaftGroupId> {
         self.last_recovery
     }
 
     pub fn stamp_with(&mut self, state: &State) {
         self.cluster = Some(state.cluster);
-        self.last_recovery = ancestry::last_recovery(&state.recoveries);
+        self.last_recovery = recovery_history::last_recovery(&state.recoveries);
         self.position = state.position();
     }
 

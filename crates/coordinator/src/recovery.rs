@@ -1,29 +1,31 @@
-//! Carrying on after restarts have left a council without a leader.
+//! Carrying on after restarts have left a Raft group without a leader.
 //!
 //! A restarted voter's disk may be old or empty, so a majority of such disks proves nothing. Instead a *quorum* of the
-//! council's nodes, in whatever lives they now have, takes part in one round of Paxos for the next version: see
-//! [`crate::quorum`]. A good disk then reveals a delta that may have been committed, and that delta is decided again.
-//! When there is none, the decision is a new council of those that took part. A disk that remembers an earlier council
-//! gets nowhere, since the others answer with the later state instead of a promise.
+//! Raft group's nodes, in whatever incarnations they now have, takes part in one round of Paxos for the next version:
+//! see [`crate::quorum`]. A good disk then reveals a delta that may have been committed, and that delta is decided
+//! again. When there is none, the decision is a new Raft group of those that took part. A disk that remembers an
+//! earlier Raft group gets nowhere, since the others answer with the later state instead of a promise.
 //!
-//! While there is a *doubt*, which is any sign that the council ended long ago, nothing is decided without an operator.
+//! While there is a *doubt*, which is any sign that the Raft group ended long ago, nothing is decided without an
+//! operator.
 //!
-//! A promise costs a voter its seat. So none is asked for until a quorum has said that it is *stranded*.
+//! A promise costs a voter its voter slot. So none is asked for until a quorum has said that it is *stranded*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{net::SocketAddr, sync::Arc};
 
 use upwell_protocol::coordination::{
-    Ballot, Body, Council, CouncilId, Delta, Position, Proposal, Rank, RecoveryMessage, State,
+    Ballot, Body, Delta, Position, Proposal, RaftGroup, RaftGroupId, Rank, RecoveryMessage, State,
 };
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::{Awaited, Duration, Incarnation, NodeId, NodeInfo, Peer, Time, Timeouts};
 
 use crate::quorum::{Evidence, Turnout};
-use crate::{ledger::Ledger, outbox::Outbox, plan, random::Random};
+use crate::{cluster_state::ClusterState, outbox::Outbox, plan, random::Random};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(100);
-/// A node that turns up at a new address stands for its seat only once the seat's holder has been silent this long.
+/// A node that turns up at a new address stands for its voter slot only once the voter slot's holder has been silent
+/// this long.
 const MOVED_AFTER: Duration = Duration::from_millis(2000);
 /// Voters that have all restarted listen this long for a cluster that knows better.
 const GRACE: Duration = Duration::from_millis(1000);
@@ -33,13 +35,13 @@ const NOTABLE_WAIT: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_millis(1600);
 
-/// A node's part in the council's Raft group.
+/// A node's part in the Raft group's Raft group.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Standing {
     Led,
     Leaderless,
     /// It has restarted, or has promised.
-    Unseated,
+    Vacated,
 }
 
 struct Promise {
@@ -57,15 +59,15 @@ struct Attempt {
     next_send: Time,
 }
 
-/// What is known of the node behind one seat.
+/// What is known of the node behind one voter slot.
 struct Holder {
-    seat: Peer,
-    seat_last_heard: Time,
-    /// The later life that now stands for the seat.
+    voter_slot: Peer,
+    voter_slot_last_heard: Time,
+    /// The later incarnation that now stands for the voter slot.
     successor: Option<Peer>,
-    /// The latest life that is known to have lost nothing since the seat's.
+    /// The latest incarnation that is known to have lost nothing since the voter slot's.
     sure: Peer,
-    /// The latest life that has said that it began with an empty disk.
+    /// The latest incarnation that has said that it began with an empty disk.
     emptied: Option<Peer>,
     /// When it last said that it is stranded, and whether it was still seated.
     stranded: Option<(Time, bool)>,
@@ -75,28 +77,28 @@ struct Holder {
 
 impl Holder {
     fn peer(&self) -> Peer {
-        self.successor.unwrap_or(self.seat)
+        self.successor.unwrap_or(self.voter_slot)
     }
 
     fn evidence(&self) -> Evidence {
         match self.successor {
             None => Evidence::Unbroken,
-            life if life == self.emptied => Evidence::Empty,
-            Some(life) if life == self.sure => Evidence::Sure,
+            incarnation if incarnation == self.emptied => Evidence::Empty,
+            Some(incarnation) if incarnation == self.sure => Evidence::Sure,
             Some(_) => Evidence::Disk,
         }
     }
 
     /// If it has lately said that it is stranded, whether it was still seated.
     fn answer(&self, now: Time, timeouts: Timeouts) -> Option<bool> {
-        self.stranded.filter(|(at, _)| now - *at < timeouts.failure).map(|(_, is_seated)| is_seated)
+        self.stranded.filter(|(at, _)| now - *at < timeouts.failure).map(|(_, has_voter_slot)| has_voter_slot)
     }
 }
 
-/// One node's part in the recovery of one council. Any that reaches a quorum may convene it.
+/// One node's part in the recovery of one Raft group. Any that reaches a quorum may convene it.
 pub(crate) struct Recovery {
     info: NodeInfo,
-    council: Council,
+    raft_group: RaftGroup,
     timeouts: Timeouts,
     random: Random,
     is_sure: bool,
@@ -104,7 +106,7 @@ pub(crate) struct Recovery {
     holders: Vec<Holder>,
     /// And since when.
     standing: (Standing, Time),
-    /// This node has gone without a leader for the failure timeout, at some time in this council.
+    /// This node has gone without a leader for the failure timeout, at some time in this Raft group.
     has_been_stuck: bool,
     next_canvass: Time,
     quorum_since: Option<Time>,
@@ -114,7 +116,7 @@ pub(crate) struct Recovery {
     /// The latest version that a node without a state remembers.
     remembered: Option<(u64, NodeId)>,
     /// An operator has said to go on in spite of any doubt.
-    is_vouched_for: bool,
+    is_reported_alive: bool,
     pause: Duration,
     paused_until: Time,
     attempt: Option<Attempt>,
@@ -123,25 +125,25 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// `None` unless this node, in some life, has a seat on the state's council.
+    /// `None` unless this node, in some incarnation, has a voter slot on the state's Raft group.
     pub fn new(now: Time, info: &NodeInfo, state: &State, timeouts: Timeouts, seed: u64) -> Option<Self> {
-        let holder = |&seat| Holder {
-            seat,
-            seat_last_heard: now,
+        let holder = |&voter_slot| Holder {
+            voter_slot,
+            voter_slot_last_heard: now,
             successor: None,
-            sure: seat,
+            sure: voter_slot,
             emptied: None,
             stranded: None,
             is_gone: false,
         };
-        state.council.includes(info.peer.node).then(|| Recovery {
+        state.raft_group.includes(info.peer.node).then(|| Recovery {
             info: info.clone(),
-            council: state.council.clone(),
+            raft_group: state.raft_group.clone(),
             timeouts,
             random: Random::new(seed),
             is_sure: false,
             started: now,
-            holders: state.council.seats.iter().map(holder).collect(),
+            holders: state.raft_group.voter_slots.iter().map(holder).collect(),
             standing: (Standing::Led, now),
             has_been_stuck: false,
             next_canvass: now,
@@ -149,7 +151,7 @@ impl Recovery {
             awaited: None,
             logged_wait: None,
             remembered: None,
-            is_vouched_for: false,
+            is_reported_alive: false,
             pause: FIRST_PAUSE,
             paused_until: now,
             attempt: None,
@@ -159,21 +161,21 @@ impl Recovery {
     }
 
     pub fn note_standing(&mut self, now: Time, standing: Standing, forebears: &[Incarnation]) {
-        self.is_sure = self.council.seats.iter().any(|seat| forebears.contains(&seat.incarnation));
+        self.is_sure = self.raft_group.voter_slots.iter().any(|voter_slot| forebears.contains(&voter_slot.incarnation));
         if standing != self.standing.0 {
             self.standing = (standing, now);
         }
         self.has_been_stuck |= standing != Standing::Led && now - self.standing.1 >= self.timeouts.failure;
     }
 
-    /// Called for every message. Only a later life can know of a council that seats an earlier one.
+    /// Called for every message. Only a later incarnation can know of a Raft group in which an earlier one votes.
     pub fn note_sender(&mut self, now: Time, from: Peer, position: Position) {
-        let Some(holder) = self.holders.iter_mut().find(|holder| holder.seat.node == from.node) else { return };
+        let Some(holder) = self.holders.iter_mut().find(|holder| holder.voter_slot.node == from.node) else { return };
         holder.is_gone = false;
-        if from == holder.seat {
-            holder.seat_last_heard = now;
-        } else if position.council == self.council.id
-            && (from.address == holder.seat.address || now - holder.seat_last_heard >= MOVED_AFTER)
+        if from == holder.voter_slot {
+            holder.voter_slot_last_heard = now;
+        } else if position.raft_group == self.raft_group.id
+            && (from.address == holder.voter_slot.address || now - holder.voter_slot_last_heard >= MOVED_AFTER)
         {
             holder.successor = Some(from);
         }
@@ -181,12 +183,12 @@ impl Recovery {
 
     /// The operator thereby vouches for the disks of the rest.
     pub fn give_up_on(&mut self, node: NodeId) {
-        self.holders.iter_mut().for_each(|holder| holder.is_gone |= holder.seat.node == node);
+        self.holders.iter_mut().for_each(|holder| holder.is_gone |= holder.voter_slot.node == node);
     }
 
     /// It counts only as the answer to a doubt that has been shown.
     pub fn vouch(&mut self) {
-        self.is_vouched_for |= self.awaited.as_ref().is_some_and(Awaited::is_doubt);
+        self.is_reported_alive |= self.awaited.as_ref().is_some_and(Awaited::is_doubt);
     }
 
     pub fn note_remembered(&mut self, node: NodeId, version: u64) {
@@ -199,21 +201,21 @@ impl Recovery {
         from: Peer,
         position: Position,
         message: RecoveryMessage,
-        ledger: &mut Ledger,
+        cluster_state: &mut ClusterState,
         outbox: &mut Outbox,
     ) {
         let is_stranded = self.is_stranded(now);
         let holder = self.holders.iter_mut().find(|holder| holder.peer() == from);
         match (message, holder) {
-            (RecoveryMessage::Canvass, _) if is_stranded && ledger.was_emptied() => {
+            (RecoveryMessage::Canvass, _) if is_stranded && cluster_state.was_emptied() => {
                 outbox.send(from.address, Body::Recovery(RecoveryMessage::Emptied));
             }
             (RecoveryMessage::Canvass, _) if is_stranded => {
-                let (is_seated, is_sure) = (self.standing.0 != Standing::Unseated, self.is_sure);
-                outbox.send(from.address, Body::Recovery(RecoveryMessage::Stranded { is_seated, is_sure }));
+                let (has_voter_slot, is_sure) = (self.standing.0 != Standing::Vacated, self.is_sure);
+                outbox.send(from.address, Body::Recovery(RecoveryMessage::Stranded { has_voter_slot, is_sure }));
             }
             (RecoveryMessage::Prepare(asked), _) if is_stranded => {
-                let (ballot, accepted) = (ledger.promise(asked, outbox), ledger.accepted().cloned());
+                let (ballot, accepted) = (cluster_state.promise(asked, outbox), cluster_state.accepted().cloned());
                 if ballot == asked && from != self.info.peer {
                     self.give_way(now, ballot);
                 }
@@ -221,13 +223,13 @@ impl Recovery {
                 outbox.send_when_synced(from.address, Body::Recovery(promise));
             }
             (RecoveryMessage::Accept { ballot, delta }, _)
-                if ledger.promised() == Some(ballot) && delta.base == ledger.position() =>
+                if cluster_state.promised() == Some(ballot) && delta.base == cluster_state.position() =>
             {
-                ledger.accept(Proposal { rank: Rank::Ballot(ballot), delta }, outbox);
+                cluster_state.accept(Proposal { rank: Rank::Ballot(ballot), delta }, outbox);
                 outbox.send_when_synced(from.address, Body::Recovery(RecoveryMessage::Accepted(ballot)));
             }
-            (RecoveryMessage::Stranded { is_seated, is_sure }, Some(holder)) => {
-                holder.stranded = Some((now, is_seated));
+            (RecoveryMessage::Stranded { has_voter_slot, is_sure }, Some(holder)) => {
+                holder.stranded = Some((now, has_voter_slot));
                 if is_sure {
                     holder.sure = from;
                 }
@@ -252,8 +254,14 @@ impl Recovery {
     }
 
     /// `doubters` are nodes that this one was told of, and that may know a later state.
-    pub fn poll(&mut self, now: Time, doubters: Vec<SocketAddr>, ledger: &mut Ledger, outbox: &mut Outbox) {
-        let Some(state) = ledger.state().cloned() else { return };
+    pub fn poll(
+        &mut self,
+        now: Time,
+        doubters: Vec<SocketAddr>,
+        cluster_state: &mut ClusterState,
+        outbox: &mut Outbox,
+    ) {
+        let Some(state) = cluster_state.state().cloned() else { return };
         self.note_sender(now, self.info.peer, state.position());
         self.awaited = None;
         if !self.is_stranded(now) {
@@ -266,13 +274,13 @@ impl Recovery {
         }
         self.next_check = Some(self.next_canvass);
         let Some(present) = self.may_convene(now) else { return self.show_wait(now, self.absentees(now), outbox) };
-        if let Some(doubt) = self.doubt(&state, &present, doubters).filter(|_| !self.is_vouched_for) {
+        if let Some(doubt) = self.doubt(&state, &present, doubters).filter(|_| !self.is_reported_alive) {
             return self.show_wait(now, Some(doubt), outbox);
         }
 
         self.attempt.take_if(|attempt| attempt.base != state.position());
         let mut attempt = self.attempt.take().unwrap_or_else(|| {
-            self.last_round = self.last_round.max(ledger.promised().map_or(0, |ballot| ballot.round)) + 1;
+            self.last_round = self.last_round.max(cluster_state.promised().map_or(0, |ballot| ballot.round)) + 1;
             Attempt::new(now, Ballot { round: self.last_round, convener: self.info.peer.incarnation }, state.position())
         });
         // One that was ahead and has fallen silent may never tell its news. That is as if its promise had been lost.
@@ -282,10 +290,10 @@ impl Recovery {
             attempt.choose(now, &state, self.info.peer, self.random.draw());
         }
         let is_decided = self.judge(&Vec::from_iter(attempt.accepted_by.iter().copied()), |turnout| {
-            turnout.is_quorum() && (self.is_vouched_for || !turnout.rests_on_empty_disks())
+            turnout.is_quorum() && (self.is_reported_alive || !turnout.rests_on_empty_disks())
         });
         if let Some(delta) = attempt.delta.clone().filter(|_| is_decided) {
-            ledger.commit(delta, outbox);
+            cluster_state.commit(delta, outbox);
             self.next_check = Some(now);
         } else if now >= attempt.next_send {
             attempt.next_send = self.next_canvass;
@@ -294,7 +302,7 @@ impl Recovery {
         self.attempt = Some(attempt);
     }
 
-    /// In a larger council, the voter that reaches all the others can lead or convene.
+    /// In a larger Raft group, the voter that reaches all the others can lead or convene.
     pub fn needs_relay(&self) -> bool {
         self.has_been_stuck && self.holders.len() == 2
     }
@@ -307,9 +315,9 @@ impl Recovery {
     fn is_stranded(&self, now: Time) -> bool {
         let unchanged = self.holders.iter().filter(|holder| holder.successor.is_none()).count();
         match self.standing {
-            (Standing::Unseated, _) => true,
+            (Standing::Vacated, _) => true,
             (Standing::Leaderless, since) if now - since >= self.timeouts.failure => true,
-            _ => unchanged < self.council.majority(),
+            _ => unchanged < self.raft_group.majority(),
         }
     }
 
@@ -317,19 +325,19 @@ impl Recovery {
         let (present, absent): (Vec<_>, Vec<_>) = self.holders.iter().partition(|it| peers.contains(&it.peer()));
         let present = Vec::from_iter(present.into_iter().map(Holder::evidence));
         let gone = absent.iter().filter(|holder| holder.is_gone).count();
-        rule(Turnout { seats: self.holders.len(), present: &present, gone })
+        rule(Turnout { voter_slots: self.holders.len(), present: &present, gone })
     }
 
-    /// A reason to think that this quorum's council may have ended.
+    /// A reason to think that this quorum's Raft group may have ended.
     fn doubt(&self, state: &State, present: &[Peer], doubters: Vec<SocketAddr>) -> Option<Awaited> {
         let with = |evidence| self.holders.iter().filter(move |holder| holder.evidence() == evidence);
-        let is_any_unbroken = with(Evidence::Unbroken).any(|holder| present.contains(&holder.seat));
+        let is_any_unbroken = with(Evidence::Unbroken).any(|holder| present.contains(&holder.voter_slot));
         if let Some((_, node)) = self.remembered.filter(|(version, _)| *version > state.view.version + 1) {
             Some(Awaited::Later(node))
         } else if !doubters.is_empty() && !is_any_unbroken {
             Some(Awaited::Contacts(doubters))
         } else if self.judge(present, |turnout| turnout.rests_on_empty_disks()) {
-            Some(Awaited::EmptyDisks(with(Evidence::Empty).map(|holder| holder.seat.node).collect()))
+            Some(Awaited::EmptyDisks(with(Evidence::Empty).map(|holder| holder.voter_slot.node).collect()))
         } else {
             // One that can save nothing alone loses nothing by waiting.
             (self.judge(present, |turnout| turnout.is_alone_and_unsure()) && state.view.copies_to_save() > 1)
@@ -341,9 +349,9 @@ impl Recovery {
     fn may_convene(&mut self, now: Time) -> Option<Vec<Peer>> {
         let answer = |holder: &Holder| holder.answer(now, self.timeouts);
         let present: Vec<_> = self.holders.iter().filter(|holder| answer(holder).is_some()).map(Holder::peer).collect();
-        // While all of them have their seats, an election does as well, if they are a majority.
-        let has_lost_seats = self.holders.iter().filter_map(answer).any(|is_seated| !is_seated);
-        let is_needed = has_lost_seats || present.len() < self.council.majority();
+        // While all of them have their voter slots, an election does as well, if they are a majority.
+        let has_lost_voter_slots = self.holders.iter().filter_map(answer).any(|has_voter_slot| !has_voter_slot);
+        let is_needed = has_lost_voter_slots || present.len() < self.raft_group.majority();
         self.quorum_since = (is_needed && self.judge(&present, |turnout| turnout.is_quorum()))
             .then(|| self.quorum_since.unwrap_or(now));
         let has_waited = now - self.quorum_since? >= self.timeouts.failure || present.len() == self.holders.len();
@@ -353,10 +361,10 @@ impl Recovery {
 
     fn absentees(&self, now: Time) -> Option<Awaited> {
         let absent = self.holders.iter().filter(|it| !it.is_gone && it.answer(now, self.timeouts).is_none());
-        let absent: Vec<_> = absent.map(|holder| holder.seat.node).collect();
-        let gone = Vec::from_iter(self.holders.iter().filter(|it| it.is_gone).map(|holder| holder.seat.node));
+        let absent: Vec<_> = absent.map(|holder| holder.voter_slot.node).collect();
+        let gone = Vec::from_iter(self.holders.iter().filter(|it| it.is_gone).map(|holder| holder.voter_slot.node));
         let is_stuck = self.quorum_since.is_none() && now - self.standing.1 >= self.timeouts.failure;
-        (is_stuck && !absent.is_empty() && absent.len() + gone.len() < self.council.majority())
+        (is_stuck && !absent.is_empty() && absent.len() + gone.len() < self.raft_group.majority())
             .then_some(Awaited::Voters { absent, gone })
     }
 
@@ -391,11 +399,11 @@ impl Attempt {
             return;
         }
         let machines = BTreeSet::from_iter(promises.clone().map(|each| &each.info.machine));
-        let next_council = CouncilId::of_recovery(random, machines.len() == 1);
+        let next_raft_group = RaftGroupId::of_recovery(random, machines.len() == 1);
         let in_doubt = promises.clone().flat_map(|each| &each.accepted).filter(|each| each.delta.base == self.base);
         self.delta = Some(match in_doubt.max_by_key(|proposal| proposal.rank) {
             Some(proposal) => proposal.delta.clone(),
-            None => Arc::new(plan::reseat(state, convener, promises.map(|each| &each.info), next_council)),
+            None => Arc::new(plan::reseat(state, convener, promises.map(|each| &each.info), next_raft_group)),
         });
         self.next_send = now;
     }

@@ -1,7 +1,7 @@
-//! Carries the messages of a council of two round a broken link, by way of any third node.
+//! Carries the messages of a Raft group of two round a broken link, by way of any third node.
 //!
-//! Two voters that cannot reach each other could never seat the node that reaches both. The messages also go directly,
-//! so either copy may be late or lost, as any message may.
+//! Two voters that cannot reach each other could never give a slot to the node that reaches both. The messages also go
+//! directly, so either copy may be late or lost, as any message may.
 
 use std::net::SocketAddr;
 

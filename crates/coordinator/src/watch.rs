@@ -29,12 +29,12 @@ struct Neighbour {
 }
 
 impl Neighbour {
-    fn patience(&self, now: Time, timeouts: Timeouts) -> Duration {
+    fn max_wait(&self, now: Time, timeouts: Timeouts) -> Duration {
         timeouts.with_grace(timeouts.suspicion(), delays::grace(self.round_trip.get(now)))
     }
 
     fn is_heard(&self, now: Time, timeouts: Timeouts) -> bool {
-        now - self.last_beat < self.patience(now, timeouts)
+        now - self.last_beat < self.max_wait(now, timeouts)
     }
 
     fn take_sample(&mut self, now: Time) {
@@ -87,7 +87,7 @@ impl Watch {
                     reported: (Duration::ZERO, now),
                     unreported: None,
                 };
-                neighbour.suspect_at = now + neighbour.patience(now, self.timeouts);
+                neighbour.suspect_at = now + neighbour.max_wait(now, self.timeouts);
                 self.neighbours.push(neighbour);
             }
         }
@@ -104,7 +104,7 @@ impl Watch {
         if heard {
             self.heard_at = self.heard_at.max(Time(echo_us.unwrap_or(0)).min(now));
             neighbour.is_suspect = false;
-            neighbour.suspect_at = now + neighbour.patience(now, self.timeouts);
+            neighbour.suspect_at = now + neighbour.max_wait(now, self.timeouts);
         }
     }
 
@@ -124,8 +124,8 @@ impl Watch {
             neighbour.suspect_at = now + BEAT_INTERVAL;
             suspects.push(neighbour.peer);
             if !std::mem::replace(&mut neighbour.is_suspect, true) {
-                let (silent_for, patience) = (now - neighbour.last_beat, neighbour.patience(now, self.timeouts));
-                outbox.log(LogEvent::Reported { suspect: neighbour.peer, silent_for, patience });
+                let (silent_for, max_wait) = (now - neighbour.last_beat, neighbour.max_wait(now, self.timeouts));
+                outbox.log(LogEvent::Reported { suspect: neighbour.peer, silent_for, max_wait });
             }
         }
         suspects

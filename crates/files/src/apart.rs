@@ -1,5 +1,5 @@
-//! To close any descriptor of a file gives up the process's POSIX locks on it, such as SQLite's or DuckDB's. Those belong
-//! to a table of descriptors, so files are opened here by a thread that has a table of its own.
+//! To close any descriptor of a file gives up the process's POSIX locks on it, such as SQLite's or DuckDB's. Those
+//! belong to a table of descriptors, so files are opened here by a thread that has a table of its own.
 
 use std::collections::BTreeSet;
 use std::fs::File;

@@ -1,4 +1,4 @@
-//! The stored form of a job's files: a chain of *links*, each with what has changed since the one before.
+//! The stored form of a work item's files: a chain of *links*, each with what has changed since the one before.
 //!
 //! A link is a run of records, so links that follow each other may be joined end to end.
 
@@ -22,7 +22,7 @@ pub struct Entry {
     pub inode: u64,
     /// A later file may be given the same inode. It is 0 if the file system does not say.
     pub born_ns: u64,
-    /// The job has it mapped for writing.
+    /// The work item has it mapped for writing.
     pub is_mapped: bool,
     /// Of a symbolic link.
     pub target: Option<OsString>,

@@ -1,4 +1,4 @@
-//! What a step's tape says of native code's use of a file. Logs hold these, so variants are only ever appended.
+//! What a step's input log says of native code's use of a file. Logs hold these, so variants are only ever appended.
 
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub enum Entry {
         stamp: Stamp,
         place: Place,
     },
-    /// The rest of the session is not on the tape, so a replay uses the file itself.
+    /// The rest of the session is not in the input log, so a replay uses the file itself.
     Unlogged,
     /// A replay could not go on with this session, and has opened the file anew.
     Abandoned,

@@ -1,15 +1,15 @@
-//! A job's own files, as part of its state.
+//! A work item's own files, as part of its state.
 //!
-//! The [`Ledger`] says which files those are. A [`Tracker`] finds the blocks that have changed in them since it last
-//! looked, and a checkpoint holds the chain of those [`changes`]. This crate knows nothing of Python, of the cluster, or
-//! of whether a file should be put back.
+//! The [`OwnedFiles`] says which files those are. A [`Tracker`] finds the blocks that have changed in them since it
+//! last looked, and a checkpoint holds the chain of those [`changes`]. This crate knows nothing of Python, of the
+//! cluster, or of whether a file should be put back.
 
 mod apart;
 pub mod changes;
 pub mod entries;
-mod ledger;
+mod owned_files;
 mod tracker;
 
 pub use self::apart::{apart, sync};
-pub use self::ledger::{Disks, Ledger};
+pub use self::owned_files::{Disks, OwnedFiles};
 pub use self::tracker::Tracker;

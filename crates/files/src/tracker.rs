@@ -1,4 +1,4 @@
-//! Finds what has changed in a job's files. It keeps a digest of each block, and none of their bytes.
+//! Finds what has changed in a work item's files. It keeps a digest of each block, and none of their bytes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::OsStr;
@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::apart::{apart, open};
 use crate::changes::{Entry, Record};
-use crate::{Disks, Ledger};
+use crate::{Disks, OwnedFiles};
 
 const BLOCK_BYTES: usize = 16 << 10;
 const READ_BYTES: usize = 16 * BLOCK_BYTES;
@@ -31,7 +31,8 @@ struct Known {
     digests: Vec<u128>,
 }
 
-/// Each link that it gives follows from all that it gave before. If one is lost, begin another chain with a new tracker.
+/// Each link that it gives follows from all that it gave before. If one is lost, begin another chain with a new
+/// tracker.
 #[derive(Clone, Debug, Default)]
 pub struct Tracker {
     known: BTreeMap<PathBuf, Known>,
@@ -43,8 +44,8 @@ pub struct Tracker {
 
 impl Tracker {
     /// Looks for changes, which `next_link` then gives. It opens none of the files.
-    pub fn look(&mut self, ledger: &Ledger, disks: &Disks) -> io::Result<()> {
-        let found = ledger.at_risk(disks);
+    pub fn look(&mut self, owned_files: &OwnedFiles, disks: &Disks) -> io::Result<()> {
+        let found = owned_files.at_risk(disks);
         for (path, _) in self.known.extract_if(.., |path, _| !found.contains_key(path)) {
             Record::Gone(path.as_os_str().as_bytes()).append_to(&mut self.records);
         }
@@ -69,8 +70,8 @@ impl Tracker {
         Ok(())
     }
 
-    /// It has little more than `max_bytes`, and is empty once all has been given. `claim_thread` is called on any thread
-    /// that is started for this.
+    /// It has little more than `max_bytes`, and is empty once all has been given. `claim_thread` is called on any
+    /// thread that is started for this.
     pub fn next_link(&mut self, max_bytes: usize, claim_thread: fn()) -> io::Result<Vec<u8>> {
         let mut link = std::mem::take(&mut self.records);
         if self.unread.is_empty() {

@@ -6,23 +6,23 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{FlockOperation, fcntl_lock};
 use tempfile::TempDir;
-use upwell_files::{Disks, Ledger, Tracker, changes};
+use upwell_files::{Disks, OwnedFiles, Tracker, changes};
 
 const LINK_BYTES: usize = 100_000;
 
-/// A job that has made one folder, on a disk of its machine's own.
-struct Job {
+/// A work item that has made one folder, on a disk of its machine's own.
+struct WorkItem {
     folder: TempDir,
-    ledger: Ledger,
+    owned_files: OwnedFiles,
     tracker: Tracker,
     chain: Vec<Vec<u8>>,
 }
 
-impl Job {
+impl WorkItem {
     fn new() -> Self {
-        let (folder, mut ledger) = (TempDir::new().unwrap(), Ledger::new());
-        ledger.add(folder.path().into(), true);
-        Job { folder, ledger, tracker: Tracker::default(), chain: Vec::new() }
+        let (folder, mut owned_files) = (TempDir::new().unwrap(), OwnedFiles::new());
+        owned_files.add(folder.path().into(), true);
+        WorkItem { folder, owned_files, tracker: Tracker::default(), chain: Vec::new() }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -32,7 +32,7 @@ impl Job {
     /// Returns how much it has added to the chain.
     fn checkpoint(&mut self) -> usize {
         let disks = Disks { mounts: [("/".into(), true)].into(), temporary: Vec::new() };
-        self.tracker.look(&self.ledger, &disks).unwrap();
+        self.tracker.look(&self.owned_files, &disks).unwrap();
         let next = || Some(self.tracker.next_link(LINK_BYTES, || ()).unwrap()).filter(|link| !link.is_empty());
         let links: Vec<_> = std::iter::from_fn(next).collect();
         self.chain.extend(links.clone());
@@ -62,73 +62,73 @@ fn open(path: &Path) -> File {
 
 #[test]
 fn a_chain_holds_the_files_as_they_were_at_each_checkpoint() {
-    let (mut job, mut state) = (Job::new(), 1_u64);
+    let (mut work_item, mut state) = (WorkItem::new(), 1_u64);
     let mut draw = |below: u64| {
         state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         (state >> 33) % below
     };
     for _ in 0..300 {
         for _ in 0..draw(4) {
-            let path = job.path(&draw(4).to_string());
+            let path = work_item.path(&draw(4).to_string());
             let (file, offset) = (open(&path), draw(600_000));
             match draw(8) {
                 0 => fs::remove_file(path).unwrap(),
-                1 => fs::rename(path, job.path(&draw(4).to_string())).unwrap(),
+                1 => fs::rename(path, work_item.path(&draw(4).to_string())).unwrap(),
                 2 | 3 => file.set_len(offset).unwrap(),
                 _ => file.write_all_at(&vec![draw(3) as u8; draw(200_000) as usize], offset).unwrap(),
             }
         }
-        job.checkpoint();
-        assert!(job.restored() == job.present());
+        work_item.checkpoint();
+        assert!(work_item.restored() == work_item.present());
     }
 }
 
 #[test]
 fn only_the_blocks_that_have_changed_are_stored_and_no_holes() {
-    let mut job = Job::new();
-    let file = open(&job.path("table"));
+    let mut work_item = WorkItem::new();
+    let file = open(&work_item.path("table"));
     file.set_len(1 << 30).unwrap();
     file.write_all_at(&[7; 1 << 20], 5 << 20).unwrap();
-    assert!((1 << 20..(1 << 20) + 5000).contains(&job.checkpoint()));
-    assert_eq!(job.checkpoint(), 0);
+    assert!((1 << 20..(1 << 20) + 5000).contains(&work_item.checkpoint()));
+    assert_eq!(work_item.checkpoint(), 0);
     file.write_all_at(b"x", 5 << 20).unwrap();
-    assert!((1..17_000).contains(&job.checkpoint()));
+    assert!((1..17_000).contains(&work_item.checkpoint()));
 }
 
 #[test]
 fn reading_a_file_leaves_the_processs_locks_on_it() {
-    let mut job = Job::new();
-    let file = open(&job.path("database"));
+    let mut work_item = WorkItem::new();
+    let file = open(&work_item.path("database"));
     file.write_all_at(b"rows", 0).unwrap();
     fcntl_lock(&file, FlockOperation::LockExclusive).unwrap();
-    job.checkpoint();
-    upwell_files::sync(&[job.path("database")], || ()).unwrap();
+    work_item.checkpoint();
+    upwell_files::sync(&[work_item.path("database")], || ()).unwrap();
     assert!(fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).unwrap().contains("POSIX"));
 }
 
 #[test]
 fn a_file_on_a_shared_disk_is_carried_only_from_a_temporary_folder() {
-    let (job, mut ledger, mut tracker) = (Job::new(), Ledger::new(), Tracker::default());
-    fs::create_dir(job.path("anothers")).unwrap();
+    let (work_item, mut owned_files, mut tracker) = (WorkItem::new(), OwnedFiles::new(), Tracker::default());
+    fs::create_dir(work_item.path("anothers")).unwrap();
     for name in ["spool", "anothers/message"] {
-        fs::write(job.path(name), b"x").unwrap();
-        ledger.add(job.path(name), false);
+        fs::write(work_item.path(name), b"x").unwrap();
+        owned_files.add(work_item.path(name), false);
     }
-    let disks = Disks { mounts: [("/".into(), false)].into(), temporary: vec![job.folder.path().into()] };
-    tracker.look(&ledger, &disks).unwrap();
-    assert_eq!(tracker.paths().collect::<Vec<_>>(), [job.path("spool")]);
+    let disks = Disks { mounts: [("/".into(), false)].into(), temporary: vec![work_item.folder.path().into()] };
+    tracker.look(&owned_files, &disks).unwrap();
+    assert_eq!(tracker.paths().collect::<Vec<_>>(), [work_item.path("spool")]);
 }
 
 #[test]
-fn what_is_moved_stays_the_jobs() {
-    let mut ledger = Ledger::new();
-    ledger.add("/draft".into(), false);
-    ledger.add("/draft/part".into(), false);
-    ledger.add("/drafts".into(), true);
-    ledger.follow_move("/draft".as_ref(), "/final".as_ref());
-    ledger.follow_move("/drafts/one".as_ref(), "/one".as_ref());
-    ledger.follow_move("/inbox".as_ref(), "/taken".as_ref());
-    let has = |path: &str| ledger.has(path.as_ref());
+fn what_is_moved_stays_the_work_items() {
+    let mut owned_files = OwnedFiles::new();
+    owned_files.add("/draft".into(), false);
+    owned_files.add("/draft/part".into(), false);
+    owned_files.add("/drafts".into(), true);
+    owned_files.follow_move("/draft".as_ref(), "/final".as_ref());
+    owned_files.follow_move("/drafts/one".as_ref(), "/one".as_ref());
+    owned_files.follow_move("/inbox".as_ref(), "/taken".as_ref());
+    let has = |path: &str| owned_files.has(path.as_ref());
     assert_eq!(
         ["/final/part", "/one/part", "/final/other", "/finals", "/taken"].map(has),
         [true, true, false, false, false]

@@ -54,7 +54,8 @@ pub fn set_observer(observer: &'static dyn Observer) {
     OBSERVER.get_or_init(|| observer);
 }
 
-/// It is called ahead of each call that another process might notice, unless that is claimed or the observer accounts for it.
+/// It is called ahead of each call that another process might notice, unless that is claimed or the observer accounts
+/// for it.
 ///
 /// This one may allocate. For a `fork` it is called before that takes its locks, and for standard error not at all.
 pub fn set_output_gate(hold: fn(&Syscall, Output)) {
@@ -111,7 +112,8 @@ pub fn set_rewriter(rewriter: Rewriter) {
 /// May give a call's result, and it is then not made.
 type MemoryWatcher = fn(&Syscall) -> Option<i64>;
 
-/// It is shown every call first, while the engine has protected memory that the program may pass. A process has only one.
+/// It is shown every call first, while the engine has protected memory that the program may pass. A process has only
+/// one.
 pub fn set_memory_watcher(watcher: Option<MemoryWatcher>) {
     WATCHES_MEMORY.store(watcher.map(|it| MEMORY_WATCHER.get_or_init(|| it)).is_some(), SeqCst);
 }

@@ -72,7 +72,7 @@ pub enum Output {
 #[repr(u8)]
 pub enum Excuse {
     None,
-    /// A stand-in looks at files for its own records. What it changes may be the program's own request, passed on.
+    /// A shim looks at files for its own records. What it changes may be the program's own request, passed on.
     Inputs,
     /// What a module does as it is loaded is taken to be part of it. Only its changes are [counted](count).
     Loading,

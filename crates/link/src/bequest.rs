@@ -1,7 +1,7 @@
 //! How a forked child keeps parts of a node's shared memory from being used again.
 //!
-//! The child has no session, and may outlive its parent's. So it inherits locks on those parts, which the node looks for.
-//! They belong to a mapping, and not to a descriptor that the child might close: they last until it ends or execs.
+//! The child has no session, and may outlive its parent's. So it inherits locks on those parts, which the node looks
+//! for. They belong to a mapping, and not to a descriptor that the child might close: they last until it ends or execs.
 
 use std::fs::File;
 use std::io;

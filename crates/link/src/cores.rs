@@ -9,7 +9,8 @@ use std::time::Duration;
 use rustix::process::Pid;
 
 /// Tasks are mostly brief and awaited, so they should cut in ahead of an actor that is in the middle of a long step,
-/// rather than wait for the kernel's next tick. With less, a rollout would lose its core half way through a step's work.
+/// rather than wait for the kernel's next tick. With less, a rollout would lose its core half way through a step's
+/// work.
 pub const TASK_SLICE: Duration = Duration::from_micros(700);
 pub const ACTOR_SLICE: Duration = Duration::from_millis(3);
 /// Lower descriptors are left to the user's code, as `_core/high_descriptors.py` has it.

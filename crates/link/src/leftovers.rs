@@ -22,7 +22,7 @@ const NAME_TAG: u64 = 0b10 << 62;
 const PID_SHIFT: u32 = 40;
 const COMMAND_BITS: u32 = 20;
 /// A process holds its ports and locks until its memory has been freed. One that is stuck on a disk may never end.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_PERIOD: Duration = Duration::from_millis(1);
 /// These remove the shared memory of a process that has died, and then end by themselves.
 const JANITORS: [&str; 2] = ["resource_tracker", "torch_shm_manager"];
@@ -200,7 +200,7 @@ fn repeat_for_all(mut act: impl FnMut(Pid) -> bool) {
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
         let count = pids.filter(|pid| act(*pid)).count();
-        if count == 0 || began.elapsed() > PATIENCE {
+        if count == 0 || began.elapsed() > TIMEOUT {
             return;
         }
         thread::sleep(POLL_PERIOD);

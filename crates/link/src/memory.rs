@@ -1,7 +1,7 @@
 //! How much memory and how many processes this process may have, by its machine and by its control groups.
 //!
-//! Slurm, systemd and containers each put a process in a group of their own making, of version 1 or 2. Every group above
-//! that may have a limit too.
+//! Slurm, systemd and containers each put a process in a group of their own making, of version 1 or 2. Every group
+//! above that may have a limit too.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

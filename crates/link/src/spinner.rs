@@ -1,8 +1,9 @@
 //! Whether to stay awake for what a socket will bring next. Waking an idle core can take longer than a whole round trip
 //! on loopback, and a save wakes five.
 //!
-//! A thread spins only while its waits have been short and most of the machine's cores are idle. So an idle cluster does
-//! not. One that is *busy*, and so has much of a core already, keeps that core as long as the machine has one to spare.
+//! A thread spins only while its waits have been short and most of the machine's cores are idle. So an idle cluster
+//! does not. One that is *busy*, and so has much of a core already, keeps that core as long as the machine has one to
+//! spare.
 
 use std::thread;
 use std::time::{Duration, Instant};

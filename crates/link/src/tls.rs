@@ -243,7 +243,7 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(60);
+    const TIMEOUT: Duration = Duration::from_secs(60);
 
     /// Serves one connection, and returns the first byte of plaintext.
     fn serve(tls: Tls) -> (SocketAddr, thread::JoinHandle<Result<u8, Error>>) {
@@ -261,7 +261,7 @@ mod tests {
     fn holders_of_one_key_can_talk() {
         let tls = Tls::new(&Key::generate());
         let (endpoint, server) = serve(tls.clone());
-        tls.dial(endpoint, PATIENCE).unwrap().write_all(&[7]).unwrap();
+        tls.dial(endpoint, TIMEOUT).unwrap().write_all(&[7]).unwrap();
         assert_eq!(server.join().unwrap().unwrap(), 7);
     }
 
@@ -269,7 +269,7 @@ mod tests {
     fn a_stranger_learns_only_which_cluster_it_has_met() {
         let key = Key::generate();
         let (endpoint, server) = serve(Tls::new(&key));
-        assert_eq!(identify(endpoint, PATIENCE).unwrap(), key.fingerprint());
+        assert_eq!(identify(endpoint, TIMEOUT).unwrap(), key.fingerprint());
         assert!(server.join().unwrap().is_err());
     }
 
@@ -282,7 +282,7 @@ mod tests {
             Arc::make_mut(&mut impostor.client).client_auth_cert_resolver =
                 Arc::new(AlwaysResolvesClientRawPublicKeys::new(Arc::new(forged)));
             let (endpoint, server) = serve(Tls::new(&key));
-            let mut stream = impostor.dial(endpoint, PATIENCE).unwrap();
+            let mut stream = impostor.dial(endpoint, TIMEOUT).unwrap();
             let _ = stream.write_all(&[7]);
             assert!(matches!(server.join().unwrap(), Err(Error::Tls(_) | Error::WrongKey { .. })));
         }
@@ -292,7 +292,7 @@ mod tests {
     fn another_version_is_named_as_such_on_both_sides() {
         let key = Key::generate();
         let (endpoint, server) = serve(Tls::speaking(&key, FORMAT_VERSION + 1));
-        assert!(matches!(Tls::new(&key).dial(endpoint, PATIENCE), Err(Error::OtherVersion)));
+        assert!(matches!(Tls::new(&key).dial(endpoint, TIMEOUT), Err(Error::OtherVersion)));
         assert!(matches!(server.join().unwrap(), Err(Error::OtherVersion)));
     }
 }

@@ -1,6 +1,8 @@
-//! A node's *write lease*: the time until which none of its jobs can have been given to another machine for its silence.
+//! A node's *write lease*: the time until which none of its work items can have been given to another machine for its
+//! silence.
 //!
-//! It lies at the end of the node's shared memory, so a worker can look at it from anywhere, with no lock and no request.
+//! It lies at the end of the node's shared memory, so a worker can look at it from anywhere, with no lock and no
+//! request.
 
 use std::os::fd::BorrowedFd;
 

@@ -2,8 +2,8 @@
 //!
 //! - [`replication`] is written by hand after `store::copies` and the coordinator's `plan::shards`.
 //! - [`calls`] drives the real `store::tables`, under a small stand-in for the node.
-//! - [`recovery`] is written by hand after the coordinator's round for a council that has lost its majority.
-//! - [`succession`] drives the real rules for who may hold that round, as councils change and disks go bad.
+//! - [`recovery`] is written by hand after the coordinator's round for a Raft group that has lost its majority.
+//! - [`succession`] drives the real rules for who may hold that round, as Raft groups change and disks go bad.
 //!
 //! Each says what it leaves out. A check visits every state within the bounds that its test gives, and says nothing
 //! of larger clusters or longer runs. The second model assumes what the first shows: that a saved record stays.

@@ -1,10 +1,10 @@
-//! Councils succeed each other as nodes come and go, while disks are emptied, put back from backups, or moved.
+//! Raft groups succeed each other as nodes come and go, while disks are emptied, put back from backups, or moved.
 //!
-//! A council that is given two successors is a fork. Who may recover one is decided by the real
+//! A Raft group that is given two successors is a fork. Who may recover one is decided by the real
 //! [`upwell_coordinator::quorum`]. The rest is written by hand, and leaves out:
 //!
 //! - How a successor is agreed on. That happens at once here, and [`crate::recovery`] checks the rounds.
-//! - All changes but those of the council, and nodes without a seat, which could only add witnesses.
+//! - All changes but those of the Raft group, and nodes without a voter slot, which could only add witnesses.
 //! - Operators, and the doubts that come of contacts or of a node's later memory. Those only hold a recovery back.
 //! - Being down or cut off, as a state. Any node may be left out of any step.
 
@@ -19,15 +19,15 @@ pub const RECOVERED_BY_A_MAJORITY: &str = "a council has been recovered without 
 
 /// A set of nodes, with a bit for each.
 type Nodes = u8;
-/// Councils are numbered in order, up to a fork.
-type Council = u8;
+/// Raft groups are numbered in order, up to a fork.
+type RaftGroup = u8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Succession {
     pub nodes: usize,
-    /// The seats of the first council. One is a founder.
+    /// The voter slots of the first Raft group. One is a founder.
     pub first: usize,
-    /// A voter may miss the end of its council, as one does that is declared dead.
+    /// A voter may miss the end of its Raft group, as one does that is declared dead.
     pub has_laggards: bool,
     pub budget: Budget,
     pub defect: Option<Defect>,
@@ -36,11 +36,12 @@ pub struct Succession {
 /// How often each may happen in one run. Nodes restart and machines reboot without limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Budget {
-    pub councils: u8,
+    pub raft_groups: u8,
     pub backups: u8,
     pub empty_disks: u8,
     /// A node goes on from a copy of its folder. The original may be started again on a machine that never rebooted.
-    /// This is done only while every council has had three seats, since two old disks are all of a smaller one.
+    /// This is done only while every Raft group has had three voter slots, since two old disks are all of a smaller
+    /// one.
     pub moves: u8,
 }
 
@@ -55,15 +56,15 @@ pub enum Defect {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
     /// The last that it knows of.
-    council: Option<Council>,
+    raft_group: Option<RaftGroup>,
     was_emptied: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Node {
     disk: Disk,
-    /// A bit for each council that has seated this very process.
-    seated_in: u8,
+    /// A bit for each Raft group that has seated this very process.
+    slot_in: u8,
     /// The same for all processes of which the machine's memory shows that nothing is lost.
     sure_of: u8,
 }
@@ -73,7 +74,7 @@ pub struct World {
     nodes: Vec<Node>,
     /// What each node may be put back to.
     copies: Vec<Option<Node>>,
-    seats: Vec<Nodes>,
+    voter_slots: Vec<Nodes>,
     has_forked: bool,
     /// How many took part in the last step if that was a recovery, and of how many.
     recovered: Option<(u32, u32)>,
@@ -84,17 +85,17 @@ pub struct World {
 pub enum Step {
     /// By Raft.
     Change {
-        council: Council,
+        raft_group: RaftGroup,
         by: Nodes,
-        seats: Nodes,
+        voter_slots: Nodes,
     },
     Recover {
-        council: Council,
+        raft_group: RaftGroup,
         by: Nodes,
     },
     Learn {
         node: usize,
-        council: Council,
+        raft_group: RaftGroup,
     },
     Kill(usize),
     Reboot(usize),
@@ -104,8 +105,8 @@ pub enum Step {
     PutBack(usize),
 }
 
-fn has(councils: u8, council: Council) -> bool {
-    councils >> council & 1 == 1
+fn has(raft_groups: u8, raft_group: RaftGroup) -> bool {
+    raft_groups >> raft_group & 1 == 1
 }
 
 impl Succession {
@@ -117,36 +118,39 @@ impl Succession {
         (1..=of).filter(move |some| some & !of == 0)
     }
 
-    fn evidence(&self, node: Node, council: Council) -> Evidence {
+    fn evidence(&self, node: Node, raft_group: RaftGroup) -> Evidence {
         match self.defect {
-            _ if has(node.seated_in, council) => Evidence::Unbroken,
-            Some(Defect::TrustsAMajorityThatIsSure) if has(node.sure_of, council) => Evidence::Unbroken,
-            _ if has(node.sure_of, council) => Evidence::Sure,
+            _ if has(node.slot_in, raft_group) => Evidence::Unbroken,
+            Some(Defect::TrustsAMajorityThatIsSure) if has(node.sure_of, raft_group) => Evidence::Unbroken,
+            _ if has(node.sure_of, raft_group) => Evidence::Sure,
             defect if node.disk.was_emptied && defect != Some(Defect::CountsEmptyDisks) => Evidence::Empty,
             _ => Evidence::Disk,
         }
     }
 
-    fn may_recover(&self, world: &World, council: Council, by: Nodes) -> bool {
-        let present = Vec::from_iter(self.members(by).map(|node| self.evidence(world.nodes[node], council)));
-        let turnout =
-            Turnout { seats: world.seats[usize::from(council)].count_ones() as usize, present: &present, gone: 0 };
+    fn may_recover(&self, world: &World, raft_group: RaftGroup, by: Nodes) -> bool {
+        let present = Vec::from_iter(self.members(by).map(|node| self.evidence(world.nodes[node], raft_group)));
+        let turnout = Turnout {
+            voter_slots: world.voter_slots[usize::from(raft_group)].count_ones() as usize,
+            present: &present,
+            gone: 0,
+        };
         let waits_alone = turnout.is_alone_and_unsure() && self.defect != Some(Defect::LoneFounderGoesOn);
         turnout.is_quorum() && !turnout.rests_on_empty_disks() && !waits_alone
     }
 
-    fn succeed(&self, world: &mut World, council: Council, by: Nodes, seats: Nodes) {
-        world.has_forked = usize::from(council) + 1 < world.seats.len();
-        let next = Some(council + 1);
-        let told = if self.has_laggards { by } else { by | seats | world.seats[usize::from(council)] };
-        self.members(told).for_each(|node| world.nodes[node].disk.council = next);
-        for node in self.members(seats) {
+    fn succeed(&self, world: &mut World, raft_group: RaftGroup, by: Nodes, voter_slots: Nodes) {
+        world.has_forked = usize::from(raft_group) + 1 < world.voter_slots.len();
+        let next = Some(raft_group + 1);
+        let told = if self.has_laggards { by } else { by | voter_slots | world.voter_slots[usize::from(raft_group)] };
+        self.members(told).for_each(|node| world.nodes[node].disk.raft_group = next);
+        for node in self.members(voter_slots) {
             let node = &mut world.nodes[node];
-            (node.seated_in, node.sure_of) = (node.seated_in | 2 << council, node.sure_of | 2 << council);
-            node.disk.was_emptied &= node.disk.council != next;
+            (node.slot_in, node.sure_of) = (node.slot_in | 2 << raft_group, node.sure_of | 2 << raft_group);
+            node.disk.was_emptied &= node.disk.raft_group != next;
         }
-        world.seats.push(seats);
-        world.budget.councils = world.budget.councils.saturating_sub(1);
+        world.voter_slots.push(voter_slots);
+        world.budget.raft_groups = world.budget.raft_groups.saturating_sub(1);
     }
 }
 
@@ -155,11 +159,11 @@ impl Model for Succession {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let voter = Node { disk: Disk { council: Some(0), was_emptied: false }, seated_in: 1, sure_of: 1 };
+        let voter = Node { disk: Disk { raft_group: Some(0), was_emptied: false }, slot_in: 1, sure_of: 1 };
         vec![World {
             nodes: Vec::from_iter((0..self.nodes).map(|node| if node < self.first { voter } else { Node::default() })),
             copies: vec![None; self.nodes],
-            seats: vec![(1 << self.first) - 1],
+            voter_slots: vec![(1 << self.first) - 1],
             has_forked: false,
             recovered: None,
             budget: self.budget,
@@ -167,30 +171,33 @@ impl Model for Succession {
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        let Budget { councils, backups, empty_disks, moves } = world.budget;
-        for (council, &seats) in (0..).zip(&world.seats).filter(|_| !world.has_forked) {
+        let Budget { raft_groups, backups, empty_disks, moves } = world.budget;
+        for (raft_group, &voter_slots) in (0..).zip(&world.voter_slots).filter(|_| !world.has_forked) {
             let those = |is: &dyn Fn(Node) -> bool| {
-                self.members(seats).filter(|node| is(world.nodes[*node])).map(|node| 1 << node).sum::<Nodes>()
+                self.members(voter_slots).filter(|node| is(world.nodes[*node])).map(|node| 1 << node).sum::<Nodes>()
             };
             // A second successor is looked for whatever the budget.
-            if councils == 0 && usize::from(council) + 1 == world.seats.len() {
+            if raft_groups == 0 && usize::from(raft_group) + 1 == world.voter_slots.len() {
                 continue;
             }
-            let (here, seated) =
-                (those(&|it| it.disk.council == Some(council)), those(&|it| has(it.seated_in, council)));
-            for by in self.subsets(here & seated).filter(|by| 2 * by.count_ones() > seats.count_ones()) {
+            let (here, slot_holders) =
+                (those(&|it| it.disk.raft_group == Some(raft_group)), those(&|it| has(it.slot_in, raft_group)));
+            for by in self.subsets(here & slot_holders).filter(|by| 2 * by.count_ones() > voter_slots.count_ones()) {
                 let everybody = (1 << self.nodes) - 1;
                 let fewest = self.first.max(2) as u32;
                 let successors = self.subsets(everybody).filter(|it| it.count_ones() >= fewest && it & by != 0);
-                steps.extend(successors.map(|seats| Step::Change { council, by, seats }));
+                steps.extend(successors.map(|voter_slots| Step::Change { raft_group, by, voter_slots }));
             }
-            let quorums = self.subsets(here).filter(|by| by & !seated != 0 && self.may_recover(world, council, *by));
-            steps.extend(quorums.map(|by| Step::Recover { council, by }));
+            let quorums =
+                self.subsets(here).filter(|by| by & !slot_holders != 0 && self.may_recover(world, raft_group, *by));
+            steps.extend(quorums.map(|by| Step::Recover { raft_group, by }));
         }
-        let is_never_small = world.seats.iter().all(|seats| seats.count_ones() > 2);
+        let is_never_small = world.voter_slots.iter().all(|voter_slots| voter_slots.count_ones() > 2);
         for (node, own) in world.nodes.iter().enumerate().filter(|_| !world.has_forked) {
-            let later = world.nodes.iter().filter(|other| other.disk.council > own.disk.council);
-            steps.extend(later.flat_map(|other| other.disk.council).map(|council| Step::Learn { node, council }));
+            let later = world.nodes.iter().filter(|other| other.disk.raft_group > own.disk.raft_group);
+            steps.extend(
+                later.flat_map(|other| other.disk.raft_group).map(|raft_group| Step::Learn { node, raft_group }),
+            );
             steps.extend([Step::Kill(node), Step::Reboot(node)]);
             steps.extend((empty_disks > 0).then_some(Step::Empty(node)));
             match world.copies[node] {
@@ -206,23 +213,23 @@ impl Model for Succession {
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut next = World { recovered: None, ..world.clone() };
         let rebooted = |node: usize| Node { disk: world.nodes[node].disk, ..Node::default() };
-        let killed = |node: usize| Node { seated_in: 0, ..world.nodes[node] };
+        let killed = |node: usize| Node { slot_in: 0, ..world.nodes[node] };
         match step {
-            Step::Change { council, by, seats } => self.succeed(&mut next, council, by, seats),
-            Step::Recover { council, by } => {
-                next.recovered = Some((by.count_ones(), world.seats[usize::from(council)].count_ones()));
-                self.succeed(&mut next, council, by, by);
+            Step::Change { raft_group, by, voter_slots } => self.succeed(&mut next, raft_group, by, voter_slots),
+            Step::Recover { raft_group, by } => {
+                next.recovered = Some((by.count_ones(), world.voter_slots[usize::from(raft_group)].count_ones()));
+                self.succeed(&mut next, raft_group, by, by);
             }
-            Step::Learn { node, council } => {
+            Step::Learn { node, raft_group } => {
                 let node = &mut next.nodes[node];
-                node.disk.council = Some(council);
-                node.disk.was_emptied &= !has(node.seated_in, council);
+                node.disk.raft_group = Some(raft_group);
+                node.disk.was_emptied &= !has(node.slot_in, raft_group);
             }
             Step::Kill(node) => next.nodes[node] = killed(node),
             Step::Reboot(node) => next.nodes[node] = rebooted(node),
             Step::Empty(node) => {
                 next.budget.empty_disks -= 1;
-                next.nodes[node] = Node { disk: Disk { council: None, was_emptied: true }, ..Node::default() };
+                next.nodes[node] = Node { disk: Disk { raft_group: None, was_emptied: true }, ..Node::default() };
             }
             Step::BackUp(node) => {
                 next.budget.backups -= 1;
@@ -242,8 +249,8 @@ impl Model for Succession {
             Property::always(NO_FORK, |_, world: &World| !world.has_forked),
             Property::sometimes(GROWN_AND_RECOVERED, |_, world: &World| world.recovered.is_some_and(|(_, of)| of > 2)),
             Property::sometimes(RECOVERED_WITH_A_BAD_DISK, |_, world: &World| {
-                let is_spent = Budget { councils: 0, ..world.budget }
-                    == Budget { councils: 0, backups: 0, empty_disks: 0, moves: 0 };
+                let is_spent = Budget { raft_groups: 0, ..world.budget }
+                    == Budget { raft_groups: 0, backups: 0, empty_disks: 0, moves: 0 };
                 world.recovered.is_some() && is_spent && world.copies.iter().all(Option::is_none)
             }),
             Property::sometimes(RECOVERED_BY_A_MAJORITY, |_, world: &World| {

@@ -61,18 +61,18 @@ fn a_task_that_passes_through_a_shard_again_keeps_its_latest_barrier() {
 }
 
 #[test]
-fn sending_a_letter_before_it_is_saved_changes_a_reply() {
-    assert_broken(Calls { defect: Some(Defect::SendsUnsavedLetters), task_in: 1, ..two_callers(1) }, ONE_HISTORY);
+fn sending_a_shard_message_before_it_is_saved_changes_a_reply() {
+    assert_broken(Calls { defect: Some(Defect::SendsUnsavedShardMessages), task_in: 1, ..two_callers(1) }, ONE_HISTORY);
 }
 
 #[test]
-fn acknowledging_a_letter_before_it_is_saved_loses_a_call() {
-    assert_broken(Calls { defect: Some(Defect::AcknowledgesUnsavedLetters), ..two_callers(1) }, COMPLETES);
+fn acknowledging_a_shard_message_before_it_is_saved_loses_a_call() {
+    assert_broken(Calls { defect: Some(Defect::AcknowledgesUnsavedShardMessages), ..two_callers(1) }, COMPLETES);
 }
 
 #[test]
-fn taking_a_letter_twice_trips_the_tables() {
-    let model = Calls { defect: Some(Defect::TakesLettersTwice), late_acknowledgements: true, ..two_callers(0) };
+fn taking_a_shard_message_twice_trips_the_tables() {
+    let model = Calls { defect: Some(Defect::TakesShardMessagesTwice), late_acknowledgements: true, ..two_callers(0) };
     assert_broken(model, NO_PANIC);
 }
 

@@ -35,12 +35,15 @@ fn saved_records_survive_a_second_death_during_recovery() {
 
 #[test]
 fn saved_records_survive_the_death_of_both_of_two_copies() {
-    assert_sound(shard(2, Budget { deaths: 2, bad_disks: 1, ..ONE_WRITE }), &[AWAITS_OFFERS, HANDED_BACK]);
+    assert_sound(shard(2, Budget { deaths: 2, bad_disks: 1, ..ONE_WRITE }), &[AWAITS_REPLICA_REPORTS, HANDED_BACK]);
 }
 
 #[test]
 fn saved_records_survive_a_power_cut_and_a_bad_disk() {
-    assert_sound(shard(3, Budget { writes: 2, power_cuts: 1, bad_disks: 1, ..ONE_WRITE }), &[AWAITS_OFFERS, DIVERGED]);
+    assert_sound(
+        shard(3, Budget { writes: 2, power_cuts: 1, bad_disks: 1, ..ONE_WRITE }),
+        &[AWAITS_REPLICA_REPORTS, DIVERGED],
+    );
 }
 
 #[test]
@@ -85,7 +88,7 @@ fn saving_before_the_backups_have_a_record_loses_it() {
 }
 
 #[test]
-fn saving_without_a_learner_that_may_have_been_proven_loses_a_record() {
+fn saving_without_a_learner_that_may_have_been_in_sync_loses_a_record() {
     assert_broken(with(Defect::SavesWithoutClosingLearners, 3, Budget { deaths: 1, ..ONE_WRITE }), NEVER_LOST);
 }
 
@@ -106,7 +109,7 @@ fn without_the_fence_two_primaries_save_at_one_position() {
 }
 
 #[test]
-fn promoting_an_unproven_copy_loses_a_record() {
+fn promoting_an_out_of_sync_copy_loses_a_record() {
     assert_broken(with(Defect::PromotesLearners, 2, Budget { deaths: 2, ..ONE_WRITE }), NEVER_LOST);
 }
 
@@ -117,16 +120,16 @@ fn proving_a_learner_on_an_old_receipt_makes_a_backup_of_a_deleted_copy() {
 }
 
 #[test]
-fn going_on_from_the_first_offer_loses_a_record() {
+fn going_on_from_the_first_replica_report_loses_a_record() {
     let budget = Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE };
-    assert_broken(with(Defect::TakesTheFirstOffer, 3, budget), NEVER_LOST);
+    assert_broken(with(Defect::TakesTheFirstReplicaReport, 3, budget), NEVER_LOST);
 }
 
 #[test]
 fn saved_records_survive_a_power_cut_and_two_bad_disks_of_three() {
     let budget = Budget { power_cuts: 1, bad_disks: 2, ..ONE_WRITE };
-    assert_sound(shard(3, budget), &[AWAITS_OFFERS]);
-    assert_broken(with(Defect::TakesAnyTwoOffers, 3, budget), NEVER_LOST);
+    assert_sound(shard(3, budget), &[AWAITS_REPLICA_REPORTS]);
+    assert_broken(with(Defect::TakesAnyTwoReplicaReports, 3, budget), NEVER_LOST);
 }
 
 #[test]
@@ -140,12 +143,12 @@ fn with_blob(copies: usize, budget: Budget) -> Replication {
 
 #[test]
 fn a_blob_survives_an_empty_disk_and_two_power_cuts() {
-    assert_sound(with_blob(2, Budget { power_cuts: 2, ..ONE_WRITE }), &[AWAITS_OFFERS, HANDED_BACK]);
+    assert_sound(with_blob(2, Budget { power_cuts: 2, ..ONE_WRITE }), &[AWAITS_REPLICA_REPORTS, HANDED_BACK]);
 }
 
 #[test]
 fn a_blob_survives_an_empty_disk_and_two_deaths() {
-    assert_sound(with_blob(2, Budget { deaths: 2, ..ONE_WRITE }), &[AWAITS_OFFERS, HANDED_BACK]);
+    assert_sound(with_blob(2, Budget { deaths: 2, ..ONE_WRITE }), &[AWAITS_REPLICA_REPORTS, HANDED_BACK]);
 }
 
 #[test]
@@ -161,19 +164,19 @@ fn in_memory(copies: usize, budget: Budget) -> Replication {
 }
 
 #[test]
-fn mirrored_records_survive_a_promotion_between_the_marks() {
+fn replicated_records_survive_a_promotion_between_the_marks() {
     assert_sound(in_memory(3, Budget { deaths: 1, ..ONE_WRITE }), &[BETWEEN_MARKS, TWO_PRIMARIES, HANDED_BACK]);
 }
 
 #[test]
-fn mirrored_records_survive_an_eviction_and_a_death_between_the_marks() {
+fn replicated_records_survive_an_eviction_and_a_death_between_the_marks() {
     assert_sound(in_memory(2, Budget { deaths: 1, evictions: 1, ..ONE_WRITE }), &[BETWEEN_MARKS, EVICTED]);
 }
 
 #[test]
 fn after_a_power_cut_between_the_marks_a_shard_goes_on_by_itself_with_all_that_was_saved() {
     let budget = Budget { writes: 2, power_cuts: 1, bad_disks: 1, ..ONE_WRITE };
-    assert_sound(in_memory(2, budget), &[TAIL_LOST, AWAITS_OFFERS]);
+    assert_sound(in_memory(2, budget), &[TAIL_LOST, AWAITS_REPLICA_REPORTS]);
 }
 
 #[test]
@@ -184,13 +187,13 @@ fn in_memory_a_shard_survives_two_deaths_while_it_is_founded() {
 }
 
 #[test]
-fn mirrored_records_survive_a_death_while_the_shard_is_founded() {
+fn replicated_records_survive_a_death_while_the_shard_is_founded() {
     let model = Replication { from_founding: true, ..in_memory(2, Budget { deaths: 1, ..ONE_WRITE }) };
     assert_sound(model, &[BETWEEN_MARKS, HANDED_BACK]);
 }
 
 #[test]
-fn mirrored_records_survive_a_power_cut_and_a_death_unless_every_copy_lost_its_tail() {
+fn replicated_records_survive_a_power_cut_and_a_death_unless_every_copy_lost_its_tail() {
     let budget = Budget { power_cuts: 1, deaths: 1, ..ONE_WRITE };
     assert_sound(in_memory(2, budget), &[BETWEEN_MARKS, TAIL_LOST]);
 }
@@ -199,32 +202,32 @@ fn mirrored_records_survive_a_power_cut_and_a_death_unless_every_copy_lost_its_t
 fn in_memory_one_copy_is_enough_to_go_on_from_if_it_is_sure_and_two_are_not_otherwise() {
     let model =
         Replication { has_watermarks: true, ..in_memory(3, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE }) };
-    assert_sound(model, &[BETWEEN_MARKS, AWAITS_OFFERS, TAIL_LOST, GOES_ON_WITHOUT]);
+    assert_sound(model, &[BETWEEN_MARKS, AWAITS_REPLICA_REPORTS, TAIL_LOST, GOES_ON_WITHOUT]);
     let budget = Budget { bad_disks: 2, ..model.budget };
-    assert_broken(Replication { defect: Some(Defect::TakesAnyTwoOffers), budget, ..model }, MIRRORED_IS_KEPT);
+    assert_broken(Replication { defect: Some(Defect::TakesAnyTwoReplicaReports), budget, ..model }, REPLICATED_IS_KEPT);
 }
 
 #[test]
 fn in_memory_a_blob_survives_an_empty_disk_and_two_deaths() {
     let model = Replication { in_memory: true, ..with_blob(2, Budget { deaths: 2, ..ONE_WRITE }) };
-    assert_sound(model, &[AWAITS_OFFERS, HANDED_BACK]);
+    assert_sound(model, &[AWAITS_REPLICA_REPORTS, HANDED_BACK]);
     assert_broken(Replication { defect: Some(Defect::FeedsTheLogBeforeTheBlob), ..model }, BLOB_IS_KEPT);
 }
 
 #[test]
-fn mirroring_in_the_process_and_not_the_kernel_loses_a_record_when_all_are_killed() {
+fn replicating_in_the_process_and_not_the_kernel_loses_a_record_when_all_are_killed() {
     let model = in_memory(2, Budget { power_cuts: 1, ..ONE_WRITE });
-    assert_broken(Replication { defect: Some(Defect::MirrorsInTheProcess), ..model }, MIRRORED_IS_KEPT);
+    assert_broken(Replication { defect: Some(Defect::ReplicatesInTheProcess), ..model }, REPLICATED_IS_KEPT);
 }
 
 #[test]
-fn proving_a_learner_that_lacks_what_is_mirrored_loses_a_record() {
+fn proving_a_learner_that_lacks_what_is_replicated_loses_a_record() {
     let model = in_memory(2, Budget { evictions: 1, ..ONE_WRITE });
-    assert_broken(Replication { defect: Some(Defect::ProvesWithoutWhatIsMirrored), ..model }, MIRRORED_IS_KEPT);
+    assert_broken(Replication { defect: Some(Defect::ProvesWithoutWhatIsReplicated), ..model }, REPLICATED_IS_KEPT);
 }
 
 #[test]
-fn calling_a_mirrored_record_saved_loses_it_in_a_power_cut() {
+fn calling_a_replicated_record_saved_loses_it_in_a_power_cut() {
     let model = in_memory(2, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE });
     assert_broken(Replication { defect: Some(Defect::AcknowledgesBeforeSyncing), ..model }, NEVER_LOST);
 }
@@ -242,7 +245,7 @@ fn a_record_and_its_attachment_survive_a_death_together_or_not_at_all() {
 fn a_record_and_its_attachment_survive_a_power_cut_and_a_bad_disk() {
     let model = attaching(2, Budget { power_cuts: 1, bad_disks: 1, ..ONE_WRITE });
     for in_memory in [false, true] {
-        assert_sound(Replication { in_memory, ..model }, &[AWAITS_ATTACHMENT, AWAITS_OFFERS]);
+        assert_sound(Replication { in_memory, ..model }, &[AWAITS_ATTACHMENT, AWAITS_REPLICA_REPORTS]);
     }
 }
 
@@ -261,9 +264,9 @@ fn dropping_an_attachment_before_its_seal_is_saved_loses_its_record_in_a_power_c
 }
 
 #[test]
-fn a_mirrored_attachment_survives_a_death_but_must_not_count_as_saved() {
+fn a_replicated_attachment_survives_a_death_but_must_not_count_as_saved() {
     let in_memory = |budget| Replication { in_memory: true, ..attaching(2, budget) };
     assert_sound(in_memory(Budget { deaths: 1, ..ONE_WRITE }), &[BETWEEN_MARKS, AWAITS_ATTACHMENT]);
-    let defect = Some(Defect::SavesAMirroredAttachment);
+    let defect = Some(Defect::SavesAReplicatedAttachment);
     assert_broken(Replication { defect, ..in_memory(Budget { power_cuts: 1, ..ONE_WRITE }) }, NEVER_LOST);
 }

@@ -1,4 +1,4 @@
-//! Old and empty disks bring back no council that has ended, within limits that the last tests show.
+//! Old and empty disks bring back no Raft group that has ended, within limits that the last tests show.
 
 use upwell_model::succession::*;
 use upwell_model::{assert_broken, assert_sound};
@@ -6,12 +6,12 @@ use upwell_model::{assert_broken, assert_sound};
 const EVERY_SITUATION: [&str; 3] = [GROWN_AND_RECOVERED, RECOVERED_WITH_A_BAD_DISK, RECOVERED_BY_A_MAJORITY];
 
 fn growing(nodes: usize, backups: u8, empty_disks: u8) -> Succession {
-    let budget = Budget { councils: 3, backups, empty_disks, moves: 0 };
+    let budget = Budget { raft_groups: 3, backups, empty_disks, moves: 0 };
     Succession { nodes, first: 1, has_laggards: false, budget, defect: None }
 }
 
 fn moving(nodes: usize, moves: u8) -> Succession {
-    let budget = Budget { councils: 2, backups: 0, empty_disks: 0, moves };
+    let budget = Budget { raft_groups: 2, backups: 0, empty_disks: 0, moves };
     Succession { first: 3, budget, ..growing(nodes, 0, 0) }
 }
 

@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use upwell_protocol::{Duration, NodeId, Peer, Time, View};
 
 const SEARCH_GAP: Duration = Duration::from_millis(200);
-/// A bypass that is in use is checked this often, and so is the direct link.
+/// A relay route that is in use is checked this often, and so is the direct link.
 const CHECK_GAP: Duration = Duration::from_secs(1);
 /// How long a search goes on after anyone last cared.
 const SEARCH_ROUNDS: u32 = 8;
-/// A link that is bypassed for less than this is not worth a warning.
+/// A link that is relayed for less than this is not worth a warning.
 const WARN_AFTER: Duration = Duration::from_secs(3);
 /// A node that has lost one link has often lost many. So it warns once, and again only after this long a calm.
 const CALM: Duration = Duration::from_secs(60);
@@ -28,7 +28,7 @@ pub(crate) struct Bypasses {
 #[derive(Default)]
 struct Link {
     /// The third node that last brought an echo, and when the first did.
-    bypass: Option<(Peer, Time)>,
+    relay_route: Option<(Peer, Time)>,
     /// Rounds of probes since the last echo.
     silent_rounds: u32,
     /// None are left while nobody has a use for the link, so that an idle cluster stays idle.
@@ -49,12 +49,12 @@ impl Bypasses {
 
     /// The third node through which to reach the peer, if any.
     pub fn via(&mut self, peer: Peer) -> Option<Peer> {
-        self.consult(peer)?.bypass.map(|(via, _)| via)
+        self.consult(peer)?.relay_route.map(|(via, _)| via)
     }
 
     /// Whether the peer is reached only through a third node, or not at all.
     pub fn is_broken(&mut self, peer: Peer) -> bool {
-        self.consult(peer).is_some_and(|link| link.bypass.is_some() || link.silent_rounds > 1)
+        self.consult(peer).is_some_and(|link| link.relay_route.is_some() || link.silent_rounds > 1)
     }
 
     /// What is known of a link is kept fresh by asking for it.
@@ -71,8 +71,8 @@ impl Bypasses {
     /// Returns whether it is time to warn of this link.
     pub fn handle_relayed_echo(&mut self, now: Time, peer: Peer, via: Peer) -> bool {
         let Some(link) = self.doubted.get_mut(&peer) else { return false };
-        let since = link.bypass.map_or(now, |(_, since)| since);
-        (link.bypass, link.silent_rounds, link.rounds_left) = (Some((via, since)), 0, 0);
+        let since = link.relay_route.map_or(now, |(_, since)| since);
+        (link.relay_route, link.silent_rounds, link.rounds_left) = (Some((via, since)), 0, 0);
         link.probe_at = now + CHECK_GAP;
         now - since >= WARN_AFTER && self.alarmed_at.replace(now).is_none_or(|at| now - at >= CALM)
     }
@@ -81,14 +81,14 @@ impl Bypasses {
         let is_living = |peer: Peer| view.living(peer.node).is_some_and(|info| info.peer == peer);
         self.doubted.retain(|peer, _| is_living(*peer));
         for link in self.doubted.values_mut() {
-            link.bypass.take_if(|(via, _)| !is_living(*via));
+            link.relay_route.take_if(|(via, _)| !is_living(*via));
         }
     }
 
     pub fn poll(&mut self, now: Time, me: NodeId, view: &View) -> Vec<Probe> {
         let mut probes = Vec::new();
         for (&to, link) in self.doubted.iter_mut().filter(|(_, link)| link.rounds_left > 0 && link.probe_at <= now) {
-            let known = link.bypass.map(|(via, _)| via);
+            let known = link.relay_route.map(|(via, _)| via);
             let fresh = (link.silent_rounds > 0).then(|| link.next_relay(view, me, to.node)).flatten();
             probes.push(Probe { to, via: None });
             probes.extend(known.into_iter().chain(fresh).map(|via| Probe { to, via: Some(via) }));

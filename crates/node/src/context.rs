@@ -12,8 +12,8 @@ use upwell_store::copies::Copies;
 
 use crate::blobs::Blobs;
 use crate::bypasses::Bypasses;
-use crate::chronicle::Chronicle;
 use crate::disks::Disks;
+use crate::event_buffer::EventBuffer;
 use crate::{Hook, MemoryPressure, Output};
 
 /// The parts of a node that all its shards share.
@@ -24,7 +24,7 @@ pub(crate) struct Commons {
     pub blobs: Blobs,
     pub disks: Disks,
     pub outbox: Outbox,
-    pub chronicle: Chronicle,
+    pub event_buffer: EventBuffer,
     pub replays_go_first: bool,
     pub memory_pressure: MemoryPressure,
     pub hook: Option<Hook>,
@@ -32,7 +32,8 @@ pub(crate) struct Commons {
 
 impl Commons {
     pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
-        let Commons { view, copies, blobs, disks, outbox, chronicle, hook, replays_go_first, memory_pressure } = self;
+        let Commons { view, copies, blobs, disks, outbox, event_buffer, hook, replays_go_first, memory_pressure } =
+            self;
         Some(Context {
             now,
             view: view.as_deref()?,
@@ -40,7 +41,7 @@ impl Commons {
             blobs,
             disks,
             outbox,
-            chronicle,
+            event_buffer,
             hook,
             replays_go_first: *replays_go_first,
             memory_pressure: *memory_pressure,
@@ -48,7 +49,7 @@ impl Commons {
     }
 
     pub fn durability(&self) -> Durability {
-        self.view.as_ref().map(|view| view.charter.durability).unwrap_or_default()
+        self.view.as_ref().map(|view| view.cluster_config.durability).unwrap_or_default()
     }
 }
 
@@ -59,7 +60,7 @@ pub(crate) struct Context<'a> {
     pub blobs: &'a mut Blobs,
     pub disks: &'a Disks,
     pub outbox: &'a mut Outbox,
-    pub chronicle: &'a mut Chronicle,
+    pub event_buffer: &'a mut EventBuffer,
     pub replays_go_first: bool,
     memory_pressure: MemoryPressure,
     pub hook: &'a Option<Hook>,
@@ -96,7 +97,7 @@ impl Context<'_> {
     }
 
     pub fn notify(&mut self, driver: CallerId, notice: Notice) {
-        self.chronicle.note_notice(self.now, &notice);
+        self.event_buffer.note_notice(self.now, &notice);
         if let Some(primary) = self.view.primary(driver.shard) {
             self.outbox.route(primary, Relayable::Notice { driver, notice });
         }

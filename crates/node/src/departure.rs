@@ -1,8 +1,8 @@
-//! A node's way out of the cluster: first its jobs go, and then its shards, its copies and its roles.
+//! A node's way out of the cluster: first its work items go, and then its shards, its copies and its roles.
 //!
 //! Exiting on the way is as bad as a crash, which the cluster may not survive if another node has just died. So a node
-//! that is drained by an operator stays for as long as it cannot be spared. One that has been sent a signal must end, and
-//! stays only for a limited time, and only if it is a death that has made it needed.
+//! that is drained by an operator stays for as long as it cannot be spared. One that has been sent a signal must end,
+//! and stays only for a limited time, and only if it is a death that has made it needed.
 
 use std::sync::Arc;
 
@@ -43,9 +43,9 @@ impl Departure {
         self.signalled_in = Some(view);
     }
 
-    /// Whether it is to wait for something that it has this much patience for.
-    pub fn lingers(&mut self, now: Time, patience: Duration) -> bool {
-        let lingers = now - self.began < patience;
+    /// Whether it is to wait for something that it waits this long for.
+    pub fn lingers(&mut self, now: Time, max_wait: Duration) -> bool {
+        let lingers = now - self.began < max_wait;
         if lingers {
             self.asked.1 = now + REPEAT_GAP;
         }
@@ -93,8 +93,8 @@ impl Departure {
     fn stands_in_for_the_dead(&self, now: Time, me: NodeId, view: &View) -> bool {
         let Some(Some(then)) = &self.signalled_in else { return false };
         let means_to_stay = |node: &NodeId| *node != me && view.duty(*node) == Duty::Working;
-        let heirs = then.living_nodes().map(|info| info.peer.node).filter(means_to_stay);
-        let (living, dead): (Vec<_>, Vec<_>) = heirs.partition(|node| view.living(*node).is_some());
+        let successors = then.living_nodes().map(|info| info.peer.node).filter(means_to_stay);
+        let (living, dead): (Vec<_>, Vec<_>) = successors.partition(|node| view.living(*node).is_some());
         !living.is_empty() && !dead.is_empty() && now - self.last_led < AGREEMENT_LIMIT
     }
 }

@@ -55,7 +55,7 @@ impl Disks {
 
     /// Why the shard's copies cannot all take this much more, if they cannot.
     pub fn shortage(&self, view: &View, shard: ShardId, size_bytes: u64, need: Need) -> Option<Failure> {
-        let copies = view.shards.get(&shard).filter(|_| self.may_lack(size_bytes))?.proven();
+        let copies = view.shards.get(&shard).filter(|_| self.may_lack(size_bytes))?.in_sync();
         let spaces = copies.filter_map(|copy| self.known.get(&copy.node).filter(|(peer, _)| peer == copy));
         // One disk that something else has filled must not fail the work of others. Its node stops, and is replaced.
         let has_sound_copy = spaces.clone().any(|(_, space)| !space.is_full());

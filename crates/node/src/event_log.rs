@@ -38,7 +38,7 @@ pub(crate) fn describe_view(me: Peer, before: Option<&View>, view: &View, events
             events.push(LogEvent::HandedOver { shard, to: new.primary.map(|peer| peer.node), view: version });
         }
         if new.primary.is_none() && view.voters.contains(&me.node) {
-            let awaited = new.last_proven.keys().copied().collect();
+            let awaited = new.last_in_sync.keys().copied().collect();
             events.push(LogEvent::NoPrimary { shard, awaited, lost: new.lost, view: version });
         }
     }

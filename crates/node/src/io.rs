@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::session::{Finish, Notice, Reply, Request};
 use upwell_protocol::{
-    BlobId, CallerId, Charter, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, Purpose,
+    BlobId, CallerId, ClusterConfig, Command, DiskOp, DiskSpace, Message, NodeInfo, PartialBlob, Peer, Piece, Purpose,
     SessionId, TaskId, Variables, Volume,
 };
 pub use upwell_store::copies::Limits;
@@ -15,8 +15,8 @@ use crate::{Recording, Replay, Replayed};
 #[derive(Clone, Debug)]
 pub struct Config {
     pub info: NodeInfo,
-    /// Founds a cluster with this charter, unless the disk shows that the node already belongs to one.
-    pub found: Option<Charter>,
+    /// Founds a cluster with this cluster config, unless the disk shows that the node already belongs to one.
+    pub found: Option<ClusterConfig>,
     /// Any nodes of the cluster to join.
     pub contacts: Vec<SocketAddr>,
     pub seed: u64,
@@ -63,7 +63,7 @@ pub enum Input {
         ticket: u64,
         has_arrived: bool,
     },
-    BlobMirrored(BlobId),
+    BlobReplicated(BlobId),
     BlobPersisted(BlobId),
     /// The bytes turned out to be damaged, and have been removed.
     BlobDamaged(BlobId),
@@ -131,9 +131,9 @@ pub enum Output {
         blob: BlobId,
         purpose: Purpose,
     },
-    /// The same, for an awaited blob. [`Input::BlobMirrored`] may come first, once the next life would find the blob
+    /// The same, for an awaited blob. [`Input::BlobReplicated`] may come first, once the next life would find the blob
     /// unless the power fails.
-    MirrorBlob(BlobId),
+    ReplicateBlob(BlobId),
     /// Store the bytes of `from` under the name `to` as well. Answered by [`Input::BlobStored`].
     CopyBlob {
         from: BlobId,
@@ -152,7 +152,7 @@ pub enum Output {
     Close(SessionId),
     /// Kills a worker, but hears it out: all that it has written follows, and then [`Input::Closed`], not for good.
     Dismiss(SessionId),
-    /// The worker's job is over for good, so what it has started in a process group of its own may outlast it.
+    /// The worker's work item is over for good, so what it has started in a process group of its own may outlast it.
     SpareSetApart(SessionId),
     /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
     Favour(SessionId),
@@ -179,7 +179,8 @@ pub enum Output {
         reason: String,
         coordinator: upwell_protocol::Files,
     },
-    /// Answers [`Command::Drain`] or [`Input::Terminate`]: the process should end, and `outcome` says how far the handover got.
+    /// Answers [`Command::Drain`] or [`Input::Terminate`]: the process should end, and `outcome` says how far the
+    /// handover got.
     Exit {
         outcome: String,
     },

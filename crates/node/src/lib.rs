@@ -1,13 +1,13 @@
 //! One node, as a pure state machine: the real runtime and the simulator drive this same code.
 
-mod attestations;
 mod blobs;
 mod bypasses;
-mod chronicle;
 mod context;
 mod departure;
 mod disks;
+mod event_buffer;
 mod event_log;
+mod follower_acks;
 mod io;
 mod node;
 mod panics;

@@ -5,19 +5,19 @@ use std::sync::Arc;
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, BlobMessage, Command, Counts, DiskImage, DiskSpace, Durability, Duty, Mail, Message, NodeId, Peer,
+    BlobId, BlobMessage, Command, Counts, DiskImage, DiskSpace, Durability, Duty, Message, MessageBatch, NodeId, Peer,
     PlacementMessage, Relayable, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::{Global, SilenceDetector};
 use upwell_store::copies::{self, Copies};
 
-use crate::attestations::Attestations;
 use crate::blobs::{BlobEvent, Blobs};
-use crate::chronicle::Chronicle;
 use crate::context::{Commons, Context, Outbox};
 use crate::departure::{Departure, Step};
 use crate::disks::Disks;
+use crate::event_buffer::EventBuffer;
 use crate::event_log::{self, SaveMonitor};
+use crate::follower_acks::FollowerAcks;
 use crate::shard::{Reached, Shard, Ticket};
 use crate::shards::Shards;
 use crate::watermarks::Watermarks;
@@ -27,7 +27,7 @@ pub struct Node {
     coordinator: Coordinator,
     global: Global,
     silence: SilenceDetector,
-    attestations: Attestations,
+    follower_acks: FollowerAcks,
     saves: SaveMonitor,
     watermarks: Watermarks,
     commons: Commons,
@@ -40,9 +40,9 @@ pub struct Node {
 #[derive(PartialEq)]
 enum Stage {
     Living,
-    /// This life has drained, or the cluster has moved on without it, for this reason.
+    /// This incarnation has drained, or the cluster has moved on without it, for this reason.
     Retiring(String),
-    /// The runtime has been told to start another life, or to exit.
+    /// The runtime has been told to start another incarnation, or to exit.
     Over,
 }
 
@@ -63,19 +63,19 @@ impl Node {
             outbox.push(Output::Log(format!("this disk lacks some of what the node had, so it asks {others:?} first")));
         }
         Node {
-            coordinator: coordinator.heir_of(watermarks.lives()),
+            coordinator: coordinator.successor_of(watermarks.incarnations()),
             global: Global::default(),
             silence: SilenceDetector::default(),
-            attestations: Attestations::default(),
+            follower_acks: FollowerAcks::default(),
             saves: SaveMonitor::default(),
             commons: Commons {
                 memory_pressure: Default::default(),
                 view: None,
-                copies: copies.heir_of(watermarks.lives()),
+                copies: copies.successor_of(watermarks.incarnations()),
                 blobs: Blobs::new(me, &disk.blobs),
                 disks: Disks::default(),
                 outbox,
-                chronicle: Chronicle::default(),
+                event_buffer: EventBuffer::default(),
                 replays_go_first,
                 hook: None,
             },
@@ -131,7 +131,7 @@ impl Node {
             Input::PieceSent { ticket, has_arrived } => {
                 self.commons.blobs.handle_piece_sent(now, ticket, has_arrived, &mut self.commons.outbox);
             }
-            Input::BlobMirrored(blob) => self.commons.blobs.handle_mirrored(blob),
+            Input::BlobReplicated(blob) => self.commons.blobs.handle_replicated(blob),
             Input::BlobPersisted(blob) => self.commons.blobs.handle_persisted(blob),
             Input::BlobDamaged(blob) => {
                 self.commons.blobs.handle_damaged(now, blob);
@@ -150,7 +150,7 @@ impl Node {
             }
 
             Input::Command(Command::Retry(shard)) => {
-                let view = self.commons.view.as_ref().filter(|view| view.charter.durability != Durability::None);
+                let view = self.commons.view.as_ref().filter(|view| view.cluster_config.durability != Durability::None);
                 if let Some(version) =
                     view.filter(|view| view.is_quarantined(shard)).map(|it| it.shards[&shard].version)
                 {
@@ -263,7 +263,7 @@ impl Node {
     }
 
     pub fn account(&self, now: Time, query: &Query) -> Account {
-        let mut account = self.commons.chronicle.account(now, query);
+        let mut account = self.commons.event_buffer.account(now, query);
         account.transfers = self.commons.blobs.report(now);
         self.shards.inspect(now, &self.commons, query, &mut account);
         account
@@ -282,21 +282,25 @@ impl Node {
         self.shards.with(now, &mut self.commons, id, act);
     }
 
-    fn deliver(&mut self, now: Time, mail: Mail) {
-        self.with_shard(now, mail.to, |shard, cx| shard.handle_mail(cx, mail));
+    fn deliver(&mut self, now: Time, message_batch: MessageBatch) {
+        self.with_shard(now, message_batch.to, |shard, cx| shard.handle_message_batch(cx, message_batch));
     }
 
     fn handle_message(&mut self, now: Time, from: Peer, message: Message) {
         match message {
             Message::Coordination(message) => self.coordinator.handle_message(now, from, message),
             Message::Replication(message) => self.commons.copies.handle_message(now, from, message),
-            Message::Mail(mail) => self.deliver(now, mail),
-            Message::AdvanceMail(advance) => {
-                self.attestations.handle_mail(*advance).into_iter().for_each(|mail| self.deliver(now, mail))
-            }
-            Message::Attestation(attestation) => {
-                self.attestations.handle_attestation(from, attestation).into_iter().for_each(|it| self.deliver(now, it))
-            }
+            Message::MessageBatch(message_batch) => self.deliver(now, message_batch),
+            Message::AdvanceMessageBatch(advance) => self
+                .follower_acks
+                .handle_message_batch(*advance)
+                .into_iter()
+                .for_each(|message_batch| self.deliver(now, message_batch)),
+            Message::FollowerAck(follower_ack) => self
+                .follower_acks
+                .handle_follower_ack(from, follower_ack)
+                .into_iter()
+                .for_each(|it| self.deliver(now, it)),
             Message::Forwarded(it) => self.with_shard(now, it.to, |shard, cx| shard.handle_forwarded(cx, *it)),
             Message::Placement(message) => self.handle_placement(now, from, message),
             Message::Blob(message) => {
@@ -309,10 +313,10 @@ impl Node {
                 }
             }
             Message::Notice { driver, notice } => {
-                self.with_shard(now, driver.shard, |shard, cx| shard.reception().handle_notice(cx, driver, notice))
+                self.with_shard(now, driver.shard, |shard, cx| shard.session_router().handle_notice(cx, driver, notice))
             }
             Message::Dependency(probe) => {
-                self.with_shard(now, probe.destination(), |shard, cx| shard.reception().handle_probe(cx, *probe))
+                self.with_shard(now, probe.destination(), |shard, cx| shard.session_router().handle_probe(cx, *probe))
             }
             Message::RootKeys(_) => {}
             Message::DiskSpace(space) => self.commons.disks.handle_report(from, space),
@@ -340,8 +344,8 @@ impl Node {
                 self.with_shard(now, shard, |shard, _| shard.handle_prospects(prospects));
             }
             PlacementMessage::ReportAll => self.with_shard(now, self.id().shard(), |shard, _| shard.report_all()),
-            PlacementMessage::SaveUp { group, patience } => {
-                self.with_shard(now, self.id().shard(), |shard, _| shard.expect_group(now, group, patience));
+            PlacementMessage::SaveUp { group, max_wait } => {
+                self.with_shard(now, self.id().shard(), |shard, _| shard.expect_group(now, group, max_wait));
             }
             PlacementMessage::Credit { ticket, grants } => {
                 let Ticket { shard, number } = ticket.into();
@@ -355,7 +359,8 @@ impl Node {
                 match panics::catch(|| scheduling::answer(&mut self.global, now, view, from.node, message)) {
                     Ok(Some(answer)) => self.commons.outbox.route(from, Relayable::Placement(answer)),
                     Ok(None) => {}
-                    // The question will be put to every scheduler in turn. All that this one knew will be reported again.
+                    // The question will be put to every scheduler in turn. All that this one knew will be reported
+                    // again.
                     Err(message) => {
                         self.global = Global::default();
                         self.global.handle_view(view, self.commons.outbox.me.node);
@@ -405,7 +410,7 @@ impl Node {
                 self.change_watermarks(|watermarks| watermarks.note_coordinator_op(&op));
                 self.commons.outbox.push(Output::Disk(Volume::Coordinator, op));
             }
-            coordinator::Event::Log(event) => self.commons.chronicle.unlogged.push(event),
+            coordinator::Event::Log(event) => self.commons.event_buffer.unlogged.push(event),
             coordinator::Event::Expelled { reason } => self.restart(reason),
             coordinator::Event::Disowned { reason, files } => {
                 self.shards.clear();
@@ -424,8 +429,8 @@ impl Node {
         self.change_watermarks(|watermarks| watermarks.note_view(me, cluster, &view));
         let commons = &mut self.commons;
         let before = commons.view.replace(view.clone());
-        event_log::describe_view(commons.outbox.me, before.as_deref(), &view, &mut commons.chronicle.unlogged);
-        commons.chronicle.note_view(now, me, before.as_deref(), &view);
+        event_log::describe_view(commons.outbox.me, before.as_deref(), &view, &mut commons.event_buffer.unlogged);
+        commons.event_buffer.note_view(now, me, before.as_deref(), &view);
         // A drain may be granted after the node has stopped asking.
         if view.duty(me) > Duty::Working {
             self.departure.get_or_insert(Departure::new(now));
@@ -450,12 +455,12 @@ impl Node {
         );
         match event {
             copies::Event::Send { to, message } => self.commons.outbox.send(to, Message::Replication(message)),
-            copies::Event::Attest { to, attestation } => {
-                self.commons.outbox.send(to, Message::Attestation(attestation))
+            copies::Event::Attest { to, follower_ack } => {
+                self.commons.outbox.send(to, Message::FollowerAck(follower_ack))
             }
             copies::Event::Disk(op) => self.commons.outbox.push(Output::Disk(Volume::Log, op)),
             copies::Event::Reaches(shard, reach) => self.change_watermarks(|it| it.note_copy(shard, reach)),
-            copies::Event::Log(event) => self.commons.chronicle.unlogged.push(*event),
+            copies::Event::Log(event) => self.commons.event_buffer.unlogged.push(*event),
             copies::Event::Propose(change) => self.coordinator.propose(now, change),
             copies::Event::Lags { how, .. } if self.commons.blobs.may_explain(now, how) => {}
             copies::Event::Lags { copy, how } => self.coordinator.report_lag(now, copy, how),
@@ -468,8 +473,8 @@ impl Node {
             }
             copies::Event::Demoted { shard } => self.shards.demote(now, &mut self.commons, shard),
             copies::Event::LostAttachment(blob) => self.restart(format!("{blob:?} was damaged before it was copied")),
-            copies::Event::Saved { shard, through, mirrored } => {
-                self.shards.handle_saved(now, &mut self.commons, shard, Reached { mirrored, saved: through })
+            copies::Event::Saved { shard, through, replicated } => {
+                self.shards.handle_saved(now, &mut self.commons, shard, Reached { replicated, saved: through })
             }
             copies::Event::BlobCopied(blob) => {
                 self.commons.blobs.handle_copied(now, blob);
@@ -491,8 +496,8 @@ impl Node {
             BlobEvent::Settled(blob) => {
                 self.shards.each(now, &mut self.commons, |shard, _| shard.handle_blob_settled(blob))
             }
-            BlobEvent::Mirrored(blob) => {
-                self.commons.copies.handle_blob_mirrored(now, blob);
+            BlobEvent::Replicated(blob) => {
+                self.commons.copies.handle_blob_replicated(now, blob);
                 self.with_shard(now, blob.owner(), |shard, _| shard.handle_blob_settled(blob))
             }
             BlobEvent::Kept(blob) => {
@@ -541,8 +546,9 @@ impl Node {
         let Some(departure) = &mut self.departure else { return };
         let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);
         let has_leader = self.coordinator.leader().is_some();
-        let is_embedded = self.commons.view.as_ref().is_some_and(|view| view.charter.durability == Durability::None);
-        if is_embedded && self.shards.get(me.shard()).is_some_and(|it| departure.lingers(now, it.patience_for_hooks()))
+        let is_embedded =
+            self.commons.view.as_ref().is_some_and(|view| view.cluster_config.durability == Durability::None);
+        if is_embedded && self.shards.get(me.shard()).is_some_and(|it| departure.lingers(now, it.max_wait_for_hooks()))
         {
             return;
         }
@@ -563,12 +569,12 @@ impl Node {
     }
 
     fn poll_event_log(&mut self, now: Time) {
-        let Commons { view, chronicle, outbox, .. } = &mut self.commons;
+        let Commons { view, event_buffer, outbox, .. } = &mut self.commons;
         if let Some(view) = view.as_ref().filter(|_| self.stage == Stage::Living) {
             let saves = self.shards.iter().filter_map(Shard::pending_save);
-            self.saves.poll(now, outbox.me.node, view, saves, &mut chronicle.unlogged);
+            self.saves.poll(now, outbox.me.node, view, saves, &mut event_buffer.unlogged);
         }
-        outbox.outputs.extend(chronicle.unlogged.drain(..).map(|event| Output::Event(Box::new(event))));
+        outbox.outputs.extend(event_buffer.unlogged.drain(..).map(|event| Output::Event(Box::new(event))));
     }
 
     fn poll_retirement(&mut self) {

@@ -74,14 +74,14 @@ impl Replay {
         let tables = snapshot.map_or_else(|| Ok(Tables::new(shard, registry)), |bytes| codec::decode(&bytes));
         let mut tables = tables.expect("a snapshot that passed its checksum is well formed");
         let snapshot_entries = tables.entry_count();
-        tables.limit(limits.open_jobs, limits.message_bytes);
+        tables.limit(limits.open_work_items, limits.message_bytes);
         let before = |tables: &_, record: &_| hook.iter().for_each(|hook| hook(tables, record, Applying::Replay));
         for batch in batches {
             tables.replay(&batch, before).expect("a log that passed its checksums is well formed");
         }
         match purpose {
             Purpose::Promotion => {
-                let (ready, copied_blobs) = (tables.ready_jobs(), tables.objects().copied_blobs());
+                let (ready, copied_blobs) = (tables.ready_work_items(), tables.objects().copied_blobs());
                 Product::Inheritance(Box::new(Inheritance {
                     tables,
                     end: end.lsn,

@@ -16,8 +16,8 @@ pub(crate) fn answer(
     let mut grant = |ticket: u64, want: &Want, overdue: Option<Overdue>| {
         // A shard that is away from home may well need the node that is asking on its behalf.
         let asker = Ticket::from(ticket).shard.home();
-        let filter = want.shape.terms.filter(view, &want.shape.resources);
-        let suits = |node| !want.shape.terms.are_selective() || view.living(node).is_some_and(&filter);
+        let filter = want.shape.constraints.filter(view, &want.shape.resources);
+        let suits = |node| !want.shape.constraints.are_selective() || view.living(node).is_some_and(&filter);
         global.grant(now, asker, (want, overdue), total, suits)
     };
     match message {
@@ -32,7 +32,7 @@ pub(crate) fn answer(
         PlacementMessage::Changes { since, load, outlook } => {
             (!global.handle_changes(now, from, since, &load, outlook)).then_some(PlacementMessage::ReportAll)
         }
-        PlacementMessage::Overflow { ticket, wants } => {
+        PlacementMessage::Spillback { ticket, wants } => {
             let grants = wants.iter().map(|want| grant(ticket, want, None)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
         }

@@ -134,7 +134,7 @@ impl Shards {
                 Verdict::EndDriver | Verdict::Restart => {
                     Some(Reply::Notice(Notice::Warning(restart_warning(id, message))))
                 }
-                Verdict::Quarantine if cx.view.charter.durability == Durability::None => {
+                Verdict::Quarantine if cx.view.cluster_config.durability == Durability::None => {
                     Some(Reply::Terminated(format!("it has met a bug in Upwell ({message})")))
                 }
                 // The driver finds out from the view, and is told what can be done.
@@ -161,7 +161,7 @@ impl Shards {
             Verdict::Quarantine => "is quarantined",
         };
         cx.outbox.push(Output::Panicked(format!("the shard of node {} panicked, and {outcome}: {message}", id.home())));
-        cx.chronicle.note(cx.now, Subject::Shard(id), What::Panicked(message.to_owned()));
+        cx.event_buffer.note(cx.now, Subject::Shard(id), What::Panicked(message.to_owned()));
         verdict
     }
 
@@ -239,8 +239,9 @@ impl Shards {
     fn take_over(&mut self, cx: &mut Context, id: ShardId, promotion: Promotion, inheritance: Inheritance) {
         let Promotion { epoch, saved, since } = promotion;
         if epoch > Epoch(1) {
-            let (jobs, took_us) = (inheritance.tables.job_count() as u64, (cx.now - since).as_micros() as u64);
-            cx.chronicle.note(cx.now, Subject::Shard(id), What::TakenOver { jobs, took_us });
+            let (work_items, took_us) =
+                (inheritance.tables.work_item_count() as u64, (cx.now - since).as_micros() as u64);
+            cx.event_buffer.note(cx.now, Subject::Shard(id), What::TakenOver { work_items, took_us });
         }
         let first = CallerId { shard: id, epoch, serial: self.first_serial };
         self.led.insert(id, Shard::recover(cx, first, inheritance, saved));
@@ -252,7 +253,7 @@ impl Shards {
             return commons.outbox.push(Output::Close(session));
         }
         self.sessions.insert(session, Attachment { shard: home, has_asked: false });
-        self.with(now, commons, home, |shard, cx| shard.reception().admit_worker(cx, session, variables));
+        self.with(now, commons, home, |shard, cx| shard.session_router().admit_worker(cx, session, variables));
     }
 
     /// A driver whose shard is not here is told where it is.
@@ -261,7 +262,7 @@ impl Shards {
         let id = resume.map_or(me.node.shard(), |caller| caller.shard);
         if self.led.contains_key(&id) {
             self.sessions.insert(session, Attachment { shard: id, has_asked: false });
-            return self.with(now, commons, id, |shard, cx| shard.reception().admit_driver(cx, session, resume));
+            return self.with(now, commons, id, |shard, cx| shard.session_router().admit_driver(cx, session, resume));
         }
         let primary = commons.view.as_ref().and_then(|view| view.primary(id)).filter(|primary| *primary != me);
         commons.outbox.push(Output::Reply { session, reply: Reply::Redirect(primary) });
@@ -272,7 +273,8 @@ impl Shards {
         if let Some(attachment) = self.sessions.get_mut(&session) {
             attachment.has_asked = true;
             let id = attachment.shard;
-            let serve = |shard: &mut Shard, cx: &mut Context| shard.reception().handle_request(cx, session, request);
+            let serve =
+                |shard: &mut Shard, cx: &mut Context| shard.session_router().handle_request(cx, session, request);
             self.on_behalf_of(Some(session), now, commons, id, serve);
         }
     }
@@ -287,7 +289,7 @@ impl Shards {
     ) {
         if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
             self.with(now, commons, id, |shard, _| {
-                shard.reception().desk.executor.testimony.handle_end(worker, is_own_doing, is_behind)
+                shard.session_router().handler.executor.testimony.handle_end(worker, is_own_doing, is_behind)
             });
         }
     }
@@ -295,7 +297,7 @@ impl Shards {
     pub fn note_memory_kill(&mut self, now: Time, commons: &mut Commons, worker: SessionId, kill: crate::MemoryKill) {
         if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
             self.with(now, commons, id, |shard, _| {
-                shard.reception().desk.executor.memory_kills.reports.insert(worker, kill);
+                shard.session_router().handler.executor.memory_kills.reports.insert(worker, kill);
             });
         }
     }
@@ -304,8 +306,9 @@ impl Shards {
     pub fn take_last_result(&mut self, now: Time, commons: &mut Commons, worker: SessionId, last: LastResult) -> bool {
         let mut counts = false;
         if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&worker) {
-            let take =
-                |shard: &mut Shard, cx: &mut Context| counts = shard.reception().take_last_result(cx, worker, last);
+            let take = |shard: &mut Shard, cx: &mut Context| {
+                counts = shard.session_router().take_last_result(cx, worker, last)
+            };
             self.on_behalf_of(Some(worker), now, commons, id, take);
         }
         counts
@@ -313,11 +316,12 @@ impl Shards {
 
     pub fn handle_closed(&mut self, now: Time, commons: &mut Commons, session: SessionId, for_good: bool) {
         if let Some(Attachment { shard: id, .. }) = self.sessions.remove(&session) {
-            self.with(now, commons, id, |shard, cx| shard.reception().detach(cx, session, for_good));
+            self.with(now, commons, id, |shard, cx| shard.session_router().detach(cx, session, for_good));
         }
     }
 
-    /// Takes back the replies of this turn that would lend a blob which has just been found damaged, and all behind them.
+    /// Takes back the replies of this turn that would lend a blob which has just been found damaged, and all behind
+    /// them.
     pub fn handle_blob_damaged(&mut self, now: Time, commons: &mut Commons, blob: BlobId) {
         let mut broken = BTreeSet::new();
         commons.outbox.outputs.retain(|output| {
@@ -329,7 +333,7 @@ impl Shards {
         });
         for session in broken {
             if let Some(&Attachment { shard: id, .. }) = self.sessions.get(&session) {
-                self.with(now, commons, id, |shard, cx| shard.reception().break_off(cx, session));
+                self.with(now, commons, id, |shard, cx| shard.session_router().break_off(cx, session));
             }
         }
         // If no record names it yet, no copy need have it, and its writer must be made to write it again.

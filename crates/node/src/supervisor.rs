@@ -1,7 +1,7 @@
 //! Decides what becomes of a shard that has panicked: it starts again from its log, or it is quarantined.
 //!
-//! It starts again on this same node, under a new epoch. Handing it to a backup would hand over the cause as well, since
-//! drivers repeat their requests, shards repeat their letters, and the log is the same everywhere.
+//! It starts again on this same node, under a new epoch. Handing it to a backup would hand over the cause as well,
+//! since drivers repeat their requests, shards repeat their shard messages, and the log is the same everywhere.
 
 use std::collections::BTreeMap;
 
@@ -56,7 +56,7 @@ impl Supervisor {
         let is_recent = |earlier: &Strikes| earlier.running_since.is_none_or(|since| now - since < STRIKE_MEMORY);
         let earlier = self.strikes.remove(&shard).filter(is_recent);
         let count = earlier.as_ref().map_or(0, |earlier| earlier.count) + 1;
-        let verdict = if view.charter.durability == Durability::None {
+        let verdict = if view.cluster_config.durability == Durability::None {
             // There is no log to start again from.
             Verdict::Quarantine
         } else if driver.is_some() && earlier.is_some_and(|earlier| earlier.driver == driver) {

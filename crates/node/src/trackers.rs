@@ -1,9 +1,9 @@
 //! Who tells a reader where to get a blob, in a cluster too large for its primary to hear from every reader.
 //!
 //! A reader asks a node of its own machine, then the shard that lent it the blob's ref, then that shard's lender. The
-//! first of these *trackers* at which the blob is popular fetches it, and has its readers form a tree below it. So a blob
-//! spreads as its ref did, between nodes that talk to each other anyway. The others only point further, so a blob with
-//! one reader still goes straight from its primary.
+//! first of these *trackers* at which the blob is popular fetches it, and has its readers form a tree below it. So a
+//! blob spreads as its ref did, between nodes that talk to each other anyway. The others only point further, so a blob
+//! with one reader still goes straight from its primary.
 //!
 //! Readers in different trees could come to wait for each other. One that makes no progress therefore soon turns to the
 //! primary, in whose one tree that cannot happen.
@@ -72,7 +72,8 @@ impl Trackers {
         self.neighbours(me, view).contains(&other)
     }
 
-    /// This machine's tracker for the blob. A machine with a replica needs none, since the primary refers its nodes to that.
+    /// This machine's tracker for the blob. A machine with a replica needs none, since the primary refers its nodes to
+    /// that.
     pub fn of_machine(&mut self, me: NodeId, blob: BlobId, view: &View) -> Option<Peer> {
         let (neighbours, config) = (self.neighbours(me, view), view.shards.get(&blob.owner())?);
         let has_replica = config.holders().any(|holder| neighbours.contains(holder));

@@ -1,8 +1,9 @@
 //! How a node that has restarted knows that its disk has lost nothing.
 //!
 //! No disk can show that it is not an old copy. So before a node vouches for anything, it notes how far its disk goes
-//! in its machine's memory, where no copy of the disk has it. A life that finds these *watermarks*, and a disk that
-//! reaches them, has all that its *forebears* had. After the machine has restarted there are none, and nothing is known.
+//! in its machine's memory, where no copy of the disk has it. An incarnation that finds these *watermarks*, and a disk
+//! that reaches them, has all that its *forebears* had. After the machine has restarted there are none, and nothing is
+//! known.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -13,20 +14,21 @@ use upwell_protocol::{DiskOp, Files, Incarnation, NodeId, ShardId, View, codec};
 use upwell_protocol::{coordination::ClusterId, replication::Position};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const LIVES_KEPT: usize = 64;
+const INCARNATIONS_KEPT: usize = 64;
 const CONTACTS_KEPT: usize = 8;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Watermarks {
-    /// The forebears, and last the present life.
-    lives: Vec<Incarnation>,
+    /// The forebears, and last the present incarnation.
+    #[serde(rename = "lives")]
+    incarnations: Vec<Incarnation>,
     copies: BTreeMap<ShardId, Position>,
     /// The checksum of the coordinator's file as it was last synced and of each later write, with its sync's ticket.
     records: Vec<(u64, u64)>,
     /// Other nodes of its last view, and their cluster.
     contacts: Vec<SocketAddr>,
     cluster: Option<ClusterId>,
-    /// A life has found its disk short of the watermarks, and none has had a view since.
+    /// An incarnation has found its disk short of the watermarks, and none has had a view since.
     is_behind: bool,
 }
 
@@ -37,12 +39,12 @@ impl Watermarks {
         let records = Vec::from_iter(coordinator.values().map(|file| (xxh3_64(file), 0)));
         let is_reached = left.copies.iter().all(|(shard, mark)| copies.get(shard) >= Some(mark))
             && left.records.iter().any(|(mark, _)| records.iter().any(|(found, _)| found == mark));
-        let mut lives = if is_reached { left.lives } else { Vec::new() };
-        lives.push(me);
-        lives.drain(..lives.len().saturating_sub(LIVES_KEPT));
+        let mut incarnations = if is_reached { left.incarnations } else { Vec::new() };
+        incarnations.push(me);
+        incarnations.drain(..incarnations.len().saturating_sub(INCARNATIONS_KEPT));
         let cluster = DiskRecord::read(coordinator).map(|record| record.cluster);
         let contacts = if cluster == left.cluster { left.contacts } else { Vec::new() };
-        Watermarks { lives, copies, records, contacts, cluster, is_behind: left.is_behind || !is_reached }
+        Watermarks { incarnations, copies, records, contacts, cluster, is_behind: left.is_behind || !is_reached }
     }
 
     /// Those that a founder must hear from first, as its disk may be from before they joined.
@@ -56,8 +58,8 @@ impl Watermarks {
         self.contacts = others.take(CONTACTS_KEPT).map(|peer| peer.address).collect();
     }
 
-    pub fn lives(&self) -> &[Incarnation] {
-        &self.lives
+    pub fn incarnations(&self) -> &[Incarnation] {
+        &self.incarnations
     }
 
     /// `None` if the copy has been given up.
@@ -100,22 +102,30 @@ fn checksum(body: &[u8]) -> u64 {
 mod tests {
     use super::*;
 
-    fn start(life: u64, left: &Watermarks, index: u64, record: &'static str) -> Watermarks {
+    fn start(incarnation: u64, left: &Watermarks, index: u64, record: &'static str) -> Watermarks {
         let copies = [(ShardId(0), Position { index, ..Position::ORIGIN })].into();
-        Watermarks::new(Incarnation(life), &left.encode(), copies, &[("cluster".to_owned(), record.into())].into())
+        Watermarks::new(
+            Incarnation(incarnation),
+            &left.encode(),
+            copies,
+            &[("cluster".to_owned(), record.into())].into(),
+        )
     }
 
     #[test]
-    fn a_life_has_forebears_only_if_its_disk_has_all_that_they_vouched_for() {
+    fn an_incarnation_has_forebears_only_if_its_disk_has_all_that_they_vouched_for() {
         let mut first = start(1, &Watermarks::default(), 5, "a");
         for op in [DiskOp::Replace { file: "cluster".into(), bytes: "b".into() }, DiskOp::Sync { ticket: 1 }] {
             first.note_coordinator_op(&op);
         }
-        let lives = |left: &Watermarks, index, record| start(2, left, index, record).lives().len();
-        assert_eq!([lives(&first, 5, "a"), lives(&first, 6, "b"), lives(&first, 4, "b")], [2, 2, 1]);
+        let incarnations = |left: &Watermarks, index, record| start(2, left, index, record).incarnations().len();
+        assert_eq!(
+            [incarnations(&first, 5, "a"), incarnations(&first, 6, "b"), incarnations(&first, 4, "b")],
+            [2, 2, 1]
+        );
         first.note_coordinator_synced(1);
-        assert_eq!([lives(&first, 5, "a"), lives(&first, 5, "b")], [1, 2]);
-        assert_eq!(lives(&start(3, &first, 5, "b"), 5, "b"), 3);
-        assert_eq!(start(4, &start(3, &first, 4, "b"), 5, "b").lives(), [3, 4].map(Incarnation));
+        assert_eq!([incarnations(&first, 5, "a"), incarnations(&first, 5, "b")], [1, 2]);
+        assert_eq!(incarnations(&start(3, &first, 5, "b"), 5, "b"), 3);
+        assert_eq!(start(4, &start(3, &first, 4, "b"), 5, "b").incarnations(), [3, 4].map(Incarnation));
     }
 }

@@ -21,11 +21,11 @@ fn peer(index: usize) -> Peer {
 
 impl Pair {
     fn new() -> Self {
-        let charter = Charter { durability: Durability::None, copies: 1, retention_s: 60, boot: None };
+        let cluster_config = ClusterConfig { durability: Durability::None, copies: 1, retention_s: 60, boot: None };
         let nodes = [0, 1].map(|index| {
             let (machine, resources, labels) = (index.to_string(), Resources::cpus(1), Default::default());
             let info = NodeInfo { peer: peer(index), machine, rack: None, resources, labels };
-            let (found, contacts) = ((index == 0).then_some(charter), vec![peer(0).address]);
+            let (found, contacts) = ((index == 0).then_some(cluster_config), vec![peer(0).address]);
             let config = Config { info, found, contacts, seed: 1, limits: Limits::default(), replays_go_first: false };
             Node::new(config, DiskImage::default(), Time(1))
         });
@@ -91,14 +91,22 @@ fn no_reply_lends_a_blob_that_is_found_damaged_in_the_same_turn() {
 }
 
 #[test]
-fn a_primary_that_may_have_been_replaced_reads_no_letter_from_a_later_view() {
+fn a_primary_that_may_have_been_replaced_reads_no_shard_message_from_a_later_view() {
     for is_later in [false, true] {
         let mut pair = Pair::new();
         let view = pair.nodes[0].view().unwrap().version + u64::from(is_later);
-        // A whole letter of which it can make no sense, as of an answer to its successor.
-        let letters = vec![vec![0xff, 0xff, 0].into()];
-        let mail = Mail { from: ShardId(1), to: ShardId(0), view, acknowledged: 0, first: 0, letters, inquiry: None };
-        pair.tell(Input::Message { from: peer(1), message: Message::Mail(mail) });
+        // A whole shard message of which it can make no sense, as of an answer to its successor.
+        let shard_messages = vec![vec![0xff, 0xff, 0].into()];
+        let message_batch = MessageBatch {
+            from: ShardId(1),
+            to: ShardId(0),
+            view,
+            acknowledged: 0,
+            first: 0,
+            shard_messages,
+            inquiry: None,
+        };
+        pair.tell(Input::Message { from: peer(1), message: Message::MessageBatch(message_batch) });
         assert_eq!(pair.run().iter().any(|output| matches!(output, Output::Panicked(_))), !is_later);
     }
 }

@@ -13,7 +13,7 @@ pub enum Durability {
     /// Saved means synced to every copy's disk.
     #[default]
     Disk,
-    /// The same, but submissions and a node's own workers go on as soon as a record is *mirrored*: handed to every
+    /// The same, but submissions and a node's own workers go on as soon as a record is *replicated*: handed to every
     /// copy's kernel.
     Memory,
     /// Nothing is written: an embedded cluster ends with its script.
@@ -22,7 +22,7 @@ pub enum Durability {
 
 /// Fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct ClusterConfig {
     pub durability: Durability,
     /// How many copies a shard should have. Only if this is 1 does a lone copy acknowledge anything.
     pub copies: u8,
@@ -40,7 +40,7 @@ pub struct Boot {
     pub wall_ns: i64,
 }
 
-/// One life of one node: the sender of a message, or the holder of a role.
+/// One incarnation of one node: the sender of a message, or the holder of a role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
     pub node: NodeId,
@@ -84,7 +84,7 @@ impl NodeInfo {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// The node's latest life. An incarnation that has been declared dead never comes back.
+    /// The node's latest incarnation. An incarnation that has been declared dead never comes back.
     pub info: NodeInfo,
     /// How many nodes joined before this one first did. IDs are random, so what must come out even goes by this.
     pub seniority: usize,
@@ -94,12 +94,12 @@ pub struct Member {
     pub health: Health,
 }
 
-/// How far one life of a node has got with leaving. It only ever advances.
+/// How far one incarnation of a node has got with leaving. It only ever advances.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Duty {
     #[default]
     Working,
-    /// It is given no more jobs, and finishes or passes on those that it has.
+    /// It is given no more work items, and finishes or passes on those that it has.
     Draining,
     /// Its shards, its copies and its roles go to other nodes.
     Leaving,
@@ -113,18 +113,19 @@ pub struct ShardConfig {
     pub epoch: Epoch,
     /// Rises with every change to this configuration.
     pub version: u64,
-    /// `None` while no proven copy is alive. The shard then waits for `last_proven` to return.
+    /// `None` while no in-sync copy is alive. The shard then waits for `last_in_sync` to return.
     pub primary: Option<Peer>,
-    /// Proven copies: each has every saved record and blob, so any of them may be promoted.
+    /// In-sync copies: each has every saved record and blob, so any of them may be promoted.
     pub backups: Vec<Peer>,
     /// Copies that are catching up.
     pub learners: Vec<Peer>,
-    /// While there are no backups, the nodes that were proven when the shard was last able to save. Their disks may
+    /// While there are no backups, the nodes that were in sync when the shard was last able to save. Their disks may
     /// hold the furthest log, so they must keep it. If there are none, the shard has never saved anything, and a
     /// new primary may start from whatever it has, or from nothing.
-    /// Each comes with the life that had all that is saved.
-    pub last_proven: BTreeMap<NodeId, Incarnation>,
-    /// All of `last_proven` came back empty, or an operator gave up on them. This is final: other shards
+    /// Each comes with the incarnation that had all that is saved.
+    #[serde(rename = "last_proven")]
+    pub last_in_sync: BTreeMap<NodeId, Incarnation>,
+    /// All of `last_in_sync` came back empty, or an operator gave up on them. This is final: other shards
     /// fail what depended on this one, so it never has a primary again.
     pub lost: bool,
     /// The message of the panic for which the shard is not being run. Its log is kept and copied as ever.
@@ -135,7 +136,7 @@ pub struct ShardConfig {
 
 impl ShardConfig {
     /// The primary, and then the backups.
-    pub fn proven(&self) -> impl Iterator<Item = &Peer> + Clone {
+    pub fn in_sync(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.primary.iter().chain(&self.backups)
     }
 
@@ -146,12 +147,12 @@ impl ShardConfig {
 
     /// While the primary is alone, the nodes that last had all that it has saved.
     pub fn last_backups(&self) -> impl Iterator<Item = NodeId> {
-        self.last_proven.keys().copied().filter(|node| self.primary.is_some_and(|primary| primary.node != *node))
+        self.last_in_sync.keys().copied().filter(|node| self.primary.is_some_and(|primary| primary.node != *node))
     }
 
     /// Every copy.
     pub fn holders(&self) -> impl Iterator<Item = &Peer> + Clone {
-        self.proven().chain(&self.learners)
+        self.in_sync().chain(&self.learners)
     }
 }
 
@@ -162,23 +163,25 @@ pub enum ShardChange {
     Prove { shard: ShardId, version: u64, learner: Peer },
     /// From the primary: `copy` is too slow or out of reach. Ignored unless `version` is current.
     Evict { shard: ShardId, version: u64, copy: Peer },
-    /// From a node in `last_proven`: how far its disk goes, or `None` if it has nothing usable. If its copy is
+    /// From a node in `last_in_sync`: how far its disk goes, or `None` if it has nothing usable. If its copy is
     /// damaged, `damaged` is how far the sound parts show the log to have been saved. No shorter one is then taken.
-    Offer {
+    #[serde(rename = "Offer")]
+    ReplicaReport {
         shard: ShardId,
         version: u64,
         from: Peer,
         reach: Option<(Epoch, Lsn)>,
         damaged: Option<(Epoch, Lsn)>,
-        /// The node knows that it has lost nothing since the life that `last_proven` names.
+        /// The node knows that it has lost nothing since the incarnation that `last_in_sync` names.
         is_sure: bool,
     },
     /// From an operator: the shard, which has no primary or is quarantined, is lost. Going on from a shorter log is no
-    /// alternative, since other shards have counted its letters.
+    /// alternative, since other shards have counted its shard messages.
     Abandon { shard: ShardId, version: u64 },
     /// From a primary that has panicked, or from an operator: begin a new epoch, in quarantine or out of it.
     Restart { shard: ShardId, version: u64, quarantine: Option<String> },
-    /// From the primary: this backup has fallen silent. It is to be a learner, which keeps its copy but holds up no save.
+    /// From the primary: this backup has fallen silent. It is to be a learner, which keeps its copy but holds up no
+    /// save.
     Demote { shard: ShardId, version: u64, copy: Peer },
 }
 
@@ -188,7 +191,7 @@ impl ShardChange {
         let (ShardChange::Prove { shard, version, .. }
         | ShardChange::Evict { shard, version, .. }
         | ShardChange::Demote { shard, version, .. }
-        | ShardChange::Offer { shard, version, .. }
+        | ShardChange::ReplicaReport { shard, version, .. }
         | ShardChange::Restart { shard, version, .. }
         | ShardChange::Abandon { shard, version }) = *self;
         (shard, version)
@@ -200,7 +203,8 @@ impl ShardChange {
 pub struct View {
     /// Rises with every change.
     pub version: u64,
-    pub charter: Charter,
+    #[serde(rename = "charter")]
+    pub cluster_config: ClusterConfig,
     /// The founder's shard, which keeps actors' names until it is lost.
     pub registry: ShardId,
     #[serde(deserialize_with = "decode_map")]
@@ -257,19 +261,21 @@ impl View {
         changed.collect()
     }
 
-    /// The members that have joined, died or begun another life since an earlier view.
-    pub fn lives_changed_since<'a>(&'a self, earlier: &'a View) -> impl Iterator<Item = &'a Member> {
-        let life = |member: &Member| (member.alive, member.info.peer);
+    /// The members that have joined, died or begun another incarnation since an earlier view.
+    pub fn incarnations_changed_since<'a>(&'a self, earlier: &'a View) -> impl Iterator<Item = &'a Member> {
+        let incarnation = |member: &Member| (member.alive, member.info.peer);
         earlier.members.diff(&self.members).filter_map(move |change| match change {
             DiffItem::Add(_, new) => Some(&**new),
-            DiffItem::Update { old: (_, old), new: (_, new) } => (life(old) != life(new)).then_some(&**new),
+            DiffItem::Update { old: (_, old), new: (_, new) } => {
+                (incarnation(old) != incarnation(new)).then_some(&**new)
+            }
             DiffItem::Remove(..) => None,
         })
     }
 
     pub fn has_all_copies(&self, shard: ShardId) -> bool {
-        let proven = self.shards.get(&shard).map_or(0, |it| it.proven().count());
-        proven >= self.charter.copies.into()
+        let in_sync = self.shards.get(&shard).map_or(0, |it| it.in_sync().count());
+        in_sync >= self.cluster_config.copies.into()
     }
 
     /// A node takes work only while it is the primary of its own shard, and means to stay.
@@ -300,13 +306,14 @@ impl View {
         let staying = self.members.values().filter(|member| member.alive && member.duty == Duty::Working);
         let others: Vec<_> = staying.filter(|member| member.info.peer.node != node).collect();
         let machines: Set<_> = others.iter().map(|member| &member.info.machine).collect();
-        // The coordinator never gives up its last two seats.
+        // The coordinator never gives up its last two voter slots.
         others.len() >= 2
             && machines.len() >= self.copies_to_save()
             && machines.iter().any(|machine| **machine != leaver.machine)
     }
 
-    /// Whether the machines that have room are enough for a shard to save. If not for all its copies, it does with fewer.
+    /// Whether the machines that have room are enough for a shard to save. If not for all its copies, it does with
+    /// fewer.
     pub fn has_room_elsewhere(&self) -> bool {
         let roomy =
             self.members.values().filter(|it| it.alive && it.duty == Duty::Working && it.health.room == Room::Enough);
@@ -317,15 +324,15 @@ impl View {
         self.members.get(&node).is_some_and(|member| matches!(member.health.room, Room::CrowdedOut { .. }))
     }
 
-    /// The fewest proven copies with which a shard saves anything.
+    /// The fewest in-sync copies with which a shard saves anything.
     pub fn copies_to_save(&self) -> usize {
-        usize::from(self.charter.copies).clamp(1, 2)
+        usize::from(self.cluster_config.copies).clamp(1, 2)
     }
 
-    /// Whether the node has a seat, or a proven copy of any shard.
+    /// Whether the node has a voter slot, or an in-sync copy of any shard.
     pub fn relies_on(&self, node: NodeId) -> bool {
-        let mut proven = self.shards.values().flat_map(|config| config.proven());
-        proven.any(|copy| copy.node == node) || self.voters.contains(&node)
+        let mut in_sync = self.shards.values().flat_map(|config| config.in_sync());
+        in_sync.any(|copy| copy.node == node) || self.voters.contains(&node)
     }
 }
 
@@ -361,28 +368,31 @@ pub struct Status {
     pub counts: Counts,
 }
 
-/// What one node holds now, and what it has done in this life.
+/// What one node holds now, and what it has done in this incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    pub jobs: u64,
+    #[serde(rename = "jobs")]
+    pub work_items: u64,
     pub objects: u64,
     pub blobs: u64,
-    pub letters: u64,
+    #[serde(rename = "letters")]
+    pub shard_messages: u64,
     pub workers: u64,
     pub tasks_started_where_made: u64,
     pub tasks_started_for_others: u64,
     /// The most that any of those tasks had been passed on, since it was made or lost its machine.
     pub most_moves: u8,
     pub blobs_rebuilt: u64,
-    /// By the shards that it leads, in all of their lives.
-    pub letters_written: u64,
+    /// By the shards that it leads, in all of their incarnations.
+    #[serde(rename = "letters_written")]
+    pub shard_messages_written: u64,
     /// Requests for credit that it has answered as a global scheduler.
     pub overflows_heard: u64,
     /// The runtime fills this in.
     pub traffic: Traffic,
 }
 
-/// What has passed between one node and the others in this life.
+/// What has passed between one node and the others in this incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     pub messages_sent: u64,

@@ -12,14 +12,14 @@ use crate::{Duty, Incarnation, Member, NodeId, NodeInfo, Peer, ShardChange, Shar
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
-/// Drawn at random for each [`Council`].
+/// Drawn at random for each [`RaftGroup`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CouncilId(pub u64);
+pub struct RaftGroupId(pub u64);
 
-impl CouncilId {
-    /// The ID of a council that a recovery forms also says whether one machine formed it by itself.
+impl RaftGroupId {
+    /// The ID of a Raft group that a recovery forms also says whether one machine formed it by itself.
     pub fn of_recovery(random: u64, is_lone: bool) -> Self {
-        CouncilId(random << 1 | u64::from(is_lone))
+        RaftGroupId(random << 1 | u64::from(is_lone))
     }
 
     pub fn is_of_lone_recovery(self) -> bool {
@@ -27,21 +27,22 @@ impl CouncilId {
     }
 }
 
-/// One Raft group. Its seats never change: the last thing that a council commits is its successor.
+/// One Raft group. Its voter slots never change: the last thing that a Raft group commits is its successor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Council {
-    pub id: CouncilId,
-    /// A seat belongs to one life of a node, so a restarted voter has no vote.
-    pub seats: Vec<Peer>,
+pub struct RaftGroup {
+    pub id: RaftGroupId,
+    /// A voter slot belongs to one incarnation of a node, so a restarted voter has no vote.
+    #[serde(rename = "seats")]
+    pub voter_slots: Vec<Peer>,
 }
 
-impl Council {
+impl RaftGroup {
     pub fn includes(&self, node: NodeId) -> bool {
-        self.seats.iter().any(|seat| seat.node == node)
+        self.voter_slots.iter().any(|voter_slot| voter_slot.node == node)
     }
 
     pub fn majority(&self) -> usize {
-        self.seats.len() / 2 + 1
+        self.voter_slots.len() / 2 + 1
     }
 }
 
@@ -50,24 +51,25 @@ impl Council {
 pub struct State {
     pub cluster: ClusterId,
     pub view: Arc<View>,
-    /// The council that decides the next change.
-    pub council: Council,
-    /// The seat that decided the last change.
+    /// The Raft group that decides the next change.
+    #[serde(rename = "council")]
+    pub raft_group: RaftGroup,
+    /// The voter slot that decided the last change.
     pub leader: Peer,
-    /// Every node that has ever had a seat. These keep the state on disk.
+    /// Every node that has ever had a voter slot. These keep the state on disk.
     pub veterans: BTreeSet<NodeId>,
     /// The living nodes, in the order of their places in the tree that news travels down.
     pub roll: Vec<NodeId>,
-    /// See [`Ancestry`].
-    pub recoveries: Vec<(u64, CouncilId)>,
+    /// See [`RecoveryHistory`].
+    pub recoveries: Vec<(u64, RaftGroupId)>,
 }
 
 /// Which history a state belongs to. Raft never forks one, but a recovery from disks that are all old does, and then
 /// versions and epochs are counted twice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ancestry {
-    /// Each council that a recovery has formed, with its first version.
-    pub recoveries: Vec<(u64, CouncilId)>,
+pub struct RecoveryHistory {
+    /// Each Raft group that a recovery has formed, with its first version.
+    pub recoveries: Vec<(u64, RaftGroupId)>,
     pub version: u64,
     /// How many nodes had ever joined by then.
     pub members: usize,
@@ -77,16 +79,21 @@ pub struct Ancestry {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     pub version: u64,
-    pub council: CouncilId,
+    #[serde(rename = "council")]
+    pub raft_group: RaftGroupId,
 }
 
 impl State {
     pub fn position(&self) -> Position {
-        Position { version: self.view.version, council: self.council.id }
+        Position { version: self.view.version, raft_group: self.raft_group.id }
     }
 
-    pub fn ancestry(&self) -> Ancestry {
-        Ancestry { recoveries: self.recoveries.clone(), version: self.view.version, members: self.view.members.len() }
+    pub fn recovery_history(&self) -> RecoveryHistory {
+        RecoveryHistory {
+            recoveries: self.recoveries.clone(),
+            version: self.view.version,
+            members: self.view.members.len(),
+        }
     }
 }
 
@@ -98,8 +105,9 @@ pub struct Delta {
     pub members: Vec<Arc<Member>>,
     pub shards: Vec<(ShardId, Arc<ShardConfig>)>,
     pub schedulers: Option<Vec<NodeId>>,
-    pub council: Option<Council>,
-    /// A recovery has formed that council.
+    #[serde(rename = "council")]
+    pub raft_group: Option<RaftGroup>,
+    /// A recovery has formed that Raft group.
     pub is_recovery: bool,
 }
 
@@ -107,8 +115,8 @@ pub struct Delta {
 pub struct Message {
     /// `None` from a node that has never seen a cluster.
     pub cluster: Option<ClusterId>,
-    /// The last of the recoveries in the sender's [`Ancestry`].
-    pub last_recovery: Option<CouncilId>,
+    /// The last of the recoveries in the sender's [`RecoveryHistory`].
+    pub last_recovery: Option<RaftGroupId>,
     /// How far the sender has got. Whoever is behind pulls, which is how lost news is repaired.
     pub position: Position,
     pub body: Body,
@@ -157,7 +165,8 @@ pub enum Body {
     News(Vec<Arc<Delta>>),
     State(Arc<State>),
     /// For a node whose last recovery is another. One of the two is behind, or else their histories have forked.
-    Ancestry(Ancestry),
+    #[serde(rename = "Ancestry")]
+    RecoveryHistory(RecoveryHistory),
 
     Raft(RaftMessage),
     Recovery(RecoveryMessage),
@@ -179,7 +188,7 @@ pub enum Body {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rival {
     /// It names that history.
-    pub last_recovery: Option<CouncilId>,
+    pub last_recovery: Option<RaftGroupId>,
     /// The node of it that was met.
     pub node: NodeId,
     /// An operator has said to go on all the same.
@@ -208,7 +217,8 @@ pub struct Beat {
     pub heard: bool,
     /// On the sender's clock.
     pub sent_at_us: u64,
-    /// The `sent_at_us` of the receiver's last beat, plus the time since that came. It is one round trip old on arrival.
+    /// The `sent_at_us` of the receiver's last beat, plus the time since that came. It is one round trip old on
+    /// arrival.
     pub echo_us: Option<u64>,
 }
 
@@ -259,7 +269,7 @@ pub enum RaftKind {
     VoteResponse,
 }
 
-/// One attempt to recover a council that has lost its majority.
+/// One attempt to recover a Raft group that has lost its majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
     pub round: u64,
@@ -286,8 +296,9 @@ pub enum RecoveryMessage {
     Canvass,
     Stranded {
         /// The sender is still in the Raft group.
-        is_seated: bool,
-        /// It knows that it has lost nothing since the life that has the seat.
+        #[serde(rename = "is_seated")]
+        has_voter_slot: bool,
+        /// It knows that it has lost nothing since the incarnation that has the voter slot.
         is_sure: bool,
     },
     Prepare(Ballot),

@@ -1,4 +1,5 @@
-//! What someone who is debugging may ask of a node. Unlike a [watcher's query](crate::watch), it shows a program's data.
+//! What someone who is debugging may ask of a node. Unlike a [watcher's query](crate::watch), it shows a program's
+//! data.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -31,7 +31,7 @@ pub enum LogEvent {
     Reported {
         suspect: Peer,
         silent_for: Duration,
-        patience: Duration,
+        max_wait: Duration,
     },
     SlowLink {
         to: NodeId,
@@ -52,7 +52,7 @@ pub enum LogEvent {
     TimedOut {
         suspect: Peer,
         after: Duration,
-        patience: Duration,
+        max_wait: Duration,
         voters_took: Option<Duration>,
     },
     /// Nothing listens at the suspect's address.
@@ -66,7 +66,7 @@ pub enum LogEvent {
         shard: ShardId,
         copy: NodeId,
         owes: Owed,
-        patience: Duration,
+        max_wait: Duration,
     },
     /// It has begun to ask that a backup be demoted.
     CopySilent {
@@ -98,7 +98,7 @@ pub enum LogEvent {
         to: Option<NodeId>,
         view: u64,
     },
-    /// No proven copy is alive. Unless the shard is `lost`, it waits for these nodes.
+    /// No in-sync copy is alive. Unless the shard is `lost`, it waits for these nodes.
     NoPrimary {
         shard: ShardId,
         awaited: Vec<NodeId>,

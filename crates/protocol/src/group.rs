@@ -1,7 +1,8 @@
 //! Placement groups: bundles of resources that are reserved together, or not at all.
 //!
-//! A node that has reserved a bundle offers its resources again under names that include the group's ID. A job with a
-//! [`Seat`] asks for those names, so it is scheduled like any other, and follows its bundle if that is made anew.
+//! A node that has reserved a bundle offers its resources again under names that include the group's ID. A work item
+//! with a [`BundleSlot`] asks for those names, so it is scheduled like any other, and follows its bundle if that is
+//! made anew.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,8 @@ pub struct Displaced {
     pub layout: Layout,
 }
 
-/// Every bundle has plenty of this and every seat needs a little, so that a job that needs nothing else still finds it.
+/// Every bundle has plenty of this and every bundle slot needs a little, so that a work item that needs nothing else
+/// still finds it.
 const MARKER: &str = "bundle";
 const MARKER_SUPPLY: i64 = 1000 * UNIT;
 const MARKER_NEED: i64 = UNIT / 1000;
@@ -46,33 +48,33 @@ pub enum Strategy {
     StrictSpread,
 }
 
-/// A job's place in a group.
+/// A work item's place in a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Seat {
+pub struct BundleSlot {
     pub group: GroupId,
     /// `None` stands for any.
     pub bundle: Option<u32>,
 }
 
-impl Seat {
-    /// What a job that takes this seat asks for in place of `needs`.
+impl BundleSlot {
+    /// What a work item that takes this bundle slot asks for in place of `needs`.
     pub fn needs(self, needs: &Resources) -> Resources {
         self.rename(needs, MARKER_NEED)
     }
 
-    /// What a node offers for having reserved `bundle` as this seat.
+    /// What a node offers for having reserved `bundle` as this bundle slot.
     pub fn supply(self, bundle: &Resources) -> Resources {
         self.rename(bundle, MARKER_SUPPLY)
     }
 
     /// What stands for the resource `name` here: its total in the group, and then its amount in the one bundle.
     pub fn names(self, name: &str) -> impl Iterator<Item = String> + use<> {
-        let Seat { group, bundle } = self;
+        let BundleSlot { group, bundle } = self;
         let in_bundle = bundle.map(|index| format!("{name}{INFIX}{index}_{group}"));
         [format!("{name}{INFIX}{group}")].into_iter().chain(in_bundle)
     }
 
-    /// How much of the resource `name` is among needs that were made for this seat.
+    /// How much of the resource `name` is among needs that were made for this bundle slot.
     pub fn amount(self, needs: &Resources, name: &str) -> i64 {
         self.names(name).find_map(|name| needs.other.get(&name).copied()).unwrap_or(0)
     }

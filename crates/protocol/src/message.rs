@@ -6,15 +6,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobMessage, CallerId, DependencyProbe, DiskSpace, Displaced, Duration, GroupId, NodeId, ObjectId, Peer, Resources,
-    ShardId, Terms, Value, coordination, replication, session::Notice,
+    BlobMessage, CallerId, Constraints, DependencyProbe, DiskSpace, Displaced, Duration, GroupId, NodeId, ObjectId,
+    Peer, Resources, ShardId, Value, coordination, replication, session::Notice,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     Coordination(coordination::Message),
     Replication(replication::Message),
-    Mail(Mail),
+    #[serde(rename = "Mail")]
+    MessageBatch(MessageBatch),
     Placement(PlacementMessage),
     Blob(BlobMessage),
     Notice {
@@ -28,8 +29,10 @@ pub enum Message {
     Dependency(Box<DependencyProbe>),
     /// To the primaries of the shards of which the sender has a copy.
     DiskSpace(DiskSpace),
-    AdvanceMail(Box<AdvanceMail>),
-    Attestation(replication::Attestation),
+    #[serde(rename = "AdvanceMail")]
+    AdvanceMessageBatch(Box<AdvanceMessageBatch>),
+    #[serde(rename = "Attestation")]
+    FollowerAck(replication::FollowerAck),
     Forwarded(Box<Forwarded>),
     /// From one runtime to another. No core is given it, so no recording has it.
     RootKeys(Vec<RootKey>),
@@ -49,7 +52,7 @@ impl std::fmt::Debug for RootKey {
 }
 
 /// A small value that `to` has asked for, and that is saved already, in `from` or in the shard that made it. So it need
-/// not wait for the save of the letter that answers. This is only a shortcut: that letter follows.
+/// not wait for the save of the shard message that answers. This is only a shortcut: that shard message follows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forwarded {
     pub from: ShardId,
@@ -69,9 +72,13 @@ pub struct Relayed {
 /// The messages that may go round a broken link. Coordination and replication have their own answers to one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Relayable {
-    Mail(Mail),
+    #[serde(rename = "Mail")]
+    MessageBatch(MessageBatch),
     Placement(PlacementMessage),
-    Notice { driver: CallerId, notice: Notice },
+    Notice {
+        driver: CallerId,
+        notice: Notice,
+    },
     Probe,
     Echo,
 }
@@ -79,7 +86,7 @@ pub enum Relayable {
 impl From<Relayable> for Message {
     fn from(message: Relayable) -> Self {
         match message {
-            Relayable::Mail(mail) => Message::Mail(mail),
+            Relayable::MessageBatch(message_batch) => Message::MessageBatch(message_batch),
             Relayable::Placement(message) => Message::Placement(message),
             Relayable::Notice { driver, notice } => Message::Notice { driver, notice },
             Relayable::Probe => Message::Probe,
@@ -88,33 +95,37 @@ impl From<Relayable> for Message {
     }
 }
 
-/// Letters between two shards, which arrive exactly once and in order because both ends log them.
+/// Shard messages between two shards, which arrive exactly once and in order because both ends log them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mail {
+pub struct MessageBatch {
     pub from: ShardId,
     pub to: ShardId,
-    /// The version of the sender's view. The letters may follow from anything that was done under it.
+    /// The version of the sender's view. The shard messages may follow from anything that was done under it.
     pub view: u64,
-    /// How many of `to`'s letters `from` has saved.
+    /// How many of `to`'s shard messages `from` has saved.
     pub acknowledged: u64,
-    /// How many letters came before these.
+    /// How many shard messages came before these.
     pub first: u64,
-    /// Each is encoded, since only the store knows what a letter is.
-    pub letters: Vec<Bytes>,
+    /// Each is encoded, since only the store knows what a shard message is.
+    #[serde(rename = "letters")]
+    pub shard_messages: Vec<Bytes>,
     pub inquiry: Option<Inquiry>,
 }
 
-/// Letters that their sender has yet to save. They may be read once the condition is met, and follow as [`Mail`] anyway.
+/// Shard messages that their sender has yet to save. They may be read once the condition is met, and follow as
+/// [`MessageBatch`] anyway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AdvanceMail {
-    pub mail: Mail,
+pub struct AdvanceMessageBatch {
+    #[serde(rename = "mail")]
+    pub message_batch: MessageBatch,
     pub condition: replication::SaveCondition,
 }
 
-/// Letters are sent again only once they are known to be lost. A sender that has waited long asks, and numbers its questions.
+/// Shard messages are sent again only once they are known to be lost. A sender that has waited long asks, and numbers
+/// its questions.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
-    /// Have the `first` letters all come? If so, the answer is an ordinary acknowledgement.
+    /// Have the `first` shard messages all come? If so, the answer is an ordinary acknowledgement.
     Question(u64),
     Gap {
         question: u64,
@@ -125,11 +136,12 @@ pub enum Inquiry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PlacementMessage {
     Report(Load),
-    Overflow {
+    #[serde(rename = "Overflow")]
+    Spillback {
         ticket: u64,
         wants: Vec<Want>,
     },
-    /// For each want in turn, the nodes that may be sent jobs of its shape, and how many.
+    /// For each want in turn, the nodes that may be sent work items of its shape, and how many.
     Credit {
         ticket: u64,
         grants: Vec<Vec<(NodeId, u32)>>,
@@ -163,7 +175,7 @@ pub enum PlacementMessage {
     },
     /// In place of a [`PlacementMessage::Report`], from a node that has a queue or long tasks.
     BusyReport(Load, Outlook),
-    /// In place of an [`PlacementMessage::Overflow`]. Each want that is overdue is granted a share of
+    /// In place of an [`PlacementMessage::Spillback`]. Each want that is overdue is granted a share of
     /// other nodes whatever other lines have queued there.
     Overdue {
         ticket: u64,
@@ -178,15 +190,17 @@ pub enum PlacementMessage {
     /// To a node that is about to be asked for bundles of this group: save up for them, for at most so long.
     SaveUp {
         group: GroupId,
-        patience: Duration,
+        #[serde(rename = "patience")]
+        max_wait: Duration,
     },
-    /// From a node with many bundles: a report with only those resources that have changed since the edition `since`.
+    /// From a node with many bundles: a report with only those resources that have changed since the generation
+    /// `since`.
     Changes {
         since: u32,
         load: Load,
         outlook: Outlook,
     },
-    /// Answers those, from a scheduler that does not have that edition.
+    /// Answers those, from a scheduler that does not have that generation.
     ReportAll,
 }
 
@@ -201,7 +215,8 @@ pub struct Load {
     /// Its queue is short only because it keeps passing tasks on.
     pub is_overflowing: bool,
     /// Changes whenever any resource but CPU does. There may be thousands, which are too many to compare at every turn.
-    pub edition: u32,
+    #[serde(rename = "edition")]
+    pub generation: u32,
     /// The names of those, if the node is keeping track.
     #[serde(skip)]
     pub changed: Option<BTreeSet<String>>,
@@ -210,12 +225,12 @@ pub struct Load {
 impl Load {
     /// The same for two loads of one node only if they are equal.
     pub fn outline(&self) -> impl Eq + use<> {
-        (self.free.cpu, self.capacity.cpu, self.queued, self.actors, self.is_overflowing, self.edition)
+        (self.free.cpu, self.capacity.cpu, self.queued, self.actors, self.is_overflowing, self.generation)
     }
 
     /// Some of these have been taken or given back.
     pub fn note_change(&mut self, changed: &Resources) {
-        self.edition = self.edition.wrapping_add(u32::from(!changed.other.is_empty()));
+        self.generation = self.generation.wrapping_add(u32::from(!changed.other.is_empty()));
         self.changed.iter_mut().for_each(|names| names.extend(changed.other.keys().cloned()));
     }
 
@@ -264,7 +279,7 @@ pub struct Outlook {
     pub on_loan: Resources,
 }
 
-/// A hash that stands for one program's jobs of one shape. On a node, lines take turns.
+/// A hash that stands for one program's work items of one shape. On a node, lines take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Line(pub u64);
 
@@ -274,7 +289,7 @@ impl Line {
     }
 }
 
-/// Jobs that have been waiting for a while.
+/// Work items that have been waiting for a while.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Overdue {
     pub line: Line,
@@ -294,29 +309,31 @@ pub struct Prospect {
     pub lasting: Vec<(Duration, Resources)>,
 }
 
-/// Jobs of one shape that a node would like to pass on.
+/// Work items of one shape that a node would like to pass on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Want {
     pub shape: Shape,
     pub count: u32,
     /// Otherwise they have been passed on before, and go again only to where they can start at once.
     pub may_queue: bool,
-    /// For jobs that take less time than their move.
-    pub parcel: Option<Parcel>,
+    /// For work items that take less time than their move.
+    #[serde(rename = "parcel")]
+    pub spill_batch: Option<SpillBatch>,
 }
 
 impl Want {
-    /// How many cores the jobs are worth spreading over.
+    /// How many cores the work items are worth spreading over.
     pub fn cores(&self) -> u32 {
-        self.count.div_ceil(self.parcel.map_or(1, |parcel| parcel.jobs.max(1)))
+        self.count.div_ceil(self.spill_batch.map_or(1, |spill_batch| spill_batch.work_items.max(1)))
     }
 }
 
-/// Brief jobs travel together, since one would not be worth its packets and saves.
+/// Brief work items travel together, since one would not be worth its packets and saves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct SpillBatch {
     /// How many go to each core, at least.
-    pub jobs: u32,
+    #[serde(rename = "jobs")]
+    pub work_items: u32,
     /// About how long they are on their way, and so in nobody's report.
     pub takes: Duration,
 }
@@ -324,14 +341,17 @@ pub struct Parcel {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Shape {
     pub class: Class,
-    pub terms: Terms,
-    /// If the terms have a seat, these go by its names.
+    #[serde(rename = "terms")]
+    pub constraints: Constraints,
+    /// If the constraints have a bundle slot, these go by its names.
     pub resources: Resources,
 }
 
 impl Shape {
     pub fn gpus(&self) -> i64 {
-        self.terms.seat.map_or_else(|| self.resources.gpus(), |seat| seat.amount(&self.resources, "GPU"))
+        self.constraints
+            .bundle_slot
+            .map_or_else(|| self.resources.gpus(), |bundle_slot| bundle_slot.amount(&self.resources, "GPU"))
     }
 }
 

@@ -19,7 +19,7 @@ pub enum Cause {
         copies: Vec<NodeId>,
         voters: Vec<NodeId>,
     },
-    /// The primary has no proven backup.
+    /// The primary has no in-sync backup.
     Alone,
     /// No copy is alive, and these nodes may have the furthest log.
     Awaits(Vec<NodeId>),
@@ -34,14 +34,14 @@ impl Outage {
     /// `None` if the view knows of nothing that would keep the shard from saving.
     pub fn of(view: &View, shard: ShardId) -> Option<Self> {
         let config = view.shards.get(&shard)?;
-        let absent: Vec<_> = config.last_proven.keys().copied().filter(|node| view.living(*node).is_none()).collect();
+        let absent: Vec<_> = config.last_in_sync.keys().copied().filter(|node| view.living(*node).is_none()).collect();
         let cause = match config.primary {
             _ if let Some(message) = config.quarantine.clone().filter(|_| !config.lost) => Cause::Quarantined(message),
             Some(_) if 1 + config.backups.len() >= view.copies_to_save() => return None,
             Some(_) => Cause::Alone,
             None if config.lost => Cause::Lost,
             None if !absent.is_empty() => Cause::Awaits(absent),
-            None => Cause::Damaged(config.last_proven.keys().copied().collect()),
+            None => Cause::Damaged(config.last_in_sync.keys().copied().collect()),
         };
         Some(Outage { shard, cause })
     }
@@ -49,8 +49,8 @@ impl Outage {
     /// For a shard that has been seen not to save, whatever the view says.
     pub fn observed(view: &View, shard: ShardId) -> Self {
         Outage::of(view, shard).unwrap_or_else(|| {
-            let proven = view.shards.get(&shard).into_iter().flat_map(|it| it.proven());
-            let (copies, voters) = (proven.map(|copy| copy.node).collect(), view.voters.clone());
+            let in_sync = view.shards.get(&shard).into_iter().flat_map(|it| it.in_sync());
+            let (copies, voters) = (in_sync.map(|copy| copy.node).collect(), view.voters.clone());
             Outage { shard, cause: Cause::Unexplained { copies, voters } }
         })
     }

@@ -26,8 +26,8 @@ impl Position {
 
 /// A batch of encoded records. The first entry of each epoch is empty.
 ///
-/// A long batch is cut into several entries, at any byte, and only the last of them advances the `lsn`. Those whose epoch
-/// ends before that say nothing.
+/// A long batch is cut into several entries, at any byte, and only the last of them advances the `lsn`. Those whose
+/// epoch ends before that say nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub at: Position,
@@ -76,7 +76,7 @@ pub struct SaveCondition {
 
 /// The sender's copy of the shard's log is durable this far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attestation {
+pub struct FollowerAck {
     pub shard: ShardId,
     pub at: Position,
 }
@@ -137,7 +137,7 @@ pub enum ToFollower {
         first: u64,
         orders: Vec<Order>,
     },
-    /// Asks the follower to send `reader` an [`Attestation`], once its log is durable this far.
+    /// Asks the follower to send `reader` an [`FollowerAck`], once its log is durable this far.
     Attest {
         at: Position,
         reader: SocketAddr,
@@ -151,11 +151,12 @@ pub enum ToPrimary {
         base: Position,
         epoch_ends: Vec<Position>,
     },
-    /// `mirrored` would outlast the follower's process, and `durable` a power cut. `version` is that of the latest
+    /// `replicated` would outlast the follower's process, and `durable` a power cut. `version` is that of the latest
     /// configuration that the follower has seen.
     Entries {
         receipt: Receipt,
-        mirrored: Position,
+        #[serde(rename = "mirrored")]
+        replicated: Position,
         durable: Position,
         version: u64,
         /// Rises with each sync of a copy that is being written whole, none of which is durable until all is.

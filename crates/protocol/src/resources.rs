@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// One whole CPU, or one whole of any other resource. Amounts are integers so that fractions add up exactly.
 pub const UNIT: i64 = 10_000;
 
-/// What a node has, or what a job needs. A node's free amount goes below zero when it is overcommitted.
+/// What a node has, or what a work item needs. A node's free amount goes below zero when it is overcommitted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Resources {
     pub cpu: i64,

@@ -22,17 +22,18 @@ pub fn is_race(objects: &[ObjectId]) -> bool {
 }
 
 /// One line of control within a step: its own, that of a thread which it started, or a piece of work that it gave to a
-/// pool. Branches race, so each finds its own part of the step's history.
+/// pool. Input streams race, so each finds its own part of the step's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Branch {
+pub struct InputStream {
     /// The same in every attempt.
     pub id: u64,
-    /// It may take its work from a common source, and so do in one attempt what another such branch did in the last.
+    /// It may take its work from a common source, and so do in one attempt what another such input stream did in the
+    /// last.
     pub shares_work: bool,
 }
 
-impl Branch {
-    pub const MAIN: Branch = Branch { id: 0, shares_work: false };
+impl InputStream {
+    pub const MAIN: InputStream = InputStream { id: 0, shares_work: false };
 }
 
 /// A re-run's call that matches nothing may take the place of a logged one from the same site.
@@ -41,18 +42,19 @@ pub struct CallSite {
     /// Stands for an actor's method, or a class, and for the stack from which it was called.
     pub stack: u32,
     /// Stands for the argument that says what the call is about, such as a step's number or a row's name.
-    pub subject: u16,
+    #[serde(rename = "subject")]
+    pub match_key: u16,
 }
 
 impl CallSite {
-    /// Its subject is an integer, and it has other arguments. The highest bit says so.
+    /// Its match key is an integer, and it has other arguments. The highest bit says so.
     pub fn is_numbered(self) -> bool {
-        self.subject >> 15 == 1
+        self.match_key >> 15 == 1
     }
 }
 
-/// A worker starts no task of a [`Reply::Bundle`] later than this, and keeps no result back for longer.
-pub const BUNDLE_LIFE: Duration = Duration::from_millis(1);
+/// A worker starts no task of a [`Reply::DispatchBatch`] later than this, and keeps no result back for longer.
+pub const DISPATCH_BATCH_LIFETIME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -62,7 +64,7 @@ pub struct Request {
     /// whatever it names until the step can no longer be replayed. With `None`, the caller's own lease holds it,
     /// until [`Op::Release`].
     pub within: Option<TaskId>,
-    /// Asks for a [`Reply::Saved`], or a [`Reply::Mirrored`].
+    /// Asks for a [`Reply::Saved`], or a [`Reply::Replicated`].
     pub confirm: bool,
     pub op: Op,
 }
@@ -112,13 +114,13 @@ pub enum Op {
         timeout: Option<Duration>,
         /// For a wait for all. If they are not all ready, the answer is one that is an error, or else none.
         until_error: bool,
-        /// For a wait for all. They count as ready only once their blobs are on this node, for which it is given at least
-        /// [`FETCH_ALLOWANCE`].
+        /// For a wait for all. They count as ready only once their blobs are on this node, for which it is given at
+        /// least [`FETCH_ALLOWANCE`].
         fetches: bool,
     },
     /// Answered by an empty [`Reply::Ready`] once fewer than this many of the shard's submissions are unfinished, or
-    /// else after a while, since they may be waiting for this very caller. But if they fill the node's memory, not before
-    /// the caller's last one has finished. A step gives up its CPU meanwhile.
+    /// else after a while, since they may be waiting for this very caller. But if they fill the node's memory, not
+    /// before the caller's last one has finished. A step gives up its CPU meanwhile.
     AwaitRoom {
         below: u64,
     },
@@ -129,8 +131,9 @@ pub enum Op {
     /// Answered by a [`Reply::Ready`], which is empty unless this is an unfinished call that was made in this shard.
     IsCall(TaskId),
 
-    /// The next submissions, puts and waits of the step `within` come from this branch.
-    Branch(Branch),
+    /// The next submissions, puts and waits of the step `within` come from this input stream.
+    #[serde(rename = "Branch")]
+    InputStream(InputStream),
     /// The next submission, if it is a call on the lease, keeps its place among those of this task, which has ended.
     Follow(TaskId),
     /// More of what the step `within` has read from clocks and the like. It goes ahead of all that may depend on it.
@@ -140,11 +143,12 @@ pub enum Op {
         /// It goes ahead of a write to a file, and not of an output. It is dropped if the worker crashes before more
         /// come, since code often leaves a file to tell its next attempt that the last one failed.
         is_provisional: bool,
-        /// If it is provisional: the step's latest change is to a *marker*, a file that may tell it that it has run before.
+        /// If it is provisional: the step's latest change is to a *marker*, a file that may tell it that it has run
+        /// before.
         has_marker: bool,
     },
-    /// The step `within` is about to run, if [`Run::is_announced`], or a concurrent actor's call is. Without `within`, a
-    /// restore is. A worker may be dead before it is sent anything, and its death counts only against what has begun.
+    /// The step `within` is about to run, if [`Run::is_announced`], or a concurrent actor's call is. Without `within`,
+    /// a restore is. A worker may be dead before it is sent anything, and its death counts only against what has begun.
     Begin,
     /// The worker is ending its own process, by an exit or a fault of the thread that acts for `within`.
     Dying,
@@ -156,17 +160,18 @@ pub enum Op {
     Withdraw,
     /// How an actor's threads and coroutines have taken turns since it last said. It says so before anything else.
     Turns(Bytes),
-    /// This concurrent actor cannot repeat the order in which its calls took effect, which explains a replay that differs.
-    /// Within a step, that may have differed. If its job has a cut in reserve, it goes on from that instead.
+    /// This concurrent actor cannot repeat the order in which its calls took effect, which explains a replay that
+    /// differs. Within a step, that may have differed. If its work item has a cut in reserve, it goes on from that
+    /// instead.
     Unsure,
-    /// This declared task's results rest on something that its lineage lacks, so they are to be copied.
+    /// This deterministic task's results rest on something that its lineage lacks, so they are to be copied.
     Unrepeatable,
     /// This worker wants no more tasks, and is to be ended once it has finished those that it has.
     Retire,
     /// This worker has loaded code that its latest order must not run with. It is ended at once, and what it was given
     /// goes to another at no cost in retries.
     Outdated,
-    /// The tasks that follow `within` in its bundle will not be run here.
+    /// The tasks that follow `within` in its dispatch batch will not be run here.
     Decline,
     /// Answers [`Reply::Checkpoint`]. There is no `state` if the actor cannot be saved just now.
     Checkpoint {
@@ -177,11 +182,12 @@ pub enum Op {
     /// With `within` it is a *savepoint*, in the middle of that step. Without, it is an image of an actor's process
     /// between two steps. A worker has one under way at most.
     BeginCheckpoint,
-    /// Follows each [`Op::BeginCheckpoint`], with `None` if it has come to nothing. Answered by [`Reply::Checkpointed`].
+    /// Follows each [`Op::BeginCheckpoint`], with `None` if it has come to nothing. Answered by
+    /// [`Reply::Checkpointed`].
     EndCheckpoint(Option<Box<Capture>>),
-    /// This machine lacks something that the image in its [`Reply::Restore`] needs. If the job may run elsewhere the
-    /// worker is ended, and this life of the node is not tried again. With no node left to try, the job falls back on
-    /// the history behind its image, if that has been kept.
+    /// This machine lacks something that the image in its [`Reply::Restore`] needs. If the work item may run elsewhere
+    /// the worker is ended, and this life of the node is not tried again. With no node left to try, the work item falls
+    /// back on the history behind its image, if that has been kept.
     Unfit,
     /// The actor cannot be saved, but its process has no handle to it.
     /// So those in its finished calls need not keep it alive.
@@ -192,7 +198,7 @@ pub enum Op {
     /// Answers [`Reply::Restore`].
     Restored,
     /// The actor that this worker hosts ends for good, say because its constructor raised. Before
-    /// [`Op::Restored`] it is the checkpoint that has failed, and a job that has the history behind that goes on.
+    /// [`Op::Restored`] it is the checkpoint that has failed, and a work item that has the history behind that goes on.
     Exit {
         reason: String,
     },
@@ -214,19 +220,22 @@ pub enum Op {
     KeepRecording {
         name: String,
     },
-    /// The actor that this worker is to host had these GPUs before, and takes them in place of its own if they are free.
-    /// Answered by a [`Reply::Ready`] with all of the node's GPUs, and first those that the actor then has.
+    /// The actor that this worker is to host had these GPUs before, and takes them in place of its own if they are
+    /// free. Answered by a [`Reply::Ready`] with all of the node's GPUs, and first those that the actor then has.
     KeepGpus(Vec<u32>),
-    /// Accepts [`Reply::OfferDormancy`]. If the read with this number is still open, the worker is ended.
-    AcceptDormancy(u64),
+    /// Accepts [`Reply::OfferEviction`]. If the read with this number is still open, the worker is ended.
+    #[serde(rename = "AcceptDormancy")]
+    AcceptEviction(u64),
     /// It takes the place of any earlier one. Only the runtime reads it.
-    Will(Box<Will>),
+    #[serde(rename = "Will")]
+    ExitRecord(Box<ExitRecord>),
     /// The step `within` is about to use an input of this many bytes. It waits for room as that would, and is answered
-    /// by an empty [`Reply::Ready`]. If there is none, and the step cannot be left out of a replay, by a [`Reply::Stuck`].
+    /// by an empty [`Reply::Ready`]. If there is none, and the step cannot be left out of a replay, by a
+    /// [`Reply::Stuck`].
     MayRecord(u64),
     /// The worker's whole process as it was once it had made the requests that follow. Answered by [`Reply::Cut`].
     Cut(Box<Cut>),
-    /// What follows comes with no cut, so until the next one the job could be recovered only by a replay.
+    /// What follows comes with no cut, so until the next one the work item could be recovered only by a replay.
     Uncover,
     /// The worker is writing a whole image, and would rather store what differs from one of a process of this `kind`.
     /// Answered by a [`Reply::Identity`] with the base that such processes share, which is the one `proposed` if there
@@ -241,7 +250,7 @@ pub enum Op {
     ListMembers,
 }
 
-/// A link of a job's *chain*: an image of its process, and then a delta for each batch of outputs.
+/// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cut {
     /// So many of the next requests enter the log together with it, or not at all. A process that is restored from it
@@ -264,7 +273,7 @@ pub struct Cut {
 /// How a submitted script's node is to finish its step, if its process exits or has crashed for the last
 /// time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Will {
+pub struct ExitRecord {
     pub step: TaskId,
     /// Of the result. Its first buffer is the exit status, or for a crash 1 and the signal. The others are the output.
     pub pickle: Bytes,
@@ -290,8 +299,8 @@ pub enum PutKind {
     Arguments,
     /// Its process will go on using it whether or not it was refused, so it is not refused if it is inline.
     Code,
-    /// Something large that the step `within` has read. Its inputs name it, and it has no place in its history. A replay
-    /// cannot do without it, so it waits for room.
+    /// Something large that the step `within` has read. Its inputs name it, and it has no place in its history. A
+    /// replay cannot do without it, so it waits for room.
     Input,
     /// The same, from a file that the step does not write. If it is refused, a replay reads the file anew.
     File,
@@ -349,7 +358,7 @@ impl Op {
             | Op::FindReference { .. }
             | Op::KeepGpus(_)
             | Op::MayRecord(_)
-            | Op::Branch(_)
+            | Op::InputStream(_)
             | Op::Follow(_)
             | Op::Inputs { .. }
             | Op::Withdraw
@@ -365,8 +374,8 @@ impl Op {
             | Op::Flush
             | Op::AwaitRoom { .. }
             | Op::Abandon(_)
-            | Op::AcceptDormancy(_)
-            | Op::Will(_)
+            | Op::AcceptEviction(_)
+            | Op::ExitRecord(_)
             | Op::Describe
             | Op::ListMembers
             | Op::Remark(_)
@@ -402,11 +411,11 @@ pub struct Backlog {
 /// What a checkpoint that was begun earlier has come to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Capture {
-    /// It has refs to all that the job may yet use, since what the history held is given up.
+    /// It has refs to all that the work item may yet use, since what the history held is given up.
     pub state: Value,
     /// A large part that later checkpoints may share. It becomes an object on the worker's lease, as if it were put.
     pub base: Option<(TaskId, Value)>,
-    /// What it covers could not be replayed, and so is no use as a fallback.
+    /// What it covers could not be replayed, and so is no use as a retained log.
     pub is_unrepeatable: bool,
 }
 
@@ -441,7 +450,7 @@ pub enum Reply {
         applied: u64,
         /// Whether the cluster saves anything, and so whether a confirmation is worth waiting for.
         saves: bool,
-        /// As in the charter.
+        /// As in the cluster config.
         boot: Option<crate::Boot>,
     },
     /// Instead of a welcome: the driver's shard is at this node or, with `None`, nowhere just now. The session ends.
@@ -457,9 +466,10 @@ pub enum Reply {
     },
     /// Every request up to this number is saved.
     Saved(u64),
-    /// With `memory` durability: every request up to this number is mirrored. A driver keeps them until it hears that
+    /// With `memory` durability: every request up to this number is replicated. A driver keeps them until it hears that
     /// they are saved. A worker dies with the log's tail, so it need hear no more, unless it has pinned something.
-    Mirrored(u64),
+    #[serde(rename = "Mirrored")]
+    Replicated(u64),
     /// Answers each submit and put of a step that is replaying: use `id` in place of the proposed one, and treat it as
     /// saved. Once `replaying` is false, that step's proposals stand and get no such answer.
     Identity {
@@ -498,12 +508,12 @@ pub enum Reply {
     SlowDown {
         after: u32,
     },
-    /// Goes ahead of the answer to [`Op::AwaitRoom`] if the backlog is long. Until it asks again, the caller makes blobs
-    /// of its arguments, which can spill to disk.
+    /// Goes ahead of the answer to [`Op::AwaitRoom`] if the backlog is long. Until it asks again, the caller makes
+    /// blobs of its arguments, which can spill to disk.
     Crowded,
 
-    /// A worker has one task at a time. An actor's orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a time,
-    /// in the order sent.
+    /// A worker has one task at a time. An actor's orders (`Run`, `Restore`, `Checkpoint`) are carried out one at a
+    /// time, in the order sent.
     Run(Run),
     /// Precedes the [`Reply::Run`] of an undeclared step that has run before, as often as its inputs take.
     Replay {
@@ -527,9 +537,11 @@ pub enum Reply {
     /// A call of a replay has been taken for one with other values, so more may differ.
     Differed,
     /// Tasks of one function, for an idle worker to run in order. Each begins as the last finishes, unless the worker
-    /// has said [`Op::Decline`], as it must if a task is about to block or [`BUNDLE_LIFE`] is over. Only the first has
-    /// the code among its values. A brief task may be a bundle by itself, which spares it an [`Op::Begin`].
-    Bundle(Vec<Run>),
+    /// has said [`Op::Decline`], as it must if a task is about to block or [`DISPATCH_BATCH_LIFETIME`] is over. Only
+    /// the first has the code among its values. A brief task may be a dispatch batch by itself, which spares it an
+    /// [`Op::Begin`].
+    #[serde(rename = "Bundle")]
+    DispatchBatch(Vec<Run>),
     /// Become this actor, from a checkpoint in place of its constructor. `spec` has no arguments.
     ///
     /// A [`Capture`], of an actor or of a task, goes only to an unused worker, which is sent no step before it has said
@@ -539,16 +551,17 @@ pub enum Reply {
         spec: Arc<Spec>,
         checkpoint: Value,
         gpus: Vec<u32>,
-        /// The history behind the checkpoint has been kept, so the job does not depend on it.
-        has_fallback: bool,
+        /// The history behind the checkpoint has been kept, so the work item does not depend on it.
+        #[serde(rename = "has_fallback")]
+        has_retained_log: bool,
     },
     Checkpoint(Backlog),
     /// Says whether the [`Capture`] has taken the place of the history before it, and its base has been made.
     Checkpointed {
         is_kept: bool,
     },
-    /// Precedes the replay of an actor that took turns, as often as it takes: what it said in [`Op::Turns`], and which of
-    /// those calls will not be run again.
+    /// Precedes the replay of an actor that took turns, as often as it takes: what it said in [`Op::Turns`], and which
+    /// of those calls will not be run again.
     Turns {
         pieces: Vec<Bytes>,
         skipped: Vec<TaskId>,
@@ -557,11 +570,12 @@ pub enum Reply {
     Farewell,
     /// Interrupt this step, or withdraw it. A worker that is computing does not read, so its runtime signals it.
     Cancel(TaskId),
-    /// Too many tasks are blocked, this worker's among them, in the read with this number. If its process has nothing that
-    /// a re-run would lack or repeat, it says [`Op::AcceptDormancy`].
-    OfferDormancy(u64),
-    /// A value that the worker's job holds has handles to these actors inside. The worker may drop it unread, and is
-    /// then to name them in an [`Op::LetGo`].
+    /// Too many tasks are blocked, this worker's among them, in the read with this number. If its process has nothing
+    /// that a re-run would lack or repeat, it says [`Op::AcceptEviction`].
+    #[serde(rename = "OfferDormancy")]
+    OfferEviction(u64),
+    /// A value that the worker's work item holds has handles to these actors inside. The worker may drop it unread, and
+    /// is then to name them in an [`Op::LetGo`].
     Carrier {
         value: ObjectId,
         actors: Vec<ObjectId>,
@@ -570,8 +584,8 @@ pub enum Reply {
     Cut {
         is_kept: bool,
     },
-    /// Precedes the [`Reply::Restore`] of a chain's base, as often as its deltas take. After [`Op::Restored`] the process
-    /// goes on with the steps that it had begun, and is sent only the others.
+    /// Precedes the [`Reply::Restore`] of a chain's base, as often as its deltas take. After [`Op::Restored`] the
+    /// process goes on with the steps that it had begun, and is sent only the others.
     Deltas(Vec<Value>),
     /// This call has failed. An exception is to be raised in it once it is back where it was. It may precede the call.
     Unwind(TaskId, Unwind),
@@ -598,21 +612,23 @@ pub struct Run {
     /// The results are already sealed, and this run only rebuilds the actor's state.
     pub finished: bool,
     /// The step is declared deterministic and all that it rests on is saved, so its submissions need no confirming.
-    /// For any other declared step this becomes true with its first confirmed request. Nothing rests on it in a program
-    /// that runs ahead, where it is true at once.
-    pub implied: bool,
+    /// For any other deterministic step this becomes true with its first confirmed request. Nothing rests on it in a
+    /// program that runs ahead, where it is true at once.
+    #[serde(rename = "implied")]
+    pub derivable: bool,
     /// Which of the node's GPUs a task or a constructor has. A process that is given any has run nothing before, and
-    /// will run no other job.
+    /// will run no other work item.
     pub gpus: Vec<u32>,
     /// The step's finish may wait a moment to share a write with the next. A crash would then lose it, and hide which
-    /// step was running, so this is never so for a job that has crashed or that may not be retried.
-    pub unhurried: bool,
+    /// step was running, so this is never so for a work item that has crashed or that may not be retried.
+    #[serde(rename = "unhurried")]
+    pub deferrable: bool,
 }
 
 impl Run {
     /// Whether its worker says when it begins. The rest are calls that can afford to be taken for begun.
     pub fn is_announced(&self) -> bool {
-        !self.unhurried || self.spec.callee().is_none()
+        !self.deferrable || self.spec.callee().is_none()
     }
 }
 
@@ -680,7 +696,7 @@ pub struct NodeReport {
 impl Reply {
     /// The values in this reply, whose blobs the runtime lends to the client.
     pub fn values(&self) -> impl Iterator<Item = &Value> {
-        let bundled = if let Reply::Bundle(runs) = self { &runs[..] } else { &[] };
+        let bundled = if let Reply::DispatchBatch(runs) = self { &runs[..] } else { &[] };
         let own = match self {
             Reply::Values { values, .. } | Reply::Run(Run { values, .. }) | Reply::Deltas(values) => values,
             Reply::Restore { checkpoint, .. } => std::slice::from_ref(checkpoint),
@@ -693,7 +709,7 @@ impl Reply {
     pub fn payloads_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
         let (own, bundled): (&mut [Value], &mut [Run]) = match self {
             Reply::Values { values, .. } | Reply::Run(Run { values, .. }) => (values, &mut []),
-            Reply::Bundle(runs) => (&mut [], runs),
+            Reply::DispatchBatch(runs) => (&mut [], runs),
             _ => (&mut [], &mut []),
         };
         let values = own.iter_mut().chain(bundled.iter_mut().flat_map(|run| &mut run.values));

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, CallerId, Extras, Flow, GroupId, GroupSpec, NodeId, ObjectId, Resources, TaskId, Terms};
+use crate::{
+    ActorId, CallerId, Constraints, ExtraOptions, Flow, GroupId, GroupSpec, NodeId, ObjectId, Resources, TaskId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
@@ -25,7 +27,8 @@ pub struct Spec {
     pub deterministic: bool,
     /// Its program has chosen to run ahead of the log: see [`Spec::program_ahead`].
     pub runs_ahead: bool,
-    pub extras: Option<Box<Extras>>,
+    #[serde(rename = "extras")]
+    pub extra_options: Option<Box<ExtraOptions>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,13 +72,15 @@ pub struct Demand {
     pub placement: Placement,
     /// How often its worker may crash before it fails. Losing a machine never counts.
     pub max_retries: u32,
-    pub terms: Terms,
-    /// `None` for the default: an actor fails if a call that it has answered differs, unless it has a GPU. All else goes on.
+    #[serde(rename = "terms")]
+    pub constraints: Constraints,
+    /// `None` for the default: an actor fails if a call that it has answered differs, unless it has a GPU. All else
+    /// goes on.
     pub on_divergence: Option<OnDivergence>,
     pub tenant: Tenant,
 }
 
-/// Whom a worker's process serves, from its first job until it ends.
+/// Whom a worker's process serves, from its first work item until it ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenant {
     /// A hash of one program, and of one of its environments.
@@ -87,7 +92,7 @@ pub struct Tenant {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Variables(pub u64);
 
-/// What becomes of a job whose replay differs from what it did before. Its driver is warned either way.
+/// What becomes of a work item whose replay differs from what it did before. Its driver is warned either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OnDivergence {
     Fail,
@@ -142,23 +147,23 @@ impl Spec {
     }
 
     pub fn stream(&self) -> Option<Flow> {
-        self.extras.as_ref()?.stream
+        self.extra_options.as_ref()?.stream
     }
 
     pub fn is_concurrent(&self) -> bool {
-        self.extras.as_ref().is_some_and(|extras| extras.is_concurrent)
+        self.extra_options.as_ref().is_some_and(|extra_options| extra_options.is_concurrent)
     }
 
     pub fn keeps_no_history(&self) -> bool {
-        self.extras.as_ref().is_some_and(|extras| extras.keeps_no_history)
+        self.extra_options.as_ref().is_some_and(|extra_options| extra_options.keeps_no_history)
     }
 
     pub fn is_void(&self) -> bool {
-        self.extras.as_ref().is_some_and(|extras| extras.is_void)
+        self.extra_options.as_ref().is_some_and(|extra_options| extra_options.is_void)
     }
 
     pub fn allows_haste(&self) -> bool {
-        self.extras.as_ref().is_none_or(|extras| extras.allows_haste())
+        self.extra_options.as_ref().is_none_or(|extra_options| extra_options.allows_haste())
     }
 
     /// Every object that must live for as long as this might run.
@@ -168,7 +173,7 @@ impl Spec {
 
     /// The placement group in which this runs.
     pub fn group(&self) -> Option<GroupId> {
-        Some(self.demand()?.terms.seat?.group)
+        Some(self.demand()?.constraints.bundle_slot?.group)
     }
 
     /// The object that has a task's function.
@@ -176,16 +181,17 @@ impl Spec {
         self.needs.first().copied().filter(|_| matches!(self.kind, Kind::Task(_)))
     }
 
-    /// The driver of this submission's program, if that runs ahead of the log. Such a program's jobs do not wait for
-    /// their submissions to be saved, and read each other's unsaved results on their own node. They die with whatever
-    /// the log loses, and all that they do comes later in it, so any saved part of it is a state that really was.
+    /// The driver of this submission's program, if that runs ahead of the log. Such a program's work items do not wait
+    /// for their submissions to be saved, and read each other's unsaved results on their own node. They die with
+    /// whatever the log loses, and all that they do comes later in it, so any saved part of it is a state that really
+    /// was.
     ///
     /// A call runs as part of its actor's program, whoever made it.
     pub fn program_ahead(&self) -> Option<CallerId> {
         self.runs_ahead.then_some(self.driver)
     }
 
-    pub fn is_declared_task(&self) -> bool {
+    pub fn is_deterministic_task(&self) -> bool {
         self.deterministic && matches!(self.kind, Kind::Task(_))
     }
 

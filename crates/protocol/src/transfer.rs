@@ -22,9 +22,9 @@ impl Purpose {
 }
 
 /// Names one writing of a blob, and travels with its bytes. A blob that is rebuilt has the same value but maybe not the
-/// same bytes, so only pieces of one edition may be put together.
+/// same bytes, so only pieces of one generation may be put together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Edition(pub u64);
+pub struct Generation(pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BlobMessage {
@@ -100,7 +100,8 @@ pub struct BlobRequest {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub blob: BlobId,
-    pub edition: Edition,
+    #[serde(rename = "edition")]
+    pub generation: Generation,
     /// How much may be read. Of a whole blob this is only a guess at its size, which any piece settles.
     pub available_bytes: u64,
     pub is_whole: bool,
@@ -117,17 +118,19 @@ pub struct Read {
     pub download: u64,
     pub blob: BlobId,
     /// `None` takes any.
-    pub edition: Option<Edition>,
+    #[serde(rename = "edition")]
+    pub generation: Option<Generation>,
     pub range: Range<u64>,
     pub purpose: Purpose,
 }
 
-/// Where the pieces of one edition of a blob are gathered. Once it is completed or dropped, it is never used again.
+/// Where the pieces of one generation of a blob are gathered. Once it is completed or dropped, it is never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartialBlob {
     pub download: u64,
     pub blob: BlobId,
-    pub edition: Edition,
+    #[serde(rename = "edition")]
+    pub generation: Generation,
 }
 
 impl PartialBlob {
@@ -135,8 +138,8 @@ impl PartialBlob {
     const PUSHED: u64 = 1 << 63;
 
     /// For a piece that nobody has asked for, which its source numbers.
-    pub fn pushed(number: u64, blob: BlobId, edition: Edition) -> Self {
-        PartialBlob { download: Self::PUSHED | number, blob, edition }
+    pub fn pushed(number: u64, blob: BlobId, generation: Generation) -> Self {
+        PartialBlob { download: Self::PUSHED | number, blob, generation }
     }
 
     pub fn is_pushed(&self) -> bool {

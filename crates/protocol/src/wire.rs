@@ -90,6 +90,7 @@ pub enum NodeFrame {
     },
     Observation(Box<Observation>),
     Finding(Finding),
-    /// The next of the [payloads](Reply::payloads_mut) of a reply that is too long for one frame, and comes without any.
+    /// The next of the [payloads](Reply::payloads_mut) of a reply that is too long for one frame, and comes without
+    /// any.
     Payloads(Vec<Bytes>),
 }

@@ -21,7 +21,7 @@ pub struct Gate {
     session: Py<Session>,
     sealed: Mutex<Option<client::Sealed>>,
     /// Those that the last cut has. A blob never changes, so the next need not read them again.
-    loans: Mutex<Set<(BlobId, (usize, usize))>>,
+    pins: Mutex<Set<(BlobId, (usize, usize))>>,
 }
 
 impl Gate {
@@ -36,8 +36,8 @@ pub type Gated<'py> = Option<(Bound<'py, Gate>, u64)>;
 /// Has `take` capture or cut the process. With a gate, no other thread can use the session meanwhile, and a restored
 /// process has taken over the one in its note by the time that this returns.
 ///
-/// Other threads wait for the session while they hold the interpreter. So `take` must not touch that, since PyO3 may let
-/// go of it even to make an exception.
+/// Other threads wait for the session while they hold the interpreter. So `take` must not touch that, since PyO3 may
+/// let go of it even to make an exception.
 pub fn capture<T>(
     gated: Gated,
     mut options: Options,
@@ -59,16 +59,16 @@ pub fn capture<T>(
         return Ok(Err(Declined::Failed("another thread was in the way".into())));
     };
     options.leave_descriptors.extend(&frozen.holdings().descriptors);
-    for loan @ &(_, (start, size_bytes)) in &frozen.holdings().loans {
+    for pin @ &(_, (start, size_bytes)) in &frozen.holdings().pins {
         options.copy_ranges.push(start..start + size_bytes);
-        options.unchanged_ranges.extend(gate.loans.lock().contains(loan).then_some(start..start + size_bytes));
+        options.unchanged_ranges.extend(gate.pins.lock().contains(pin).then_some(start..start + size_bytes));
     }
     let mut outcome = exempt(|| take(&options));
     let Some(resumed) = outcome.as_mut().ok().and_then(resumed) else {
         *gate.sealed.lock() = Some(frozen.thaw());
         return Ok(outcome);
     };
-    gate.loans.lock().clear();
+    gate.pins.lock().clear();
     let descriptors = mem::take(&mut resumed.descriptors).try_into().map_err(|_| client::Error::BadPayload);
     if let Err(error) = descriptors.and_then(|descriptors| frozen.resume(&resumed.note, descriptors)) {
         // Its threads must not go on with no session.
@@ -82,7 +82,7 @@ pub fn capture<T>(
 impl Gate {
     #[new]
     fn new(session: Py<Session>) -> Self {
-        Gate { session, sealed: None.into(), loans: Mutex::default() }
+        Gate { session, sealed: None.into(), pins: Mutex::default() }
     }
 
     fn arm(&self) -> PyResult<()> {
@@ -117,8 +117,8 @@ impl Gate {
         self.client().cover(&self.session.get().host(py), waits).or_raise()
     }
 
-    fn forget_loans(&self) {
-        self.loans.lock().clear();
+    fn forget_pins(&self) {
+        self.pins.lock().clear();
     }
 
     fn wish_for_cut(&self) -> PyResult<()> {
@@ -135,7 +135,7 @@ impl Gate {
         let mut sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
         sealed.seal.is_reserve |= is_reserve;
         sealed.seal.is_optional = is_optional;
-        *self.loans.lock() = sealed.holdings.loans.iter().copied().collect();
+        *self.pins.lock() = sealed.holdings.pins.iter().copied().collect();
         self.client().send(&self.session.get().host(link.py()), sealed, &source.outgoing(), is_base).or_raise()
     }
 

@@ -56,7 +56,7 @@ impl Host for Interpreter<'_> {
     }
 
     fn check_interrupt(&self) -> Result<(), Error> {
-        crate::noise::admit_signals(self.py);
+        crate::nondeterminism::admit_signals(self.py);
         self.py.check_signals().map_err(|raised| Error::Interrupted(raised.into()))
     }
 }

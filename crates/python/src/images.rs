@@ -11,7 +11,7 @@ use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_interpose::exempt;
 use upwell_link::private;
-use upwell_snapshot::{Captured, Declined, Index, Options, Refused, Requirements, Spares, Writer};
+use upwell_snapshot::{Captured, Declined, Index, LibraryCache, Options, Refused, Requirements, Writer};
 
 use crate::gate::{self, Gated};
 
@@ -117,7 +117,8 @@ fn keep_event_loops_running(py: Python, old_process: u32) {
         process: u32,
     }
 
-    // SAFETY: the C library has such a function. In a worker a stand-in has its place, which gives the PID that it always has.
+    // SAFETY: the C library has such a function. In a worker a stand-in has its place, which gives the PID that it
+    // always has.
     let getpid: extern "C" fn() -> u32 =
         unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"getpid".as_ptr())) };
     if py.version_info() >= (3, 12) || getpid() != std::process::id() {
@@ -247,7 +248,7 @@ pub fn birth_ns(fd: u32) -> Option<u128> {
 }
 
 /// It outlasts a restart of the machine, which is when an upgrade is likeliest to tell.
-fn folder_of_spares() -> Option<PathBuf> {
+fn library_cache_folder() -> Option<PathBuf> {
     let folder = private::scratch(Path::new("/var/tmp"), "libraries");
     private::open_folder(&folder).is_ok().then_some(folder)
 }
@@ -256,7 +257,7 @@ fn folder_of_spares() -> Option<PathBuf> {
 #[pyo3(signature = (requirements, substitutes = vec![]))]
 pub fn image_lacks(py: Python, requirements: &[u8], substitutes: Vec<(PathBuf, PathBuf)>) -> PyResult<Vec<String>> {
     let needed = Requirements::decode(requirements).map_err(refused)?.with_substitutes(&substitutes);
-    Ok(py.detach(|| needed.lacking(folder_of_spares().as_deref().map(Spares))))
+    Ok(py.detach(|| needed.lacking(library_cache_folder().as_deref().map(LibraryCache))))
 }
 
 #[pyfunction]
@@ -270,9 +271,9 @@ pub fn is_library_of_image(requirements: &[u8], library: PathBuf, copy: PathBuf)
 }
 
 #[pyfunction]
-pub fn keep_spare_libraries(py: Python, requirements: &[u8]) -> PyResult<()> {
+pub fn cache_libraries(py: Python, requirements: &[u8]) -> PyResult<()> {
     let needed = Requirements::decode(requirements).map_err(refused)?;
-    py.detach(|| folder_of_spares().map(|folder| needed.keep_spares(Spares(&folder))));
+    py.detach(|| library_cache_folder().map(|folder| needed.cache_all(LibraryCache(&folder))));
     Ok(())
 }
 
@@ -298,14 +299,14 @@ pub fn restore_image(
     deltas: Vec<Bound<PyAny>>,
 ) -> PyResult<()> {
     let pass: Vec<RawFd> = pass_fds.into_iter().map(RawFd::from).collect();
-    let (images, deltas, folder) = (Buffers::of(&images)?, Buffers::of(&deltas)?, folder_of_spares());
+    let (images, deltas, folder) = (Buffers::of(&images)?, Buffers::of(&deltas)?, library_cache_folder());
     upwell_interpose::disarm();
     // SAFETY: as for `try_image`.
     let Err(why) = unsafe {
         upwell_snapshot::restore(
             &images.slices(),
             &deltas.slices(),
-            folder.as_deref().map(Spares),
+            folder.as_deref().map(LibraryCache),
             &substitutes,
             note,
             &pass,

@@ -11,10 +11,9 @@ mod host;
 mod images;
 mod inputs;
 mod leftovers;
-mod noise;
+mod nondeterminism;
 mod order;
 mod payload;
-mod performer;
 mod pinned_io;
 mod placement;
 mod preemption;
@@ -27,6 +26,7 @@ mod session;
 mod sets;
 mod simple;
 mod spotter;
+mod task_context;
 mod text;
 mod title;
 mod tracing;
@@ -59,18 +59,17 @@ mod _native {
         host::{SessionLost, ShardQuarantinedError, memory_file},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{
-            birth_ns, capture_image, have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image,
-            keep_spare_libraries, replace_signal_handler, restore_image, try_image,
+            birth_ns, cache_libraries, capture_image, have_same_needs, image_index, image_lacks, image_libraries,
+            is_library_of_image, replace_signal_handler, restore_image, try_image,
         },
         inputs::{
-            ClockReader, GeneratorGuard, Recorder, StandIn, StepBranch, Tape, continue_cpu_clocks,
+            ClockReader, GeneratorGuard, InputLog, Recorder, Shim, StepInputStream, continue_cpu_clocks,
             hash_none_by_constant, number_plain_objects,
         },
         leftovers::Leftovers,
-        noise::{Noise, races::Races},
+        nondeterminism::{Nondeterminism, races::Races},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
-        performer::Performer,
         preemption::{die_with_children, trap_termination},
         recipe::Recipe,
         refs::{ObjectRef, adopt},
@@ -81,6 +80,7 @@ mod _native {
         sets::{lay_out_set, set_layout},
         simple::{pickle_simple, unpickle_all, unpickle_simple},
         spotter::{Spotter, address_of, past_scalars},
+        task_context::TaskContext,
         tracing::Tracer,
     };
 

@@ -25,9 +25,9 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
             let (finished, replaying) = (run.finished.into(), run.replaying.into());
             Run { client: client.clone(), run, finished, replaying, code, unopened }.into_bound_py_any(py)
         }
-        Order::Restore { spec, checkpoint, gpus, has_fallback } => {
+        Order::Restore { spec, checkpoint, gpus, has_retained_log } => {
             let unopened = Mutex::new(Some(checkpoint));
-            Restore { client: client.clone(), spec, gpus, has_fallback, unopened }.into_bound_py_any(py)
+            Restore { client: client.clone(), spec, gpus, has_retained_log, unopened }.into_bound_py_any(py)
         }
         Order::Checkpoint(backlog) => {
             let is_pressing = backlog.is_heavy || !client.refers_to_all(&backlog.handles);
@@ -93,7 +93,7 @@ impl Run {
     #[getter]
     fn max_retries(&self) -> Option<u32> {
         let spec = &self.run.spec;
-        spec.demand().map(|demand| demand.max_retries).or_else(|| spec.extras.as_ref()?.max_call_retries)
+        spec.demand().map(|demand| demand.max_retries).or_else(|| spec.extra_options.as_ref()?.max_call_retries)
     }
 
     #[getter]
@@ -113,7 +113,7 @@ impl Run {
 
     #[getter]
     fn manner(&self) -> Option<&[u8]> {
-        self.run.spec.extras.as_ref().map(|extras| &extras.manner[..]).filter(|manner| !manner.is_empty())
+        self.run.spec.extra_options.as_ref().map(|extras| &extras.manner[..]).filter(|manner| !manner.is_empty())
     }
 
     #[getter]
@@ -123,7 +123,7 @@ impl Run {
 
     #[getter]
     fn may_crash(&self) -> bool {
-        self.run.unhurried
+        self.run.deferrable
     }
 
     #[getter]
@@ -174,7 +174,7 @@ pub struct Restore {
     #[pyo3(get)]
     gpus: Vec<u32>,
     #[pyo3(get)]
-    has_fallback: bool,
+    has_retained_log: bool,
     unopened: Mutex<Option<Delivery>>,
 }
 

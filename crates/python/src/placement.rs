@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use pyo3::{exceptions::PyValueError, prelude::*};
 use upwell_protocol::{
-    Bundle, Conditions, Constraint, Demand, GroupSpec, ObjectId, Placement, Seat, Selector, Strategy, WhenBusy,
+    Bundle, BundleSlot, Conditions, Constraint, Demand, GroupSpec, ObjectId, Placement, Selector, Strategy, WhenBusy,
 };
 
 use crate::text::{Amounts, parse_id, resources_from};
@@ -44,11 +44,15 @@ impl Wishes {
             (true, true) => WhenBusy::Leave,
             (true, false) => WhenBusy::Fail,
         };
-        let seat =
-            group.as_deref().map(parse_id::<ObjectId>).transpose()?.map(|id| Seat { group: id.task.group(), bundle });
+        let bundle_slot = group
+            .as_deref()
+            .map(parse_id::<ObjectId>)
+            .transpose()?
+            .map(|id| BundleSlot { group: id.task.group(), bundle });
         let selectors = selectors.into_iter().map(selector).collect();
-        let terms = Conditions { priority: Reverse(priority), seat, selectors, when_busy, unfit: Vec::new() }.into();
-        Ok(Demand { placement, terms, ..Demand::default() })
+        let constraints =
+            Conditions { priority: Reverse(priority), bundle_slot, selectors, when_busy, unfit: Vec::new() }.into();
+        Ok(Demand { placement, constraints, ..Demand::default() })
     }
 }
 

@@ -3,7 +3,7 @@
 #![allow(clippy::too_many_arguments, reason = "these are the options of a remote function or class")]
 
 use pyo3::prelude::*;
-use upwell_protocol::{ActorOptions, Demand, Extras, Flow, Kind, Name, OnDivergence, Tenant, Variables};
+use upwell_protocol::{ActorOptions, Demand, ExtraOptions, Flow, Kind, Name, OnDivergence, Tenant, Variables};
 
 use crate::placement::{BundleParts, Wishes, group_spec};
 use crate::refs::ObjectRef;
@@ -83,7 +83,7 @@ impl Recipe {
         *, manner=Vec::new(), is_paced=None, is_concurrent=false, max_restarts=None, max_call_retries=None,
         says_farewell=false, keeps_no_history=false, saves_every_call=false
     ))]
-    fn with_extras(
+    fn with_extra_options(
         &self,
         manner: Vec<u8>,
         is_paced: Option<bool>,
@@ -97,7 +97,7 @@ impl Recipe {
         let (manner, stream) =
             (manner.into(), is_paced.map(|is_paced| if is_paced { Flow::Paced } else { Flow::Free }));
         let max_call_retries = max_call_retries.map(|limit| u32::try_from(limit).unwrap_or(u32::MAX));
-        let extras = Extras {
+        let extra_options = ExtraOptions {
             manner,
             stream,
             is_concurrent,
@@ -108,7 +108,11 @@ impl Recipe {
             saves_every_call,
             is_void: false,
         };
-        Recipe(if extras == Extras::default() { self.0.clone() } else { self.0.with_extras(extras) })
+        Recipe(if extra_options == ExtraOptions::default() {
+            self.0.clone()
+        } else {
+            self.0.with_extra_options(extra_options)
+        })
     }
 }
 

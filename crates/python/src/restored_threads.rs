@@ -1,7 +1,9 @@
-//! Holds a restored worker's other threads back until the one that took the image has put its session and its files in order.
+//! Holds a restored worker's other threads back until the one that took the image has put its session and its files in
+//! order.
 //!
-//! They cannot stay where they were stopped, since they may have the heap's lock, or be in line for the interpreter's. So each
-//! runs on until it would call a Python function, use the session, read a clock, or name a file or a process to the kernel.
+//! They cannot stay where they were stopped, since they may have the heap's lock, or be in line for the interpreter's.
+//! So each runs on until it would call a Python function, use the session, read a clock, or name a file or a process to
+//! the kernel.
 
 use std::ffi::{c_int, c_void};
 use std::io::{Cursor, Write};
@@ -14,7 +16,8 @@ use rustix::thread::{futex, gettid};
 use upwell_snapshot::thread_ids;
 
 const LOOK_EVERY: futex::Timespec = futex::Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
-/// If the restoring thread is found in one wait for a lock so many times in a row, a thread that is held must have that.
+/// If the restoring thread is found in one wait for a lock so many times in a row, a thread that is held must have
+/// that.
 const LOOKS_FOR_DEADLOCK: u32 = 20;
 
 type Evaluator = unsafe extern "C-unwind" fn(*mut ffi::PyThreadState, *mut c_void, c_int) -> *mut ffi::PyObject;

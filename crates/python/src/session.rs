@@ -14,7 +14,7 @@ use crate::host::{Interpreter, OrRaise, call_or_stay};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{inputs, noise, order, recipe::Recipe, title};
+use crate::{inputs, nondeterminism, order, recipe::Recipe, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -99,20 +99,20 @@ impl Session {
         this.py().detach(|| client.close());
     }
 
-    #[pyo3(signature = (recipe, args, needs, subject=None))]
+    #[pyo3(signature = (recipe, args, needs, match_key=None))]
     fn submit<'py>(
         &self,
         recipe: &Recipe,
         args: &Bound<'py, PyAny>,
         needs: &Bound<'py, PyAny>,
-        subject: Option<u16>,
+        match_key: Option<u16>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
-        noise::note_request();
-        noise::save_ahead_of(args)?;
+        nondeterminism::note_request();
+        nondeterminism::save_ahead_of(args)?;
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
         let made =
-            self.client.submit_about(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids, subject);
+            self.client.submit_about(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids, match_key);
         inputs::reclaim_generators(py)?;
         let mut made = made.or_raise()?.into_iter().map(ObjectRef);
         match made.len() {
@@ -127,7 +127,7 @@ impl Session {
     }
 
     fn put(&self, py: Python, payload: &Bound<PyAny>) -> PyResult<ObjectRef> {
-        noise::look_at(payload);
+        nondeterminism::look_at(payload);
         self.client.put(&self.host(py), &self.source(payload)?.outgoing()).map(ObjectRef).or_raise()
     }
 
@@ -183,7 +183,7 @@ impl Session {
     }
 
     fn kill(&self, py: Python, actor: &ObjectRef, restart: bool) -> PyResult<ObjectRef> {
-        noise::note_request();
+        nondeterminism::note_request();
         let recipe = client::Recipe::kill(actor.0.clone(), restart);
         Ok(ObjectRef(self.client.submit(&self.host(py), &recipe, &Outgoing::default(), &[]).or_raise()?.remove(0)))
     }

@@ -69,7 +69,8 @@ fn write_counted(opcode: u8, bytes: &[u8], stream: &mut Vec<u8>) -> Option<()> {
     Some(())
 }
 
-/// Any other stream is left to the caller. Python ends a daemon thread by unwinding it, which no frame of ours survives.
+/// Any other stream is left to the caller. Python ends a daemon thread by unwinding it, which no frame of ours
+/// survives.
 #[pyfunction]
 pub fn unpickle_simple<'py>(stream: &Bound<'py, PyBytes>) -> Bound<'py, PyAny> {
     let py = stream.py();

@@ -71,8 +71,8 @@ pub fn address_of(exporter: &Bound<PyAny>) -> PyResult<usize> {
     Ok(PyUntypedBuffer::get(exporter)?.buf_ptr().addr())
 }
 
-/// A function that gives `None` for a number or a short string with no name, and passes any other object, and NaN, to `spot`.
-/// Most objects are such, and to enter a method of ours takes longer than to pickle one.
+/// A function that gives `None` for a number or a short string with no name, and passes any other object, and NaN, to
+/// `spot`. Most objects are such, and to enter a method of ours takes longer than to pickle one.
 #[pyfunction]
 pub fn past_scalars<'py>(spot: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     static mut DEFINITION: ffi::PyMethodDef = ffi::PyMethodDef {

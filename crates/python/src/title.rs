@@ -1,7 +1,7 @@
 //! A worker's title, as `ps` and `top -c` show it.
 //!
-//! A node gives its workers a last argument of spaces, and the title is written over that. The kernel reads it from there
-//! when somebody asks, so a change costs a short copy and no system call.
+//! A node gives its workers a last argument of spaces, and the title is written over that. The kernel reads it from
+//! there when somebody asks, so a change costs a short copy and no system call.
 
 use std::{fs, thread::ThreadId};
 
@@ -31,7 +31,8 @@ fn room() -> Option<&'static mut [u8]> {
     let last = arguments.strip_suffix(b"\0")?.rsplit(|byte| *byte == 0).next()?;
     let end: usize = status.rsplit(')').next()?.split_whitespace().nth(ARGUMENTS_END_FIELD)?.parse().ok()?;
     let start = end.checked_sub(last.len() + 1).filter(|_| last.iter().all(|byte| *byte == b' '))?;
-    // SAFETY: the arguments are on the main thread's stack for the life of the process, and Python has made its own copy.
+    // SAFETY: the arguments are on the main thread's stack for the life of the process, and Python has made its own
+    // copy.
     Some(unsafe { std::slice::from_raw_parts_mut(std::ptr::with_exposed_provenance_mut(start), last.len()) })
 }
 

@@ -16,7 +16,7 @@ const STORE_BYTES: u64 = 64 << 20;
 fn plant(_: &Tables, record: &Record, applying: Applying) {
     let word = match (record, applying) {
         (_, Applying::Replay) => "poison a replay",
-        (Record::Letter { .. }, _) => "poison a letter",
+        (Record::ShardMessage { .. }, _) => "poison a letter",
         _ => "poison a request",
     };
     assert!(!codec::encode(record).windows(word.len()).any(|it| it == word.as_bytes()), "a planted bug");

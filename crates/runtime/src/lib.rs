@@ -1,16 +1,17 @@
 //! Drives one node with real sockets, disk, shared memory and worker processes.
 //!
-//! One thread, in `life`, owns the node and its established connections. Whatever may take long happens on another
-//! and reports to the `mailbox`: slow writes in `disk`, spilling and persisting in `blobs`, and handshakes and
+//! One thread, in `event_loop`, owns the node and its established connections. Whatever may take long happens on
+//! another and reports to the `mailbox`: slow writes in `disk`, spilling and persisting in `blobs`, and handshakes and
 //! transfers in `net`.
 //!
-//! The node catches the panics of its shards. Any other aborts the process, so nothing goes on with a poisoned lock, and `lock().unwrap()` needs no reason.
+//! The node catches the panics of its shards. Any other aborts the process, so nothing goes on with a poisoned lock,
+//! and `lock().unwrap()` needs no reason.
 
 mod blobs;
 mod debugging;
 mod disk;
+mod event_loop;
 mod host;
-mod life;
 mod log;
 mod mailbox;
 mod memory;
@@ -24,8 +25,8 @@ mod tokens;
 
 pub use debugging::{Playback, PlaybackError, Recordings};
 pub use disk::{LOG_FOLDER, check_folder, check_format, has_record, is_vacant_folder_of, remove_watermarks};
+use event_loop::{Core, Ending, EventLoop};
 use host::Host;
-use life::{Core, Ending, Life};
 pub use memory::{Allocator, Pages, Pin};
 pub use options::{Error, Listening, Options};
 pub use sessions::WORKER_ENVIRONMENT;
@@ -54,7 +55,7 @@ fn drive<C: Core>(
     on_listening(host.listening.clone());
     os::threads::hurry();
     loop {
-        let ending = Life::begin(&mut host, &mut new_core)?.run()?;
+        let ending = EventLoop::begin(&mut host, &mut new_core)?.run()?;
         match (ending, &host.folder) {
             (Ending::Stop, _) => return Ok(()),
             (Ending::Disown { reason, coordinator }, Some(folder)) => {

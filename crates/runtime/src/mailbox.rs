@@ -36,7 +36,7 @@ pub enum Event {
         session: SessionId,
         buffer: Option<Arc<Buffer>>,
     },
-    TemplateEnded(String),
+    ForkServerEnded(String),
 }
 
 /// What came of a TCP connection's handshake.
@@ -63,7 +63,7 @@ pub enum Meeting {
 pub enum News {
     Input(Input),
     Stored(BlobId, Arc<Content>),
-    Mirrored(BlobId, Arc<Content>),
+    Replicated(BlobId, Arc<Content>),
     Persisted(BlobId, Arc<Content>, BlobFile),
     Damaged(Arc<Content>),
     /// A blob's file failed its check. Its bytes may still be in memory.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ffi::OsString, io, net::SocketAddr, path::PathB
 
 use upwell_link::{Address, Key, NODE_ADDRESS_VARIABLE, NODE_KEY_FILE_VARIABLE};
 use upwell_protocol::codec::{FIRST_FORMAT_VERSION, FORMAT_VERSION};
-use upwell_protocol::{Charter, NodeId, Peer, Resources, Timeouts};
+use upwell_protocol::{ClusterConfig, NodeId, Peer, Resources, Timeouts};
 
 pub struct Options {
     /// `None` for an embedded node, which keeps nothing, spills to the temporary folder and has no TCP port.
@@ -19,8 +19,8 @@ pub struct Options {
     pub rack: Option<String>,
     pub resources: Resources,
     pub labels: BTreeMap<String, String>,
-    /// Founds a cluster with this charter, unless `dir` shows that the node already belongs to one.
-    pub found: Option<Charter>,
+    /// Founds a cluster with this cluster config, unless `dir` shows that the node already belongs to one.
+    pub found: Option<ClusterConfig>,
     /// Any nodes of the cluster to join.
     pub contacts: Vec<SocketAddr>,
     pub key: Key,
@@ -29,7 +29,7 @@ pub struct Options {
     pub timeouts: Timeouts,
     /// The size of the shared memory. Only the part in use costs anything.
     pub store_bytes: u64,
-    /// The program and arguments of the template from which workers are forked.
+    /// The program and arguments of the fork server from which workers are forked.
     pub worker_command: Vec<OsString>,
     /// The node ends when this process does.
     pub die_with: Option<u32>,

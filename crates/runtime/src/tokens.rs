@@ -7,7 +7,7 @@ pub const ALARM: Token = Token(1);
 pub const STOP: Token = Token(2);
 pub const SIGNALS: Token = Token(3);
 pub const LOG_WRITTEN: Token = Token(4);
-pub const TEMPLATE: Token = Token(5);
+pub const FORK_SERVER: Token = Token(5);
 
 /// Each of these begins a range. Tokens are never used again, so a late event finds nothing.
 pub const PEERS: Token = Token(1 << RANGE_BITS);

@@ -41,7 +41,7 @@ pub struct Cluster {
     hosts: Vec<Host>,
     racks: Racks,
     /// The last window's, and this one's.
-    mail: [Mailboxes; 2],
+    message_batch: [Mailboxes; 2],
     threads: ThreadPool,
     now: Time,
     read_at: Time,
@@ -52,8 +52,8 @@ impl Cluster {
     /// Starts every machine, and waits until each shard has all of its copies.
     pub fn start(shape: Shape) -> Result<Self, Failure> {
         let threads = ThreadPoolBuilder::new().num_threads(shape.threads).build().expect("threads can be started");
-        let (machines, hosts, racks, mail, now, read_at, open_scripts) = Default::default();
-        let mut cluster = Cluster { shape, machines, hosts, racks, mail, threads, now, read_at, open_scripts };
+        let (machines, hosts, racks, message_batch, now, read_at, open_scripts) = Default::default();
+        let mut cluster = Cluster { shape, machines, hosts, racks, message_batch, threads, now, read_at, open_scripts };
         (0..shape.nodes).for_each(|_| cluster.add_machine());
         cluster.run_until("the cluster's start", Cluster::is_settled)?;
         Ok(cluster)
@@ -62,7 +62,7 @@ impl Cluster {
     pub fn add_machine(&mut self) {
         self.machines.push(Machine::new(self.machines.len(), self.shape, self.now));
         self.hosts.resize_with(self.machines.len().div_ceil(self.shape.nodes_each), || Host::new(&self.shape));
-        self.mail.iter_mut().for_each(|mailboxes| mailboxes.push(Mutex::default()));
+        self.message_batch.iter_mut().for_each(|mailboxes| mailboxes.push(Mutex::default()));
     }
 
     /// The machine falls silent for good.
@@ -102,14 +102,14 @@ impl Cluster {
     }
 
     pub fn run_for(&mut self, length: Duration) -> Result<(), Failure> {
-        let Cluster { shape, machines, hosts, racks, mail, now, .. } = self;
+        let Cluster { shape, machines, hosts, racks, message_batch, now, .. } = self;
         let (end, window, each) = (*now + length, shape.costs.latency(), shape.nodes_each);
         let step = if each == 1 { window } else { SHARED_STEP };
         self.threads.install(|| {
             while *now < end {
                 let began = std::mem::replace(now, end.min(*now + window));
-                mail.swap(0, 1);
-                let [arrived, sent] = mail;
+                message_batch.swap(0, 1);
+                let [arrived, sent] = message_batch;
                 let all = hosts.par_iter_mut().zip(machines.par_chunks_mut(each)).zip(arrived.par_chunks_mut(each));
                 all.with_min_len(MACHINES_PER_THREAD.div_ceil(each)).for_each(|((host, machines), arrived)| {
                     for (machine, arrived) in machines.iter_mut().zip(arrived) {
@@ -132,10 +132,10 @@ impl Cluster {
     }
 
     pub fn run_until(&mut self, what: &'static str, has_happened: impl Fn(&Self) -> bool) -> Result<(), Failure> {
-        let (began, patience) = (self.now, Duration::from_secs(self.shape.patience_s));
+        let (began, max_wait) = (self.now, Duration::from_secs(self.shape.patience_s));
         while !has_happened(self) {
-            if self.now - began >= patience {
-                return Err(Failure::Stuck(what, patience));
+            if self.now - began >= max_wait {
+                return Err(Failure::Stuck(what, max_wait));
             }
             self.run_for(GLANCE)?;
         }

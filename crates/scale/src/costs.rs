@@ -6,7 +6,8 @@ use upwell_protocol::Duration;
 #[derive(Args, Clone, Copy, Debug)]
 #[command(next_help_heading = "Costs")]
 pub struct Costs {
-    /// Between any two machines, pauses aside. A short one makes the simulation slow, since machines meet every half of it.
+    /// Between any two machines, pauses aside. A short one makes the simulation slow, since machines meet every half of
+    /// it.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(2..))]
     pub round_trip_us: u64,
     /// The mean length of a link's pauses, of which it has about seventy a second.
@@ -49,7 +50,7 @@ pub struct Costs {
     /// For a node to encrypt, copy and check a thousand bytes.
     #[arg(long, default_value_t = 1.0)]
     pub kilobyte_us: f64,
-    /// For a node to apply a thousand bytes of letters, or of a log, to its tables.
+    /// For a node to apply a thousand bytes of shard messages, or of a log, to its tables.
     #[arg(long, default_value_t = 15.0)]
     pub records_kilobyte_us: f64,
     // The gain was not measured. Off so that a seed repeats. Turn it on to look for work that grows with the cluster.

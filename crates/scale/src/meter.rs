@@ -38,7 +38,7 @@ pub enum Count {
     BlobBytesReceived,
     DiskBytes,
     Syncs,
-    /// The jobs that this node, as a global scheduler, gave credit for.
+    /// The work items that this node, as a global scheduler, gave credit for.
     Credit,
     /// Tasks, actors and calls that its clients made.
     Submissions,

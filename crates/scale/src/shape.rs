@@ -1,13 +1,13 @@
 //! The cluster that a scenario runs on, and the work that it is given.
 
 use clap::Args;
-use upwell_protocol::{Charter, Durability, NodeId};
+use upwell_protocol::{ClusterConfig, Durability, NodeId};
 
 use crate::costs::Costs;
 
 const RETENTION_S: u32 = 3_600;
 /// The tasks a second that one source makes, as in `benchmarks/fleet`. An undeclared one waits for a save after each.
-const DECLARED_SOURCE_RATE: u32 = 750;
+const DETERMINISTIC_SOURCE_RATE: u32 = 750;
 const UNDECLARED_SOURCE_RATE: u32 = 150;
 
 #[derive(Args, Clone, Copy, Debug)]
@@ -71,7 +71,8 @@ pub struct Work {
     /// As in the main job, a rollout makes a task of 0.2 ms for each step, and one that turns them all into 100 kB.
     #[arg(long)]
     pub rewards: bool,
-    /// The rest of the main job: rollouts fetch the weights of a learner, which samples the replay shards that they fill.
+    /// The rest of the main job: rollouts fetch the weights of a learner, which samples the replay shards that they
+    /// fill.
     #[arg(long, requires = "rewards")]
     pub learner: bool,
     /// Tasks a second for each node, on top of the actors' steps.
@@ -97,9 +98,9 @@ impl Shape {
         self.host_of(machine) / self.rack_size
     }
 
-    pub fn charter(&self) -> Charter {
+    pub fn cluster_config(&self) -> ClusterConfig {
         let durability = if self.memory_durability { Durability::Memory } else { Durability::Disk };
-        Charter { durability, copies: self.copies, retention_s: RETENTION_S, boot: None }
+        ClusterConfig { durability, copies: self.copies, retention_s: RETENTION_S, boot: None }
     }
 }
 
@@ -113,7 +114,7 @@ impl Work {
     }
 
     pub fn sources_at(&self, machine: usize) -> u32 {
-        self.rate_at(machine).div_ceil(if self.undeclared { UNDECLARED_SOURCE_RATE } else { DECLARED_SOURCE_RATE })
+        self.rate_at(machine).div_ceil(if self.undeclared { UNDECLARED_SOURCE_RATE } else { DETERMINISTIC_SOURCE_RATE })
     }
 }
 

@@ -37,7 +37,7 @@ fn a_node_pays_no_more_among_many_than_among_few() {
 }
 
 #[test]
-fn skewed_overflow_is_shared_among_global_schedulers() {
+fn skewed_spillback_is_shared_among_global_schedulers() {
     let report = scenario::<Steady>("--nodes 80 --seconds 0.5 --skewed --task-us 20000").run().unwrap();
     let (credit, tasks) = (report.load.counts[Count::Credit], report.load.counts[Count::Tasks]);
     assert!(credit.total > 0.0 && credit.most <= tasks.total * 2.0 / report.schedulers.len() as f64, "{credit:?}");
@@ -71,8 +71,8 @@ fn what_every_node_wants_leaves_no_node_more_than_five_times() {
 #[test]
 fn the_owner_of_what_every_node_reads_by_its_id_hears_from_only_a_few() {
     let report = scenario::<HotThings>("--nodes 200").run().unwrap();
-    for mail in [report.reference, report.weights].map(|period| period.counts[Count::MailMessages]) {
-        assert!(mail.most <= 100.0, "{mail:?}");
+    for message_batch in [report.reference, report.weights].map(|period| period.counts[Count::MailMessages]) {
+        assert!(message_batch.most <= 100.0, "{message_batch:?}");
     }
 }
 
@@ -152,7 +152,7 @@ fn the_learner_publishes_weights_for_every_section() {
 }
 
 #[test]
-fn lasting_overflow_goes_to_a_few_helpers_and_seldom_through_a_global_scheduler() {
+fn lasting_spillback_goes_to_a_few_spill_targets_and_seldom_through_a_global_scheduler() {
     let hot = "--nodes 60 --nodes-each 2 --cores 1 --copies 3 --actors 0 --rate 750 --skewed --tunnel-us 60";
     let report = scenario::<Steady>(&format!("{hot} --skip-seconds 1 --seconds 1")).run().unwrap();
     let counts = report.load.counts;

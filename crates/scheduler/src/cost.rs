@@ -5,7 +5,7 @@
 //! in waiting follow from how long the shard's saves are taking now, and so from the round trip and the disks.
 
 use upwell_protocol::Duration;
-use upwell_protocol::session::BUNDLE_LIFE;
+use upwell_protocol::session::DISPATCH_BATCH_LIFETIME;
 
 use crate::RunTime;
 
@@ -14,19 +14,19 @@ pub const SUBMIT_WORK: Duration = Duration::from_micros(12);
 /// What waking a process costs, with its cold caches and its answer. Less work is not worth one more worker.
 pub const WAKE_WORK: Duration = Duration::from_micros(150);
 
-/// Well under a bundle's life, so that one is seldom cut short.
-pub const MOST_BUNDLED_WORK: Duration = Duration::from_micros(BUNDLE_LIFE.as_micros() as u64 * 2 / 5);
+/// Well under a dispatch batch's life, so that one is seldom cut short.
+pub const MOST_BUNDLED_WORK: Duration = Duration::from_micros(DISPATCH_BATCH_LIFETIME.as_micros() as u64 * 2 / 5);
 /// What two nodes spend on moving a task among many: it and its result are each written, sent, read and applied. A
 /// queue of briefer tasks is left to drain.
 pub const BULK_MOVE_WORK: Duration = SUBMIT_WORK.saturating_mul(8);
 /// What its node spends on moving a task alone, in packets and saves. A briefer one may run between the node's actors.
 pub const LONE_MOVE_WORK: Duration = WAKE_WORK.saturating_mul(5);
 
-/// The quickest move, and so how long any job waits here before another node is worth asking.
+/// The quickest move, and so how long any work item waits here before another node is worth asking.
 pub const LEAST_MOVE_TIME: Duration = Duration::from_millis(1);
 /// [`RunTime::usual`] only nears that limit, so from this much on it tells nothing.
 pub const LONGEST_USUAL: Duration = Duration::from_micros(LEAST_MOVE_TIME.as_micros() as u64 * 9 / 10);
-/// A job that moves gets its result home about this many saves later than one that starts at once.
+/// A work item that moves gets its result home about this many saves later than one that starts at once.
 const SAVES_PER_MOVE: u32 = 3;
 
 /// The costs that are measured as a shard runs.

@@ -1,4 +1,4 @@
-//! A global scheduler: it hears load summaries and overflow, and hands out credit. It never sees a job.
+//! A global scheduler: it hears load summaries and spillback, and hands out credit. It never sees a work item.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -8,21 +8,21 @@ use upwell_protocol::{
 };
 
 use crate::local::LASTING;
-use crate::uplink::{Schedulers, districts};
+use crate::uplink::{Schedulers, cells};
 
 /// Credit is bound late and may go unused, so it is counted against a node only until it would show in a report...
-const CREDIT_LIFE: Duration = Duration::from_millis(20);
+const CREDIT_LIFETIME: Duration = Duration::from_millis(20);
 /// ...or, for tasks, until a short one would be over: it comes and goes without ever showing.
-const TASK_CREDIT_LIFE: Duration = Duration::from_millis(4);
+const TASK_CREDIT_LIFETIME: Duration = Duration::from_millis(4);
 /// A task's last move must find its core idle, so that credit outlasts even a calm node's gap between reports.
-const LAST_MOVE_CREDIT_LIFE: Duration = Duration::from_millis(50);
+const LAST_MOVE_CREDIT_LIFETIME: Duration = Duration::from_millis(50);
 /// A node that has not reported for this long has died, or reports elsewhere now.
-const REPORT_LIFE: Duration = Duration::from_secs(3);
+const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// The owner of a stuck group surveys several times in this.
-const STUCK_LIFE: Duration = Duration::from_secs(1);
+const STUCK_LIFETIME: Duration = Duration::from_secs(1);
 /// How many displaced groups a scheduler remembers, and so passes on with each survey.
 pub const MAX_DISPLACED: usize = 64;
-/// The longest queue that credit builds on another node, in jobs for each that can run there at once.
+/// The longest queue that credit builds on another node, in work items for each that can run there at once.
 const MAX_BACKLOG_PER_SLOT: u64 = 32;
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ struct Account {
     credit: Resources,
     credit_ends_at: Option<Time>,
     granted_at: Time,
-    /// Parcels that are on their way to the node: how many jobs, and until when.
+    /// Spill batches that are on their way to the node: how many work items, and until when.
     coming: (u32, Time),
 }
 
@@ -69,7 +69,8 @@ impl Account {
         self.expected.queued.max(self.reported.queued + self.coming.0)
     }
 
-    /// What such jobs would wait behind. Those that are overdue count only their own line, which takes turns with the rest.
+    /// What such work items would wait behind. Those that are overdue count only their own line, which takes turns with
+    /// the rest.
     fn backlog_for(&self, overdue: Option<Overdue>) -> u32 {
         let Some(Overdue { line, .. }) = overdue else { return self.backlog() };
         self.outlook.queued.iter().filter(|(queued, _)| *queued == line).map(|(_, count)| count).sum()
@@ -102,7 +103,9 @@ impl Global {
 
     /// Returns false if they are changes to a report that it does not have.
     pub fn handle_changes(&mut self, now: Time, node: NodeId, since: u32, changes: &Load, outlook: Outlook) -> bool {
-        let Some(account) = self.nodes.get_mut(&node).filter(|it| it.reported.edition == since) else { return false };
+        let Some(account) = self.nodes.get_mut(&node).filter(|it| it.reported.generation == since) else {
+            return false;
+        };
         account.forget_credit();
         account.reported.apply(changes);
         account.expected.apply(changes);
@@ -111,17 +114,17 @@ impl Global {
     }
 
     pub fn has_heard_from(&self, now: Time, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|account| now - account.reported_at < REPORT_LIFE)
+        self.nodes.get(&node).is_some_and(|account| now - account.reported_at < REPORT_LIFETIME)
     }
 
     pub fn first_stuck(&mut self, now: Time, named: Option<GroupId>) -> Option<GroupId> {
-        self.stuck.take_if(|(group, at)| now - *at >= STUCK_LIFE || named.is_some_and(|named| named <= *group));
+        self.stuck.take_if(|(group, at)| now - *at >= STUCK_LIFETIME || named.is_some_and(|named| named <= *group));
         self.stuck = self.stuck.or(named.map(|group| (group, now)));
         self.stuck.map(|(group, _)| group)
     }
 
     pub fn displaced(&mut self, now: Time, named: Vec<Displaced>) -> Vec<Displaced> {
-        self.displaced.retain(|_, (_, at)| now - *at < STUCK_LIFE);
+        self.displaced.retain(|_, (_, at)| now - *at < STUCK_LIFETIME);
         self.displaced.extend(named.into_iter().map(|it| (it.group, (it, now))));
         while self.displaced.len() > MAX_DISPLACED {
             self.displaced.pop_last();
@@ -155,8 +158,8 @@ impl Global {
         (100 * free).checked_div(all).unwrap_or(0).min(100) as u8
     }
 
-    /// Says where `asker` may send the jobs that it wants to be rid of. `total` is `None` for a node that is not
-    /// working, and `suits` says whether one has the right labels. Jobs that are `overdue` come with their line.
+    /// Says where `asker` may send the work items that it wants to be rid of. `total` is `None` for a node that is not
+    /// working, and `suits` says whether one has the right labels. Work items that are `overdue` come with their line.
     pub fn grant<'a>(
         &mut self,
         now: Time,
@@ -166,12 +169,13 @@ impl Global {
         suits: impl Fn(NodeId) -> bool,
     ) -> Vec<(NodeId, u32)> {
         self.heard += 1;
-        self.nodes.retain(|node, account| total(*node).is_some() && now - account.reported_at < REPORT_LIFE);
+        self.nodes.retain(|node, account| total(*node).is_some() && now - account.reported_at < REPORT_LIFETIME);
         let needs = &want.shape.resources;
-        let (districts, district_size) = (districts(self.pool_size) as u64, self.nodes.len() as u32);
+        let (cells, cell_size) = (cells(self.pool_size) as u64, self.nodes.len() as u32);
         // Only a node's reports tell which bundles it has.
-        let is_seated = want.shape.terms.seat.is_some();
-        let asker_has = if is_seated { self.nodes.get(&asker).map(|it| &it.reported.capacity) } else { total(asker) };
+        let is_in_bundle = want.shape.constraints.bundle_slot.is_some();
+        let asker_has =
+            if is_in_bundle { self.nodes.get(&asker).map(|it| &it.reported.capacity) } else { total(asker) };
         let may_stay = suits(asker) && !overdue.is_some_and(|it| it.must_leave);
         let asker_slots = asker_has.filter(|_| may_stay).map_or(0, |has| slots(has, needs));
         let mut candidates = Vec::new();
@@ -183,7 +187,7 @@ impl Global {
                 account.coming.0 = 0;
             }
             // An actor has no reason to stay where it was made, but no reason to leave either.
-            if total(*node).is_some_and(|total| is_seated || total.covers(needs))
+            if total(*node).is_some_and(|total| is_in_bundle || total.covers(needs))
                 && suits(*node)
                 && overdue.is_none_or(|it| !it.is_for_good || account.has_unlent_room_for(needs))
                 && !(account.reported.is_overflowing && want.shape.class == Class::Task && asker_slots > 0)
@@ -197,26 +201,26 @@ impl Global {
         if want.shape.class != Class::Task && *needs == Resources::default() && candidates.iter().any(has_cpus) {
             candidates.retain(has_cpus);
         }
-        // Actors are dealt round the districts, or the first would be filled while others stayed empty.
-        let is_dealt = want.shape.class != Class::Task && districts > 1;
-        let count = if is_dealt { want.count.min(district_size) } else { want.count };
+        // Actors are dealt round the cells, or the first would be filled while others stayed empty.
+        let is_dealt = want.shape.class != Class::Task && cells > 1;
+        let count = if is_dealt { want.count.min(cell_size) } else { want.count };
         let left = fill(&mut candidates, want, count, is_dealt);
         match want.shape.class {
             _ if !want.may_queue => {}
-            Class::Task => level(&mut candidates, (want, overdue), left, districts, asker_slots),
+            Class::Task => level(&mut candidates, (want, overdue), left, cells, asker_slots),
             Class::Actor | Class::DisplacedActor => {
                 overdue.into_iter().for_each(|it| queue_behind_tasks(&mut candidates, want, it, left))
             }
         }
         candidates.retain(|candidate| candidate.granted > 0);
         let life = match want.shape.class {
-            Class::Task if want.may_queue => TASK_CREDIT_LIFE,
-            Class::Task => LAST_MOVE_CREDIT_LIFE,
-            Class::Actor | Class::DisplacedActor => CREDIT_LIFE,
+            Class::Task if want.may_queue => TASK_CREDIT_LIFETIME,
+            Class::Task => LAST_MOVE_CREDIT_LIFETIME,
+            Class::Actor | Class::DisplacedActor => CREDIT_LIFETIME,
         };
         for Candidate { account, granted, .. } in &mut candidates {
-            if let Some(parcel) = want.parcel {
-                account.coming = (account.coming.0 + *granted, now + parcel.takes);
+            if let Some(spill_batch) = want.spill_batch {
+                account.coming = (account.coming.0 + *granted, now + spill_batch.takes);
             }
             account.credit_ends_at = account.credit_ends_at.max(Some(now + life));
             account.granted_at = now;
@@ -226,7 +230,7 @@ impl Global {
     }
 }
 
-/// Without those that are offered to placement groups' jobs alone.
+/// Without those that are offered to placement groups' work items alone.
 fn unreserved(resources: &Resources, view: &View, node: NodeId) -> Resources {
     resources.among(view.members.get(&node).into_iter().flat_map(|member| member.info.resources.other.keys()))
 }
@@ -237,18 +241,18 @@ struct Candidate<'a> {
     granted: u32,
 }
 
-/// Grants room that is free now. Returns how many jobs are left. Reports lag behind a flood of actors, so when those
-/// are dealt, each node gets one before the one that looks emptiest gets more.
+/// Grants room that is free now. Returns how many work items are left. Reports lag behind a flood of actors, so when
+/// those are dealt, each node gets one before the one that looks emptiest gets more.
 fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool) -> u32 {
     let shape = &want.shape;
     let fits = |load: &Load| match shape.class {
         Class::DisplacedActor => load.free.covers_other(&shape.resources),
         Class::Actor | Class::Task => load.free.covers(&shape.resources),
     };
-    // A core that a parcel is about to take still looks free.
+    // A core that a spill batch is about to take still looks free.
     let is_spoken_for = |account: &Account| {
-        want.parcel.is_some_and(|it| {
-            i64::from(account.coming.0.div_ceil(it.jobs.max(1))) * UNIT >= account.reported.free.cpu.max(1)
+        want.spill_batch.is_some_and(|it| {
+            i64::from(account.coming.0.div_ceil(it.work_items.max(1))) * UNIT >= account.reported.free.cpu.max(1)
         })
     };
     // Tasks come and go too fast to place an actor by them.
@@ -262,7 +266,7 @@ fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool
     };
     while left > 0 {
         let roomy = candidates.iter_mut().filter(|it| fits(&it.account.expected) && !is_spoken_for(it.account));
-        // Equals take turns, or the first of them would get every small overflow.
+        // Equals take turns, or the first of them would get every small spillback.
         let Some(best) = roomy.min_by_key(|c| {
             (
                 // Nothing else would keep one node from getting all the tasks that reserve no CPU.
@@ -276,9 +280,9 @@ fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool
         }) else {
             break;
         };
-        let parcel = least_grant(want).min(left);
-        (best.granted, left) = (best.granted + parcel, left - parcel);
-        best.account.expected.queued += parcel - 1;
+        let spill_batch = least_grant(want).min(left);
+        (best.granted, left) = (best.granted + spill_batch, left - spill_batch);
+        best.account.expected.queued += spill_batch - 1;
         best.account.expected.free.subtract(&shape.resources);
         best.account.credit.add(&shape.resources);
         best.account.expected.actors += u32::from(shape.class != Class::Task);
@@ -308,22 +312,22 @@ fn level(
     candidates: &mut [Candidate],
     (want, overdue): (&Want, Option<Overdue>),
     mut left: u32,
-    districts: u64,
+    cells: u64,
     asker_slots: u64,
 ) {
     let needs = &want.shape.resources;
     let loads = || candidates.iter().map(|candidate| &candidate.account.expected);
     let all_slots = asker_slots + loads().map(|load| slots(&load.capacity, needs)).sum::<u64>();
     let queued = candidates.iter().map(|candidate| u64::from(candidate.account.backlog_for(overdue))).sum::<u64>();
-    // The other districts will be asked too. If this one took their shares, it would have to pass them on.
-    let Some(even) = (u64::from(left) / districts + queued).checked_div(all_slots) else { return };
+    // The other cells will be asked too. If this one took their shares, it would have to pass them on.
+    let Some(even) = (u64::from(left) / cells + queued).checked_div(all_slots) else { return };
     let backlog = even.clamp(u64::from(asker_slots == 0), MAX_BACKLOG_PER_SLOT);
     // Nor may the asker end up with less than the others, or it would be the next to be topped up.
     left = left.saturating_sub((even * asker_slots).try_into().unwrap_or(u32::MAX));
     for Candidate { account, granted, .. } in candidates {
         let queued = account.backlog_for(overdue);
         let share = (backlog * slots(&account.expected.capacity, needs)) as u32;
-        // Only a queue under half its share is topped up, or nodes would trade jobs back and forth.
+        // Only a queue under half its share is topped up, or nodes would trade work items back and forth.
         if 2 * queued < share && left.min(share - queued) >= least_grant(want) {
             let more = left.min(share - queued);
             (*granted, account.expected.queued, left) = (*granted + more, account.backlog() + more, left - more);
@@ -332,10 +336,10 @@ fn level(
 }
 
 fn least_grant(want: &Want) -> u32 {
-    want.parcel.map_or(1, |parcel| parcel.jobs.max(1))
+    want.spill_batch.map_or(1, |spill_batch| spill_batch.work_items.max(1))
 }
 
-/// About how many such jobs fit at once.
+/// About how many such work items fit at once.
 fn slots(have: &Resources, needs: &Resources) -> u64 {
     let by_cpu = have.cpu / if needs.cpu > 0 { needs.cpu } else { UNIT };
     let by_other = needs.other.iter().filter_map(|(name, need)| have.other.get(name)?.checked_div(*need));
@@ -344,7 +348,7 @@ fn slots(have: &Resources, needs: &Resources) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::{Parcel, Shape};
+    use upwell_protocol::{Shape, SpillBatch};
 
     use super::*;
 
@@ -353,10 +357,10 @@ mod tests {
         let (total, want) = (
             Resources::cpus(4),
             Want {
-                shape: Shape { class, terms: Default::default(), resources: Resources::cpus(1) },
+                shape: Shape { class, constraints: Default::default(), resources: Resources::cpus(1) },
                 count,
                 may_queue: true,
-                parcel: None,
+                spill_batch: None,
             },
         );
         global
@@ -380,7 +384,7 @@ mod tests {
         let mut global = cluster(&[0, 2, 0]);
         assert_eq!(grant(&mut global, Time(0), Class::Task, 3), [(2, 2)]);
         assert_eq!(grant(&mut global, Time(1), Class::Task, 3), []);
-        assert_eq!(grant(&mut global, Time(0) + TASK_CREDIT_LIFE, Class::Task, 3), [(2, 2)]);
+        assert_eq!(grant(&mut global, Time(0) + TASK_CREDIT_LIFETIME, Class::Task, 3), [(2, 2)]);
     }
 
     #[test]
@@ -390,8 +394,8 @@ mod tests {
 
     #[test]
     fn tasks_that_reserve_no_cpu_are_dealt_round() {
-        let shape = Shape { class: Class::Task, terms: Default::default(), resources: Resources::default() };
-        let (want, total) = (Want { shape, count: 6, may_queue: true, parcel: None }, Resources::cpus(4));
+        let shape = Shape { class: Class::Task, constraints: Default::default(), resources: Resources::default() };
+        let (want, total) = (Want { shape, count: 6, may_queue: true, spill_batch: None }, Resources::cpus(4));
         let grants = cluster(&[0, 4, 1, 0]).grant(Time(0), NodeId(1), (&want, None), |_| Some(&total), |_| true);
         assert_eq!(grants, [2, 3, 4].map(|node| (NodeId(node), 2)));
     }
@@ -402,7 +406,7 @@ mod tests {
     }
 
     #[test]
-    fn one_district_of_many_takes_only_its_share() {
+    fn one_cell_of_many_takes_only_its_share() {
         let mut global = cluster(&[4, 4, 4]);
         global.pool_size = 20;
         assert_eq!(grant(&mut global, Time(0), Class::Actor, 1000), [(1, 1), (2, 1), (3, 1)]);
@@ -411,10 +415,10 @@ mod tests {
     }
 
     #[test]
-    fn brief_tasks_go_in_parcels_that_count_against_a_node_until_they_could_have_arrived() {
+    fn brief_tasks_go_in_spill_batches_that_count_against_a_node_until_they_could_have_arrived() {
         let (mut global, total, takes) = (cluster(&[0, 1, 0]), Resources::cpus(4), Duration::from_millis(30));
-        let shape = Shape { class: Class::Task, terms: Default::default(), resources: Resources::cpus(1) };
-        let want = Want { shape, count: 10, may_queue: true, parcel: Some(Parcel { jobs: 8, takes }) };
+        let shape = Shape { class: Class::Task, constraints: Default::default(), resources: Resources::cpus(1) };
+        let want = Want { shape, count: 10, may_queue: true, spill_batch: Some(SpillBatch { work_items: 8, takes }) };
         let mut ask = |now| {
             let load = Load { free: Resources::cpus(1), capacity: total.clone(), ..Load::default() };
             global.handle_report(now, NodeId(2), load, Outlook::default());
@@ -447,7 +451,7 @@ mod tests {
     #[test]
     fn idle_nodes_take_turns() {
         let mut global = cluster(&[0, 4, 4, 4]);
-        let granted = [1, 2, 3].map(|s| grant(&mut global, Time(0) + s * CREDIT_LIFE, Class::Task, 1));
+        let granted = [1, 2, 3].map(|s| grant(&mut global, Time(0) + s * CREDIT_LIFETIME, Class::Task, 1));
         assert_eq!(granted, [[(2, 1)], [(3, 1)], [(4, 1)]]);
     }
 

@@ -1,8 +1,8 @@
-//! Which of a node's GPUs each job has. A fraction is a share of one device, and never pieces of several.
+//! Which of a node's GPUs each work item has. A fraction is a share of one device, and never pieces of several.
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Seat, TaskId, UNIT};
+use upwell_protocol::{BundleSlot, TaskId, UNIT};
 
 pub(crate) struct Gpus {
     /// What is left of each lot.
@@ -13,7 +13,7 @@ pub(crate) struct Gpus {
 /// The part of a device that one bundle has reserved, or that none has.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Lot {
-    bundle: Option<Seat>,
+    bundle: Option<BundleSlot>,
     device: u32,
 }
 
@@ -23,8 +23,8 @@ struct Share {
 }
 
 impl Lot {
-    fn is_for(self, seat: Option<Seat>) -> bool {
-        self.bundle == seat || self.bundle.map(|bundle| Seat { bundle: None, ..bundle }) == seat
+    fn is_for(self, bundle_slot: Option<BundleSlot>) -> bool {
+        self.bundle == bundle_slot || self.bundle.map(|bundle| BundleSlot { bundle: None, ..bundle }) == bundle_slot
     }
 }
 
@@ -40,11 +40,12 @@ impl Gpus {
     }
 
     /// A fraction goes to the fullest device that has room, which leaves the others whole.
-    fn choose(&self, seat: Option<Seat>, amount: i64) -> Option<Vec<Share>> {
+    fn choose(&self, bundle_slot: Option<BundleSlot>, amount: i64) -> Option<Vec<Share>> {
         let mut shares: Vec<Share> = Vec::new();
         for amount in split(amount) {
             let is_unchosen = |lot: &Lot| shares.iter().all(|share| share.lot.device != lot.device);
-            let roomy = self.free.iter().filter(|(lot, free)| **free >= amount && lot.is_for(seat) && is_unchosen(lot));
+            let roomy =
+                self.free.iter().filter(|(lot, free)| **free >= amount && lot.is_for(bundle_slot) && is_unchosen(lot));
             let (&lot, _) = roomy.min_by_key(|(_, free)| **free)?;
             shares.push(Share { lot, amount });
         }
@@ -55,25 +56,25 @@ impl Gpus {
         *self.free.entry(lot).or_default() += amount;
     }
 
-    pub fn has_room_for(&self, seat: Option<Seat>, amount: i64) -> bool {
-        self.choose(seat, amount).is_some()
+    pub fn has_room_for(&self, bundle_slot: Option<BundleSlot>, amount: i64) -> bool {
+        self.choose(bundle_slot, amount).is_some()
     }
 
-    pub fn take(&mut self, job: TaskId, seat: Option<Seat>, amount: i64) {
+    pub fn take(&mut self, work_item: TaskId, bundle_slot: Option<BundleSlot>, amount: i64) {
         if amount > 0 {
-            let shares = self.choose(seat, amount).expect("a job starts only if there is room");
+            let shares = self.choose(bundle_slot, amount).expect("a job starts only if there is room");
             shares.iter().for_each(|share| self.add(share.lot, -share.amount));
-            self.shares.insert(job, shares);
+            self.shares.insert(work_item, shares);
         }
     }
 
-    pub fn give_back(&mut self, job: TaskId) {
-        self.shares.remove(&job).into_iter().flatten().for_each(|share| self.add(share.lot, share.amount));
+    pub fn give_back(&mut self, work_item: TaskId) {
+        self.shares.remove(&work_item).into_iter().flatten().for_each(|share| self.add(share.lot, share.amount));
     }
 
-    /// Moves all of a job's shares to these devices, within the same bundles, or else none.
-    pub fn exchange(&mut self, job: TaskId, wanted: &[u32]) {
-        let Some(held) = self.shares.get(&job).filter(|held| held.len() == wanted.len()) else { return };
+    /// Moves all of a work item's shares to these devices, within the same bundles, or else none.
+    pub fn exchange(&mut self, work_item: TaskId, wanted: &[u32]) {
+        let Some(held) = self.shares.get(&work_item).filter(|held| held.len() == wanted.len()) else { return };
         let moved = held.iter().zip(wanted).map(|(it, &device)| Share { lot: Lot { device, ..it.lot }, ..*it });
         let moved: Vec<_> = moved.collect();
         let mut free = self.free.clone();
@@ -81,7 +82,7 @@ impl Gpus {
         moved.iter().for_each(|share| *free.entry(share.lot).or_default() -= share.amount);
         if free.values().all(|left| *left >= 0) {
             self.free = free;
-            self.shares.insert(job, moved);
+            self.shares.insert(work_item, moved);
         }
     }
 
@@ -90,7 +91,7 @@ impl Gpus {
     }
 
     /// Sets devices aside for a bundle, if there is room.
-    pub fn reserve(&mut self, bundle: Seat, amount: i64) -> bool {
+    pub fn reserve(&mut self, bundle: BundleSlot, amount: i64) -> bool {
         let Some(shares) = self.choose(None, amount) else { return false };
         for Share { lot, amount } in shares {
             self.add(lot, -amount);
@@ -99,15 +100,15 @@ impl Gpus {
         true
     }
 
-    /// What a job still has of the bundle goes to the node when that job ends.
-    pub fn release(&mut self, bundle: Seat) {
+    /// What a work item still has of the bundle goes to the node when that work item ends.
+    pub fn release(&mut self, bundle: BundleSlot) {
         let lots: Vec<_> = self.free.extract_if(.., |lot, _| lot.bundle == Some(bundle)).collect();
         lots.into_iter().for_each(|(lot, free)| self.add(Lot { bundle: None, ..lot }, free));
         self.shares.values_mut().flatten().for_each(|share| _ = share.lot.bundle.take_if(|it| *it == bundle));
     }
 
-    pub fn of(&self, job: TaskId) -> Vec<u32> {
-        self.shares.get(&job).into_iter().flatten().map(|share| share.lot.device).collect()
+    pub fn of(&self, work_item: TaskId) -> Vec<u32> {
+        self.shares.get(&work_item).into_iter().flatten().map(|share| share.lot.device).collect()
     }
 }
 
@@ -117,7 +118,7 @@ mod tests {
 
     use super::*;
 
-    fn job(position: u64) -> TaskId {
+    fn work_item(position: u64) -> TaskId {
         TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position }
     }
 
@@ -125,31 +126,32 @@ mod tests {
     fn fractions_share_a_device_and_leave_the_others_whole() {
         let mut gpus = Gpus::new(3 * UNIT);
         for (position, amount) in [UNIT / 2, UNIT / 4, 2 * UNIT].into_iter().enumerate() {
-            gpus.take(job(position as u64), None, amount);
+            gpus.take(work_item(position as u64), None, amount);
         }
-        assert_eq!([0, 1, 2].map(|position| gpus.of(job(position))), [vec![0], vec![0], vec![1, 2]]);
+        assert_eq!([0, 1, 2].map(|position| gpus.of(work_item(position))), [vec![0], vec![0], vec![1, 2]]);
     }
 
     #[test]
     fn a_fraction_is_never_pieced_together_from_two_devices() {
         let (mut gpus, most) = (Gpus::new(2 * UNIT), UNIT * 6 / 10);
-        gpus.take(job(0), None, most);
-        gpus.take(job(1), None, most);
+        gpus.take(work_item(0), None, most);
+        gpus.take(work_item(1), None, most);
         assert!(!gpus.has_room_for(None, most));
-        gpus.give_back(job(1));
+        gpus.give_back(work_item(1));
         assert!(gpus.has_room_for(None, UNIT));
     }
 
     #[test]
-    fn jobs_in_different_bundles_get_different_devices() {
-        let (mut gpus, seat) = (Gpus::new(2 * UNIT), |index| Seat { group: job(9).group(), bundle: Some(index) });
+    fn work_items_in_different_bundles_get_different_devices() {
+        let (mut gpus, bundle_slot) =
+            (Gpus::new(2 * UNIT), |index| BundleSlot { group: work_item(9).group(), bundle: Some(index) });
         for index in 0..2 {
-            assert!(gpus.reserve(seat(index), UNIT));
-            gpus.take(job(index.into()), Some(seat(index)), UNIT / 4);
+            assert!(gpus.reserve(bundle_slot(index), UNIT));
+            gpus.take(work_item(index.into()), Some(bundle_slot(index)), UNIT / 4);
         }
-        assert_eq!([gpus.of(job(0)), gpus.of(job(1))], [[0], [1]]);
-        gpus.release(seat(0));
-        gpus.give_back(job(0));
+        assert_eq!([gpus.of(work_item(0)), gpus.of(work_item(1))], [[0], [1]]);
+        gpus.release(bundle_slot(0));
+        gpus.give_back(work_item(0));
         assert!(gpus.has_room_for(None, UNIT) && !gpus.has_room_for(None, UNIT + 1));
     }
 }

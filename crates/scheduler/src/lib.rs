@@ -1,9 +1,8 @@
 //! Where work runs: on which node, when, and in which process.
 //!
-//! Nothing here is saved. A [`Local`] scheduler is rebuilt from its shard's jobs, and a [`Global`] one from the next
-//! load reports.
+//! Nothing here is saved. A [`Local`] scheduler is rebuilt from its shard's work items, and a [`Global`] one from the
+//! next load reports.
 
-mod bundles;
 mod cost;
 mod gang;
 mod global;
@@ -12,16 +11,17 @@ mod local;
 mod packing;
 mod pool;
 mod recovery;
+mod run_times;
 mod silence;
 mod uplink;
 
-pub use bundles::{RunTime, RunTimes};
 pub use gang::{Room, arrange};
 pub use global::{Global, MAX_DISPLACED};
-pub use local::{Arrival, Function, Local, Mobility, Spell, Surplus, patience_after};
+pub use local::{Arrival, Function, Local, Mobility, Spell, Surplus, max_wait_after};
 pub use packing::Searches;
 pub use pool::Pool;
 pub use recovery::{LaneLimits, RecoveryLane};
+pub use run_times::{RunTime, RunTimes};
 pub use silence::SilenceDetector;
 pub use uplink::{Asker, Reach, Reporter, Schedulers};
 

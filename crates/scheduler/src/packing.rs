@@ -1,7 +1,8 @@
 //! Searches all the ways to pack unlike bundles into rooms, where the obvious ones have failed.
 //!
-//! That is NP-hard, and the node's loop must not wait for it. So a search goes on a slice at a time, for as long as the same
-//! question keeps being asked. It fills one room before the next, since a tight packing can leave almost nothing unused in any.
+//! That is NP-hard, and the node's loop must not wait for it. So a search goes on a slice at a time, for as long as the
+//! same question keeps being asked. It fills one room before the next, since a tight packing can leave almost nothing
+//! unused in any.
 
 use std::collections::{BTreeMap, BTreeSet};
 

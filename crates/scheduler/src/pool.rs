@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::{Duration, SessionId, Tenant, Time, Variables};
 
-/// Unused workers kept ready, so that a job seldom waits for a fork.
+/// Unused workers kept ready, so that a work item seldom waits for a fork.
 const SPARE_PROCESSES: usize = 2;
 const MAX_WARM_PROCESSES: usize = 64;
-/// With this many more idle workers than cores, none of which a task may have, the one that it gets replaces one of them.
+/// With this many more idle workers than cores, none of which a task may have, the one that it gets replaces one of
+/// them.
 const MAX_EXTRA_IDLE: usize = 16;
 /// Each time that a tenant comes back for a worker that was replaced, one more is kept, up to this many.
 const MAX_REGULARS: usize = 512;
-const IDLE_LIFE: Duration = Duration::from_secs(30);
+const IDLE_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct Pool {
     /// How many workers are kept even when there is nothing to do.
@@ -27,7 +28,7 @@ pub struct Pool {
     regulars: usize,
     /// When each was asked for, in order.
     starting: BTreeMap<Variables, VecDeque<Time>>,
-    /// How many jobs have found no worker since the last [`Pool::poll_starts`].
+    /// How many work items have found no worker since the last [`Pool::poll_starts`].
     wanted: BTreeMap<Variables, usize>,
 }
 
@@ -113,7 +114,7 @@ impl Pool {
         }
     }
 
-    /// The workers to start now. Every job that lacks one must have tried to claim one since the last call.
+    /// The workers to start now. Every work item that lacks one must have tried to claim one since the last call.
     pub fn poll_starts(&mut self, now: Time) -> Vec<Variables> {
         let plain = Variables::default();
         let spare = if self.warm == 0 { 0 } else { SPARE_PROCESSES }.saturating_sub(self.unused(plain).count());
@@ -150,13 +151,13 @@ impl Pool {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.surplus().map(|session| self.workers[&session].idle_since + IDLE_LIFE)
+        self.surplus().map(|session| self.workers[&session].idle_since + IDLE_LIFETIME)
     }
 
     /// A worker that is to be stopped.
     pub fn poll_retirement(&mut self, now: Time) -> Option<SessionId> {
         self.replaced.pop().or_else(|| {
-            let session = self.surplus().filter(|session| self.workers[session].idle_since + IDLE_LIFE <= now)?;
+            let session = self.surplus().filter(|session| self.workers[session].idle_since + IDLE_LIFETIME <= now)?;
             self.remove(session);
             self.regulars = self.regulars.saturating_sub(1);
             Some(session)
@@ -206,7 +207,7 @@ mod tests {
     }
 
     #[test]
-    fn a_job_with_variables_gets_a_worker_that_was_started_with_them() {
+    fn a_work_item_with_variables_gets_a_worker_that_was_started_with_them() {
         let (mut pool, variables) = (Pool::new(4), Variables(7));
         (0..4).for_each(|session| pool.add(Time(0), SessionId(session), PLAIN));
         assert_eq!((pool.claim_unused(variables, Time(0)), pool.poll_starts(Time(0))), (None, vec![variables]));
@@ -246,7 +247,7 @@ mod tests {
             while pool.poll_retirement(Time(0)).is_some() {}
         }
         assert!(pool.workers.len() <= 2 + MAX_EXTRA_IDLE + SPARE_PROCESSES + 1, "{}", pool.workers.len());
-        while pool.poll_retirement(Time(0) + IDLE_LIFE).is_some() {}
+        while pool.poll_retirement(Time(0) + IDLE_LIFETIME).is_some() {}
         assert_eq!((pool.workers.len(), pool.poll_starts(Time(0)), pool.deadline()), (2, vec![], None));
     }
 }

@@ -17,16 +17,16 @@ const FULL_REPORT_GAP: Duration = Duration::from_secs(60);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(16);
-/// How many districts a node offers its overflow to at first, however large the cluster is...
-const NEAR_DISTRICTS: usize = 2;
+/// How many cells a node offers its spillback to at first, however large the cluster is...
+const NEAR_CELLS: usize = 2;
 /// ...and what makes one more worth the connections: work for this many more cores, or this much more waiting.
-const CORES_PER_DISTRICT: u32 = 16;
-const WAIT_PER_DISTRICT: Duration = Duration::from_millis(10);
+const CORES_PER_CELL: u32 = 16;
+const WAIT_PER_CELL: Duration = Duration::from_millis(10);
 /// Where moves are slow, so is all else, and a wait counts as that long only after this many.
-const MOVES_PER_DISTRICT: u32 = 8;
+const MOVES_PER_CELL: u32 = 8;
 
-/// A *district* is the nodes that report to one scheduler. Each node is in two, so this many cover the cluster.
-pub(crate) fn districts(pool_size: usize) -> usize {
+/// A *cell* is the nodes that report to one scheduler. Each node is in two, so this many cover the cluster.
+pub(crate) fn cells(pool_size: usize) -> usize {
     pool_size.div_ceil(2).max(1)
 }
 
@@ -77,8 +77,9 @@ impl Reporter {
     pub fn deadline(&self, local: &Local) -> Time {
         let Some((last, at, was_calm)) = &self.last else { return Time(0) };
         let load = local.load();
-        let is_calm =
-            *was_calm && local.is_calm() && (last.capacity.cpu, last.edition) == (load.capacity.cpu, load.edition);
+        let is_calm = *was_calm
+            && local.is_calm()
+            && (last.capacity.cpu, last.generation) == (load.capacity.cpu, load.generation);
         *at + match is_calm {
             _ if self.all_due_at == Time(0) => CALM_REPORT_GAP,
             _ if last.outline() == load.outline() => REPORT_REFRESH,
@@ -91,7 +92,7 @@ impl Reporter {
     pub fn report(&mut self, now: Time, local: &mut Local) -> PlacementMessage {
         let (outlook, is_calm, load) = (local.outlook(now), local.is_calm(), local.load_mut());
         let outline = Load { free: load.free.among([]), capacity: load.capacity.among([]), changed: None, ..*load };
-        let since = self.last.replace((outline, now, is_calm)).map(|(last, ..)| last.edition);
+        let since = self.last.replace((outline, now, is_calm)).map(|(last, ..)| last.generation);
         let changes = load.take_changes().filter(|_| now < self.all_due_at);
         load.changed.take_if(|_| load.capacity.other.len() <= MANY_RESOURCES);
         if let Some((since, load)) = since.zip(changes) {
@@ -108,9 +109,9 @@ impl Reporter {
 /// How far a node looks for room.
 #[derive(Clone, Copy)]
 pub enum Reach {
-    /// For jobs that could run here in the end.
+    /// For work items that could run here in the end.
     Nearby { cores: u32, waited: Duration, move_time: Duration },
-    /// For actors, which are placed for life, and for jobs that cannot run here.
+    /// For actors, which are placed for life, and for work items that cannot run here.
     Everywhere,
 }
 
@@ -118,16 +119,16 @@ pub enum Reach {
 #[derive(Default)]
 pub struct Asker {
     asked: u32,
-    /// Which district was asked last, counting from the node's own.
-    district: usize,
-    /// Which of a district's two schedulers to ask.
+    /// Which cell was asked last, counting from the node's own.
+    cell: usize,
+    /// Which of a cell's two schedulers to ask.
     side: usize,
     is_unanswered: bool,
-    /// That district took some of the jobs but not all, so the next is a better bet than one that was filled before.
+    /// That cell took some of the work items but not all, so the next is a better bet than one that was filled before.
     fell_short: bool,
-    /// How many districts are in reach. While each falls short, the queue keeps the reach that it had at its longest.
+    /// How many cells are in reach. While each falls short, the queue keeps the reach that it had at its longest.
     within: usize,
-    /// How many refusals show nothing yet, because the districts that are left may have what the others lack.
+    /// How many refusals show nothing yet, because the cells that are left may have what the others lack.
     excused: u32,
     refusals: u32,
     next_at: Time,
@@ -142,22 +143,21 @@ impl Asker {
     pub fn ask(&mut self, now: Time, schedulers: Schedulers, reach: Reach) -> Option<(NodeId, u32)> {
         self.asked = self.asked.wrapping_add(1);
         self.next_at = now + ANSWER_TIMEOUT;
-        let lap = districts(schedulers.pool.len());
+        let lap = cells(schedulers.pool.len());
         let (within, excused) = match reach {
             Reach::Nearby { cores, waited, move_time } => {
-                let wait_per_district = WAIT_PER_DISTRICT.max(move_time * MOVES_PER_DISTRICT);
-                let further =
-                    u128::from(cores / CORES_PER_DISTRICT) + waited.as_micros() / wait_per_district.as_micros();
-                (NEAR_DISTRICTS + further as usize, 0)
+                let wait_per_cell = WAIT_PER_CELL.max(move_time * MOVES_PER_CELL);
+                let further = u128::from(cores / CORES_PER_CELL) + waited.as_micros() / wait_per_cell.as_micros();
+                (NEAR_CELLS + further as usize, 0)
             }
             Reach::Everywhere => (usize::MAX, lap as u32 - 1),
         };
         self.excused = excused;
         self.within = if std::mem::take(&mut self.fell_short) { self.within.max(within) } else { within };
-        self.district = Some(self.district + 1).filter(|next| *next < self.within.min(lap)).unwrap_or(0);
+        self.cell = Some(self.cell + 1).filter(|next| *next < self.within.min(lap)).unwrap_or(0);
         // Neighbours in the pool would grant the same room, so every other one is asked, until one is silent.
         self.side ^= usize::from(std::mem::replace(&mut self.is_unanswered, true) || lap == 1);
-        let nth = 2 * self.district + self.side;
+        let nth = 2 * self.cell + self.side;
         Some((schedulers.nth(nth)?, self.asked))
     }
 
@@ -165,7 +165,7 @@ impl Asker {
         number == self.asked
     }
 
-    /// Credit that `was_spare`, because its job had started meanwhile, is no sign that the cluster is full.
+    /// Credit that `was_spare`, because its work item had started meanwhile, is no sign that the cluster is full.
     pub fn handle_answer(&mut self, now: Time, wanted: u32, used: u32, was_spare: bool) {
         (self.fell_short, self.is_unanswered) = ((1..wanted).contains(&used), false);
         self.refusals = match (used > 0, was_spare) {
@@ -189,7 +189,7 @@ impl Asker {
 mod tests {
     use std::collections::BTreeSet;
 
-    use upwell_protocol::{CallerId, Epoch, Resources, Seat, ShardId, TaskId};
+    use upwell_protocol::{BundleSlot, CallerId, Epoch, Resources, ShardId, TaskId};
 
     use super::*;
 
@@ -211,15 +211,18 @@ mod tests {
         let (mut local, mut reporter, bundle) =
             (Local::new(Resources::cpus(200)), Reporter::default(), Resources::cpus(1));
         let caller = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
-        let seat =
-            |position| [(Seat { group: TaskId { caller, position }.group(), bundle: Some(0) }, &bundle)].into_iter();
-        let open = |local: &mut Local, group| local.reserve(seat(group)).then(|| local.open(seat(group))).unwrap();
+        let bundle_slot = |position| {
+            [(BundleSlot { group: TaskId { caller, position }.group(), bundle: Some(0) }, &bundle)].into_iter()
+        };
+        let open = |local: &mut Local, group| {
+            local.reserve(bundle_slot(group)).then(|| local.open(bundle_slot(group))).unwrap()
+        };
         (0..100).for_each(|group| open(&mut local, group));
         let PlacementMessage::Report(mut known) = reporter.report(Time(0), &mut local) else { panic!() };
         open(&mut local, 100);
-        local.release(seat(7), true);
+        local.release(bundle_slot(7), true);
         let PlacementMessage::Changes { since, load, .. } = reporter.report(Time(1), &mut local) else { panic!() };
-        assert_eq!((since, load.free.other.len()), (known.edition, 8));
+        assert_eq!((since, load.free.other.len()), (known.generation, 8));
         known.apply(&load);
         assert_eq!(known, Load { changed: None, ..local.load().clone() });
         reporter.report_all();
@@ -227,7 +230,7 @@ mod tests {
     }
 
     #[test]
-    fn brief_overflow_goes_to_as_few_nodes_in_a_large_cluster_as_in_a_small_one() {
+    fn brief_spillback_goes_to_as_few_nodes_in_a_large_cluster_as_in_a_small_one() {
         let brief = Reach::Nearby { cores: 3, waited: Duration::ZERO, move_time: Duration::ZERO };
         assert_eq!([2, 26, 250].map(|pool_size| asked(pool_size, brief)), [(2, 16), (2, 32), (2, 32)]);
     }
@@ -235,10 +238,10 @@ mod tests {
     #[test]
     fn a_queue_that_shrinks_as_it_spreads_goes_on_outwards() {
         let (pool, mut asker): (Vec<_>, _) = ((0..14).map(NodeId).collect(), Asker::default());
-        let asked = (1..=100).rev().step_by(16).map(|jobs| {
-            let reach = Reach::Nearby { cores: jobs, waited: Duration::ZERO, move_time: Duration::ZERO };
+        let asked = (1..=100).rev().step_by(16).map(|work_items| {
+            let reach = Reach::Nearby { cores: work_items, waited: Duration::ZERO, move_time: Duration::ZERO };
             let (scheduler, _) = asker.ask(Time(0), Schedulers { pool: &pool, first: 0 }, reach).unwrap();
-            asker.handle_answer(Time(0), jobs, jobs.min(16), false);
+            asker.handle_answer(Time(0), work_items, work_items.min(16), false);
             scheduler
         });
         assert_eq!(asked.collect::<BTreeSet<_>>().len(), 7);

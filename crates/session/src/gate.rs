@@ -1,13 +1,13 @@
 //! Holds a worker's outputs back until a cut of its process can go with them.
 //!
 //! The cut is taken with those requests still in memory, and the node logs it and them together. So a process that is
-//! restored from it has nothing to send again but its questions. Where there can be no cut, the gate is opened: the node
-//! is told that the chain is behind, and the outputs rest on the job's history as they do with no gate.
+//! restored from it has nothing to send again but its questions. Where there can be no cut, the gate is opened: the
+//! node is told that the chain is behind, and the outputs rest on the work item's history as they do with no gate.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use upwell_protocol::session::{Branch, Cut, Op, PutKind, Request};
+use upwell_protocol::session::{Cut, InputStream, Op, PutKind, Request};
 use upwell_protocol::{BlobId, ObjectId, TaskId, Time, Value};
 
 use crate::{Identity, Output, RecordedInputs, Session, Staged, Urgency};
@@ -40,7 +40,7 @@ enum Class {
 fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
     match op {
         Op::Flush if *confirm => Class::Output,
-        Op::Inputs { .. } | Op::Turns(_) | Op::Branch(_) | Op::Follow(_) | Op::Unrepeatable => Class::Rider,
+        Op::Inputs { .. } | Op::Turns(_) | Op::InputStream(_) | Op::Follow(_) | Op::Unrepeatable => Class::Rider,
         Op::Put { kind: PutKind::Input | PutKind::File, .. } => Class::Rider,
         Op::Wait { .. } if within.is_none() => Class::Follower,
         // The last cut holds all that the process had refs to, so to let go of anything takes another.
@@ -165,7 +165,7 @@ impl Gate {
             // It is what a change to the outside waits for, with the gate left ajar on purpose.
             (Position::Ajar, _, Op::Flush) => false,
             (Position::Ajar, class, _) => class == Class::Output,
-            // The job would be replayed first, and that must know of the change.
+            // The work item would be replayed first, and that must know of the change.
             (.., Op::Inputs { is_provisional: true, .. } | Op::Flush) if self.is_in_reserve && self.is_settled() => {
                 self.release(None, self.held.len());
                 false
@@ -400,8 +400,8 @@ impl<I: RecordedInputs> Session<I> {
         !self.requests.awaits_identity_before(first_held)
     }
 
-    /// Call just before the process is stopped, with all that it has `refs` to. If it `may_have_more`, the chain gives up
-    /// none of its holds. Then call [`Session::send_cut`], [`Session::give_up_cut`] or [`Session::resume_from_cut`].
+    /// Call just before the process is stopped, with all that it has `refs` to. If it `may_have_more`, the chain gives
+    /// up none of its holds. Then call [`Session::send_cut`], [`Session::give_up_cut`] or [`Session::resume_from_cut`].
     pub fn seal(&mut self, mut refs: BTreeSet<ObjectId>, may_have_more: bool) -> Seal {
         assert!(self.gate.sealed.is_none() && !self.gate.awaits_verdict, "a worker has one cut under way at most");
         self.decline();
@@ -471,9 +471,9 @@ impl<I: RecordedInputs> Session<I> {
         self.requests.send(&mut self.outputs, None, false, Op::Restored, Vec::new());
         self.requests.send(&mut self.outputs, None, false, Op::Hold(holds), Vec::new());
         for step in self.work.begun() {
-            let branch = self.work.branch_of(Some(step));
-            if branch != Branch::MAIN {
-                self.requests.send(&mut self.outputs, Some(step), false, Op::Branch(branch), Vec::new());
+            let input_stream = self.work.input_stream_of(Some(step));
+            if input_stream != InputStream::MAIN {
+                self.requests.send(&mut self.outputs, Some(step), false, Op::InputStream(input_stream), Vec::new());
             }
         }
         self.requests.go_on_from_cut(now, &mut self.outputs);

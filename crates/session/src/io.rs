@@ -1,7 +1,7 @@
 //! All that passes between a session and whatever drives it.
 
 use bytes::Bytes;
-use upwell_protocol::session::{Branch, Op, Request};
+use upwell_protocol::session::{InputStream, Op, Request};
 use upwell_protocol::{BlobId, Body, Failure, Fingerprint, ObjectId, TaskId, Value};
 
 #[derive(Clone, Debug)]
@@ -14,8 +14,8 @@ pub enum Output {
     Read,
     /// A step that has begun is cancelled.
     Interrupt(TaskId),
-    /// As [`upwell_protocol::session::Reply::OfferDormancy`].
-    OfferDormancy(u64),
+    /// As [`upwell_protocol::session::Reply::OfferEviction`].
+    OfferEviction(u64),
     /// As [`upwell_protocol::session::Reply::Carrier`].
     Carrier { value: ObjectId, actors: Vec<ObjectId> },
     /// A warning has come, which the user should see before any later result.
@@ -99,7 +99,7 @@ pub trait RecordedInputs: Default {
     fn handle_difference(&mut self) {}
 
     /// What must enter the log before this request does, by step.
-    fn take_ahead_of(&mut self, _within: Option<TaskId>, _: impl Fn() -> Branch, _: &Op) -> Vec<(TaskId, Bytes)> {
+    fn take_ahead_of(&mut self, _within: Option<TaskId>, _: impl Fn() -> InputStream, _: &Op) -> Vec<(TaskId, Bytes)> {
         Vec::new()
     }
 

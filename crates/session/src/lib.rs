@@ -1,4 +1,5 @@
-//! A driver's or a worker's side of the protocol, as one pure state machine. The real client and both simulators drive it.
+//! A driver's or a worker's side of the protocol, as one pure state machine. The real client and both simulators drive
+//! it.
 //!
 //! Whoever drives a [`Session`] owes it four things:
 //!

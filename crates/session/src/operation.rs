@@ -48,7 +48,7 @@ pub(crate) use ready;
 pub enum Want {
     Answer(Ticket),
     /// With `disk` durability that is the same as saved.
-    Mirrored(u64),
+    Replicated(u64),
     Saved(u64),
     /// The answer to any question that nobody waits for by itself.
     Arrival,

@@ -8,7 +8,7 @@ pub const OVERHEAD_BYTES: u64 = 1 << 10;
 const BACKLOG_BYTES: u64 = 1 << 30;
 /// It asks about that whenever it has submitted this much more.
 const STRIDE_BYTES: u64 = 4 << 20;
-/// A declared task may never wait for its node, so it looks for word to slow down once in this many submissions.
+/// A deterministic task may never wait for its node, so it looks for word to slow down once in this many submissions.
 const LISTENING_GAP: u64 = 32;
 
 /// A driver is told about batches once it has waited for this many saves in a row, and for this long in all.

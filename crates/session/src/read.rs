@@ -1,8 +1,8 @@
 //! Waits for objects, gets their values, and stops waiting for the rest of a list once one of them is an error.
 //!
 //! Which error comes first is a matter of timing, so a step's history must record it. But few gets meet any error. So a
-//! get is first tried as if none would, which records nothing. If it meets one, what it was given is put aside, and a wait
-//! decides what it raises. That wait names the whole list, whichever part of it this attempt had at hand.
+//! get is first tried as if none would, which records nothing. If it meets one, what it was given is put aside, and a
+//! wait decides what it raises. That wait names the whole list, whichever part of it this attempt had at hand.
 
 use std::mem;
 
@@ -16,7 +16,7 @@ use crate::{Answer, Context, Delivery, Operation, Progress, Question, ReadError,
 const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
 /// A long list is asked for in parts. One that takes longer than this may be waiting for an error in a later part,
 /// so the node is then told of them all.
-const PART_PATIENCE: Duration = Duration::from_secs(1);
+const PART_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// As [`Op::Wait`]. Its output is the indices of at most `count` objects that are ready, in ascending order.
 #[derive(Clone, Debug)]
@@ -221,7 +221,7 @@ impl Operation for Fetch {
             let answer = match &mut self.question {
                 Some(question) => ready!(question.poll(now, session)),
                 None => {
-                    let deadline = (part.len() < self.lacking.len()).then(|| now + PART_PATIENCE);
+                    let deadline = (part.len() < self.lacking.len()).then(|| now + PART_TIMEOUT);
                     self.question = ask(session, part.to_vec(), deadline);
                     continue;
                 }

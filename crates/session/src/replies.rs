@@ -9,14 +9,14 @@ impl<I: RecordedInputs> Session<I> {
     /// `deliveries` has one for each of [`Reply::values`].
     pub fn handle_reply(&mut self, now: Time, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), Fault> {
         // A later step must read through the node, which then holds what it has read for its replays.
-        if matches!(reply, Reply::Run(_) | Reply::Bundle(_)) {
+        if matches!(reply, Reply::Run(_) | Reply::DispatchBatch(_)) {
             self.readiness.handle_previews(Vec::new());
         }
         match reply {
             Reply::Welcome { .. } | Reply::Redirect(_) => return Err(Fault::Displaced),
             Reply::Terminated(reason) => return Err(Fault::Terminated(reason)),
             Reply::Refused { id, failure } => self.requests.handle_refused(id, failure),
-            Reply::Mirrored(number) => self.requests.handle_mirrored(number),
+            Reply::Replicated(number) => self.requests.handle_replicated(number),
             Reply::Saved(number) => self.requests.handle_saved(number),
             Reply::Identity { number, id, replaying } => {
                 if !replaying && let Some(step) = self.requests.end_replay(number) {
@@ -43,9 +43,9 @@ impl<I: RecordedInputs> Session<I> {
             }
             Reply::CaughtUp { task, has_diverged } => self.inputs.handle_caught_up(task, has_diverged),
             Reply::Differed => self.inputs.handle_difference(),
-            Reply::Bundle(runs) => self.work.push_bundle(now, runs, deliveries),
-            Reply::Restore { spec, gpus, has_fallback, .. } => {
-                self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus, has_fallback })
+            Reply::DispatchBatch(runs) => self.work.push_dispatch_batch(now, runs, deliveries),
+            Reply::Restore { spec, gpus, has_retained_log, .. } => {
+                self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus, has_retained_log })
             }
             Reply::Checkpoint(backlog) => self.work.push(Order::Checkpoint(backlog)),
             Reply::Checkpointed { is_kept: true } => self.capture = CaptureStage::Kept,
@@ -57,7 +57,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Cancel(step) => self.handle_cancel(step),
             Reply::Unwind(step, unwind) => self.handle_unwind(step, unwind),
             Reply::Carrier { value, actors } => self.outputs.push_back(Output::Carrier { value, actors }),
-            Reply::OfferDormancy(read) => self.outputs.push_back(Output::OfferDormancy(read)),
+            Reply::OfferEviction(read) => self.outputs.push_back(Output::OfferEviction(read)),
         }
         Ok(())
     }

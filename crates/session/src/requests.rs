@@ -40,7 +40,7 @@ pub struct Requests {
     last_confirm: u64,
     pub last_pin: Option<(u64, ObjectId)>,
     /// Never behind `saved`, and ahead of it only with `memory` durability.
-    mirrored: u64,
+    replicated: u64,
     saved: u64,
     /// The last logged request that is known to be saved.
     saved_logged: u64,
@@ -185,16 +185,16 @@ impl Requests {
     }
 
     /// The requests are still kept, since a power cut may yet take them.
-    pub fn handle_mirrored(&mut self, number: u64) {
-        self.mirrored = self.mirrored.max(number);
+    pub fn handle_replicated(&mut self, number: u64) {
+        self.replicated = self.replicated.max(number);
     }
 
-    pub fn is_mirrored(&self, number: u64) -> bool {
-        number <= self.mirrored
+    pub fn is_replicated(&self, number: u64) -> bool {
+        number <= self.replicated
     }
 
     pub fn handle_saved(&mut self, number: u64) {
-        self.handle_mirrored(number);
+        self.handle_replicated(number);
         self.saved = self.saved.max(number);
         while let Some(kept) = self.unsaved.pop_front_if(|kept| kept.request.number <= number) {
             self.saved_logged = kept.request.number;

@@ -73,7 +73,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.work.bundle_ends_at(), self.write_by])
+        earliest([self.work.dispatch_batch_ends_at(), self.write_by])
     }
 
     /// It may be called early too.
@@ -95,7 +95,7 @@ impl<I: RecordedInputs> Session<I> {
     pub fn is_met(&self, want: Want) -> bool {
         match want {
             Want::Answer(ticket) => self.requests.is_answered(ticket),
-            Want::Mirrored(number) => self.requests.is_mirrored(number),
+            Want::Replicated(number) => self.requests.is_replicated(number),
             Want::Saved(number) => self.requests.is_saved(number),
             Want::Arrival => self.requests.has_arrivals(),
             Want::Room => self.requests.has_room(),
@@ -168,7 +168,7 @@ impl<I: RecordedInputs> Session<I> {
         self.requests.send(&mut self.outputs, within, confirm, op, blobs)
     }
 
-    /// Queues a request that has an answer. The thread is about to wait for that, so its bundle ends here.
+    /// Queues a request that has an answer. The thread is about to wait for that, so its dispatch batch ends here.
     pub(crate) fn ask(&mut self, now: Time, within: Option<TaskId>, op: Op) -> Ticket {
         self.decline();
         self.lone_saves.end();
@@ -193,7 +193,7 @@ impl<I: RecordedInputs> Session<I> {
     /// Inputs enter the log ahead of all that may depend on them, so they need no save of their own.
     fn send_inputs(&mut self, within: Option<TaskId>, op: &Op) {
         self.work.count_output(within, op);
-        for (step, piece) in self.inputs.take_ahead_of(within, || self.work.branch_of(within), op) {
+        for (step, piece) in self.inputs.take_ahead_of(within, || self.work.input_stream_of(within), op) {
             self.send_contents(step);
             let inputs = Op::Inputs { piece, is_provisional: false, has_marker: false };
             self.requests.send(&mut self.outputs, Some(step), false, inputs, Vec::new());

@@ -1,6 +1,6 @@
 //! Makes new things, learns their true IDs, and waits as long as the promises require.
 
-use upwell_protocol::session::{Branch, Op, PutKind};
+use upwell_protocol::session::{InputStream, Op, PutKind};
 use upwell_protocol::{CallerId, Cancel, Failure, ObjectId, TaskId, Time};
 
 use crate::operation::ready;
@@ -13,8 +13,8 @@ use crate::{Urgency, Want};
 pub struct Context {
     /// The step that this thread took.
     pub step: Option<TaskId>,
-    /// The step that started this thread or gave it its present work, and which of its branches that is.
-    pub branch: Option<(TaskId, Branch)>,
+    /// The step that started this thread or gave it its present work, and which of its input streams that is.
+    pub input_stream: Option<(TaskId, InputStream)>,
     pub open_batches: u32,
     /// The last request whose save a batch has put off waiting for.
     pub owed: Option<Made>,
@@ -41,7 +41,7 @@ impl Context {
 
     pub fn end_batch(&mut self) -> Option<Confirmation> {
         self.open_batches = self.open_batches.saturating_sub(1);
-        self.owed.take().map(Confirmation::mirrored)
+        self.owed.take().map(Confirmation::replicated)
     }
 }
 
@@ -52,7 +52,8 @@ pub enum Purpose {
     Shown,
     /// It is part of a submission that follows it in the log.
     Argument,
-    /// Arguments that are put only since the shard's backlog is long. A replay may find it short, so no step makes them.
+    /// Arguments that are put only since the shard's backlog is long. A replay may find it short, so no step makes
+    /// them.
     Backlog,
     /// As an argument, but it outlives the current step.
     Code,
@@ -123,16 +124,16 @@ pub struct Confirmation {
 
 impl Confirmation {
     /// As much as the cluster's durability asks of a submission.
-    pub fn mirrored(made: Made) -> Self {
-        Confirmation { made, want: Want::Mirrored(made.number), minds_refusal: false, is_lone: false, began: None }
+    pub fn replicated(made: Made) -> Self {
+        Confirmation { made, want: Want::Replicated(made.number), minds_refusal: false, is_lone: false, began: None }
     }
 
     pub fn acceptance(made: Made) -> Self {
-        Confirmation { minds_refusal: true, ..Self::mirrored(made) }
+        Confirmation { minds_refusal: true, ..Self::replicated(made) }
     }
 
     pub fn saved(made: Made) -> Self {
-        Confirmation { want: Want::Saved(made.number), ..Self::mirrored(made) }
+        Confirmation { want: Want::Saved(made.number), ..Self::replicated(made) }
     }
 }
 
@@ -175,7 +176,8 @@ impl<I: RecordedInputs> Session<I> {
         }
     }
 
-    /// From now on the submissions and puts of the thread's program are provisional, and so are those of all its jobs.
+    /// From now on the submissions and puts of the thread's program are provisional, and so are those of all its work
+    /// items.
     pub fn run_ahead(&mut self, context: Context) {
         self.work.program_ahead = Some(self.program_of(self.work.acting_for(context.step)).driver);
     }
@@ -185,11 +187,12 @@ impl<I: RecordedInputs> Session<I> {
         self.work.recorded_step(context.step).map(|step| step.id)
     }
 
-    /// The same for a submission or a choice, which has a place in that history. The node is told which branch speaks.
+    /// The same for a submission or a choice, which has a place in that history. The node is told which input stream
+    /// speaks.
     pub(crate) fn speak_for(&mut self, context: Context) -> Option<Step> {
-        let (step, branch) = self.work.speaker(context)?;
-        if self.work.switch_branch(step.id, branch) {
-            self.queue(Some(step.id), Op::Branch(branch));
+        let (step, input_stream) = self.work.speaker(context)?;
+        if self.work.switch_input_stream(step.id, input_stream) {
+            self.queue(Some(step.id), Op::InputStream(input_stream));
         }
         Some(step)
     }
@@ -216,11 +219,11 @@ impl<I: RecordedInputs> Session<I> {
             _ => panic!("{op:?} makes nothing"),
         };
         let step = if matches!(purpose, Purpose::Code | Purpose::Backlog) { None } else { self.speak_for(context) };
-        let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.implied);
+        let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.derivable);
         let needs_save = self.saves && purpose == Purpose::Shown && !is_excused;
         let (within, is_replaying) = (step.map(|step| step.id), step.is_some_and(|step| step.replaying));
         let is_call = matches!(&op, Op::Submit { spec, .. } if spec.callee().is_some());
-        if let Some((starter, _)) = context.branch.filter(|_| is_call && within.is_none()) {
+        if let Some((starter, _)) = context.input_stream.filter(|_| is_call && within.is_none()) {
             self.queue(None, Op::Follow(starter));
         }
         let confirm = needs_save && !is_replaying && context.open_batches == 0;
@@ -243,7 +246,8 @@ impl<I: RecordedInputs> Session<I> {
         Made { id: cancel.task, step: None, number, needs_save: self.saves }
     }
 
-    /// Makes an ID safe to write down: once this is confirmed, the object is saved, and is kept for the retention period.
+    /// Makes an ID safe to write down: once this is confirmed, the object is saved, and is kept for the retention
+    /// period.
     pub fn pin(&mut self, context: Context, object: ObjectId) -> Option<Confirmation> {
         let step = self.within(context);
         let number = self.send(step, self.saves, Op::Pin(object), Vec::new());

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use upwell_protocol::session::{BUNDLE_LIFE, Backlog, Branch, Op, Run, Unwind};
+use upwell_protocol::session::{Backlog, DISPATCH_BATCH_LIFETIME, InputStream, Op, Run, Unwind};
 use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId, Time};
 
 use crate::{Context, Delivery};
@@ -17,7 +17,7 @@ pub enum Order {
         spec: Arc<Spec>,
         checkpoint: Delivery,
         gpus: Vec<u32>,
-        has_fallback: bool,
+        has_retained_log: bool,
     },
     Checkpoint(Backlog),
     Turns {
@@ -53,13 +53,13 @@ pub struct Step {
     pub runs_ahead: bool,
     pub replaying: bool,
     pub finished: bool,
-    pub implied: bool,
-    pub unhurried: bool,
+    pub derivable: bool,
+    pub deferrable: bool,
     pub began: Time,
     /// The calls and the items that its own thread has made.
     pub outputs: u64,
     /// The one that the node takes its next request to come from.
-    branch: Branch,
+    input_stream: InputStream,
 }
 
 impl Step {
@@ -70,7 +70,7 @@ impl Step {
 
 /// Tasks that wait for their turn on this worker.
 #[derive(Clone)]
-struct Bundle {
+struct DispatchBatch {
     /// The task that is running, or is about to be.
     current: TaskId,
     /// Never empty.
@@ -83,8 +83,8 @@ pub struct Work {
     /// The driver of this whole process's program, if that runs ahead. Tasks come and go, so each has its own say.
     pub(crate) program_ahead: Option<CallerId>,
     orders: VecDeque<Order>,
-    bundle: Option<Bundle>,
-    /// The next order follows another in its bundle, or is all of it.
+    dispatch_batch: Option<DispatchBatch>,
+    /// The next order follows another in its dispatch batch, or is all of it.
     is_next_bundled: bool,
     steps: Map<TaskId, Step>,
     actor_step: Option<TaskId>,
@@ -116,7 +116,7 @@ impl Work {
     }
 
     /// `deliveries` has the values of all the runs, in order.
-    pub(crate) fn push_bundle(&mut self, now: Time, runs: Vec<Run>, deliveries: Vec<Delivery>) {
+    pub(crate) fn push_dispatch_batch(&mut self, now: Time, runs: Vec<Run>, deliveries: Vec<Delivery>) {
         self.is_next_bundled = runs.len() == 1;
         let (code, mut deliveries) = (deliveries.first().cloned(), deliveries.into_iter());
         let complete = |run: Run| {
@@ -124,22 +124,23 @@ impl Work {
             let values = code.into_iter().chain(deliveries.by_ref().take(run.values.len())).collect();
             (run, values)
         };
-        self.begin_next(runs.into_iter().map(complete).collect(), now + BUNDLE_LIFE);
+        self.begin_next(runs.into_iter().map(complete).collect(), now + DISPATCH_BATCH_LIFETIME);
     }
 
     fn begin_next(&mut self, mut followers: VecDeque<(Run, Vec<Delivery>)>, ends_at: Time) {
         let Some((run, values)) = followers.pop_front() else { return };
-        self.bundle = (!followers.is_empty()).then_some(Bundle { current: run.spec.id, followers, ends_at });
+        self.dispatch_batch =
+            (!followers.is_empty()).then_some(DispatchBatch { current: run.spec.id, followers, ends_at });
         self.orders.push_back(Order::Run(run, values));
     }
 
-    pub fn bundle_ends_at(&self) -> Option<Time> {
-        self.bundle.as_ref().map(|bundle| bundle.ends_at)
+    pub fn dispatch_batch_ends_at(&self) -> Option<Time> {
+        self.dispatch_batch.as_ref().map(|dispatch_batch| dispatch_batch.ends_at)
     }
 
     /// Drops the tasks that wait for their turn, if there are any, and returns the one that they were to follow.
     pub(crate) fn decline(&mut self) -> Option<TaskId> {
-        self.bundle.take().map(|bundle| bundle.current)
+        self.dispatch_batch.take().map(|dispatch_batch| dispatch_batch.current)
     }
 
     pub(crate) fn is_next_bundled(&self) -> bool {
@@ -171,7 +172,7 @@ impl Work {
         if (is_call || matches!(op, Op::Yield(_)))
             && let Some(step) = step.and_then(|step| self.steps.get_mut(&step))
         {
-            step.outputs += u64::from(step.branch == Branch::MAIN);
+            step.outputs += u64::from(step.input_stream == InputStream::MAIN);
         }
     }
 
@@ -200,7 +201,8 @@ impl Work {
         self.place_of(step).filter(|_| may_go).and_then(|place| self.orders.remove(place)).is_some()
     }
 
-    /// Does nothing to a step that is over. Returns whether one that has begun is to be interrupted, as a task is each time.
+    /// Does nothing to a step that is over. Returns whether one that has begun is to be interrupted, as a task is each
+    /// time.
     pub(crate) fn cancel(&mut self, step: TaskId) -> bool {
         let has_begun = self.steps.contains_key(&step);
         let is_new = (has_begun || self.place_of(step).is_some()) && self.cancelled.insert(step);
@@ -230,10 +232,10 @@ impl Work {
     }
 
     fn begin(&mut self, began: Time, run: &Run) {
-        let &Run { ref spec, replaying, finished, implied, unhurried, .. } = run;
+        let &Run { ref spec, replaying, finished, derivable, deferrable, .. } = run;
         let (id, driver, deterministic) = (spec.id, spec.driver, spec.deterministic);
         let is_task = matches!(spec.kind, Kind::Task(_));
-        let (branch, runs_ahead) = (Branch::MAIN, is_task && spec.runs_ahead);
+        let (input_stream, runs_ahead) = (InputStream::MAIN, is_task && spec.runs_ahead);
         let step = Step {
             id,
             driver,
@@ -242,11 +244,11 @@ impl Work {
             runs_ahead,
             replaying,
             finished,
-            implied,
-            unhurried,
+            derivable,
+            deferrable,
             began,
             outputs: 0,
-            branch,
+            input_stream,
         };
         self.steps.insert(id, step);
         self.actor_step = (!is_task && !self.is_concurrent).then_some(id);
@@ -294,7 +296,7 @@ impl Work {
 
     /// Until the node says otherwise, an earlier worker may have left it a history.
     pub(crate) fn begin_background(&mut self, began: Time, id: TaskId, driver: CallerId) {
-        let (is_task, deterministic, runs_ahead, finished, implied, unhurried) = Default::default();
+        let (is_task, deterministic, runs_ahead, finished, derivable, deferrable) = Default::default();
         let replaying = true;
         self.background = Some(Step {
             id,
@@ -304,11 +306,11 @@ impl Work {
             runs_ahead,
             replaying,
             finished,
-            implied,
-            unhurried,
+            derivable,
+            deferrable,
             began,
             outputs: 0,
-            branch: Branch::MAIN,
+            input_stream: InputStream::MAIN,
         });
     }
 
@@ -317,36 +319,39 @@ impl Work {
         self.acting_for(own).filter(|_| !self.keeps_no_history)
     }
 
-    /// The same, but a thread also speaks for the step that started it, as a branch of that.
-    pub(crate) fn speaker(&self, context: Context) -> Option<(Step, Branch)> {
+    /// The same, but a thread also speaks for the step that started it, as an input stream of that.
+    pub(crate) fn speaker(&self, context: Context) -> Option<(Step, InputStream)> {
         self.member(context).or_else(|| {
             let step = self.recorded_step(context.step)?;
             // A thread that an earlier call started still races with the running one.
-            let branch = context.branch.filter(|_| context.step.is_none());
-            Some((step, branch.map_or(Branch::MAIN, |(_, branch)| branch)))
+            let input_stream = context.input_stream.filter(|_| context.step.is_none());
+            Some((step, input_stream.map_or(InputStream::MAIN, |(_, input_stream)| input_stream)))
         })
     }
 
-    /// The step and the branch whose inputs a thread's reads are. Declared code has promised not to depend on any.
-    pub fn reader(&self, context: Context) -> Option<(Step, Branch)> {
+    /// The step and the input stream whose inputs a thread's reads are. Deterministic code has promised not to depend
+    /// on any.
+    pub fn reader(&self, context: Context) -> Option<(Step, InputStream)> {
         self.member(context).filter(|(step, _)| !step.deterministic)
     }
 
-    /// The running step of which the thread is a branch, if that has a history.
-    pub fn member(&self, context: Context) -> Option<(Step, Branch)> {
-        let branch = context.branch.filter(|(parent, _)| context.step.is_none_or(|own| own == *parent));
-        let (step, branch) = branch.or(context.step.map(|step| (step, Branch::MAIN)))?;
-        Some((*self.steps.get(&step).filter(|_| !self.keeps_no_history)?, branch))
+    /// The running step of which the thread is an input stream, if that has a history.
+    pub fn member(&self, context: Context) -> Option<(Step, InputStream)> {
+        let input_stream = context.input_stream.filter(|(parent, _)| context.step.is_none_or(|own| own == *parent));
+        let (step, input_stream) = input_stream.or(context.step.map(|step| (step, InputStream::MAIN)))?;
+        Some((*self.steps.get(&step).filter(|_| !self.keeps_no_history)?, input_stream))
     }
 
     /// The one that the node takes the step's next request to come from.
-    pub(crate) fn branch_of(&self, step: Option<TaskId>) -> Branch {
-        step.and_then(|step| self.steps.get(&step)).map_or(Branch::MAIN, |step| step.branch)
+    pub(crate) fn input_stream_of(&self, step: Option<TaskId>) -> InputStream {
+        step.and_then(|step| self.steps.get(&step)).map_or(InputStream::MAIN, |step| step.input_stream)
     }
 
     /// Returns whether the last request of the step came from another.
-    pub(crate) fn switch_branch(&mut self, step: TaskId, branch: Branch) -> bool {
-        self.steps.get_mut(&step).is_some_and(|step| std::mem::replace(&mut step.branch, branch) != branch)
+    pub(crate) fn switch_input_stream(&mut self, step: TaskId, input_stream: InputStream) -> bool {
+        self.steps
+            .get_mut(&step)
+            .is_some_and(|step| std::mem::replace(&mut step.input_stream, input_stream) != input_stream)
     }
 
     pub(crate) fn note_behind(&mut self, step: TaskId) {
@@ -365,16 +370,18 @@ impl Work {
 
     /// One of the step's requests is saved, and with it all that the step rests on.
     pub(crate) fn confirm(&mut self, step: TaskId) {
-        self.steps.entry(step).and_modify(|step| step.implied |= step.deterministic);
+        self.steps.entry(step).and_modify(|step| step.derivable |= step.deterministic);
     }
 
-    /// Returns whether the next task of a bundle has taken its place.
+    /// Returns whether the next task of a dispatch batch has taken its place.
     pub(crate) fn finish(&mut self, step: TaskId) -> bool {
         self.steps.remove(&step);
         self.cancelled.remove(&step);
         self.unwindings.retain(|id, _| *id != step);
-        let Some(bundle) = self.bundle.take_if(|bundle| bundle.current == step) else { return false };
-        self.begin_next(bundle.followers, bundle.ends_at);
+        let Some(dispatch_batch) = self.dispatch_batch.take_if(|dispatch_batch| dispatch_batch.current == step) else {
+            return false;
+        };
+        self.begin_next(dispatch_batch.followers, dispatch_batch.ends_at);
         self.is_next_bundled = true;
         true
     }

@@ -54,16 +54,16 @@ impl<I: RecordedInputs> Session<I> {
         if self.is_gated() && self.work.acting_for(Some(id)).is_some_and(|step| step.is_task) {
             self.end_chain();
         }
-        let is_unhurried_call = self.work.acting_for(Some(id)).is_some_and(|step| step.unhurried && !step.is_task);
-        let may_wait = is_unhurried_call && finish.checkpoint.is_none() && self.work.queued() > 0;
+        let is_deferrable_call = self.work.acting_for(Some(id)).is_some_and(|step| step.deferrable && !step.is_task);
+        let may_wait = is_deferrable_call && finish.checkpoint.is_none() && self.work.queued() > 0;
         self.send(Some(id), false, Op::Finish(finish), blobs);
         if self.is_gated() && self.work.acting_for(Some(id)).is_some_and(|step| step.finished) {
             self.pass_replayed();
         }
-        let bundle_ends_at = self.work.bundle_ends_at();
+        let dispatch_batch_ends_at = self.work.dispatch_batch_ends_at();
         if self.end_step(id) {
-            // The bundle's last task writes for all, unless it takes too long.
-            self.write_by = bundle_ends_at;
+            // The dispatch batch's last task writes for all, unless it takes too long.
+            self.write_by = dispatch_batch_ends_at;
         } else {
             self.write(if may_wait { Urgency::Soon } else { Urgency::Now });
         }
@@ -76,7 +76,7 @@ impl<I: RecordedInputs> Session<I> {
         self.end_step(step);
     }
 
-    /// Returns whether the next task of a bundle has taken its place.
+    /// Returns whether the next task of a dispatch batch has taken its place.
     fn end_step(&mut self, step: TaskId) -> bool {
         self.inputs.forget(step);
         self.work.finish(step)
@@ -136,7 +136,7 @@ impl<I: RecordedInputs> Session<I> {
         }
     }
 
-    /// Gives the node back the rest of the bundle, if there is one.
+    /// Gives the node back the rest of the dispatch batch, if there is one.
     pub(crate) fn decline(&mut self) {
         if let Some(current) = self.work.decline() {
             self.queue(Some(current), Op::Decline);
@@ -144,7 +144,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub(crate) fn decline_if_late(&mut self, now: Time) {
-        if self.work.bundle_ends_at().is_some_and(|at| at <= now) {
+        if self.work.dispatch_batch_ends_at().is_some_and(|at| at <= now) {
             self.decline();
         }
     }

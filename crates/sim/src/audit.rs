@@ -13,7 +13,7 @@ use crate::workload::{Function, Instruction::*};
 
 /// Far more than any workload needs.
 pub const WORK_LIMIT: Duration = Duration::from_secs(300);
-const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
+const OPERATOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// From the end of one task to the start of its successor, on a healthy cluster.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(1);
 /// An ID is not read unless this much of its retention is certainly left.
@@ -94,7 +94,7 @@ fn forget_the_awaited(sim: &mut Simulation) {
 
 pub(crate) fn await_completion(sim: &mut Simulation, is_done: impl Fn(&Simulation) -> bool) -> Result<(), Violation> {
     let limit = sim.now() + WORK_LIMIT;
-    while sim.now() + OPERATOR_PATIENCE < limit && !sim.wait_for(OPERATOR_PATIENCE, &is_done)? {
+    while sim.now() + OPERATOR_TIMEOUT < limit && !sim.wait_for(OPERATOR_TIMEOUT, &is_done)? {
         forget_the_awaited(sim);
     }
     sim.require(Promise::Completion, limit - sim.now(), is_done)
@@ -107,7 +107,7 @@ fn runs_unconfirmed_work(sim: &Simulation) -> bool {
 }
 
 fn retention(sim: &Simulation) -> Duration {
-    Duration::from_secs(sim.setup.charter.retention_s.into())
+    Duration::from_secs(sim.setup.cluster_config.retention_s.into())
 }
 
 fn skip_time(sim: &mut Simulation, jumps: u32) -> Result<(), Violation> {
@@ -157,7 +157,9 @@ pub fn kill(actors: BTreeSet<ActorId>, names: Vec<String>) -> Function {
 fn is_collected(sim: &Simulation) -> bool {
     let max_idle_bytes = MAX_IDLE_SEGMENTS * sim.setup.limits.segment_bytes;
     sim.members().all(|host| {
-        let is_empty = |Counts { jobs, objects, blobs, letters, .. }| jobs + objects + blobs + letters == 0;
+        let is_empty = |Counts { work_items, objects, blobs, shard_messages, .. }| {
+            work_items + objects + blobs + shard_messages == 0
+        };
         let is_small = host.blob_count() == 0
             && host.log_files() <= MAX_IDLE_LOG_FILES
             && host.disk_bytes_less_overshoot() <= max_idle_bytes;

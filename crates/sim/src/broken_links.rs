@@ -49,7 +49,8 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
         let (hosts, how) = (vec![rng.below(machines)], rng.pick(&[Death::Killed, Death::PowerLost]));
         sim.strike(Fault::Stop { hosts, how, damage: None, downtime: rng.span_ms(10..=5_000) });
     }
-    // Nodes that reach neither the leader nor half of the other voters count as dead. If they have every copy of a shard, it does wait for them.
+    // Nodes that reach neither the leader nor half of the other voters count as dead. If they have every copy of a
+    // shard, it does wait for them.
     sim.run_for(VERDICTS)?;
     if sim.view().is_some_and(|view| view.shards.values().all(|shard| shard.primary.is_some())) {
         finish_work(sim)?;

@@ -23,7 +23,7 @@ const COPIES: u8 = 2;
 
 pub fn run_catastrophe(seed: u64, detail: Detail) -> Report {
     let mut setup = Setup::plain(seed, MACHINES);
-    setup.charter.copies = COPIES;
+    setup.cluster_config.copies = COPIES;
     setup.limits.name_fan_out = [1, 2, 4][seed as usize % 3];
     let Workload { library, scripts } = Workload::draw(seed, MACHINES, false);
     let mut simulation = Simulation::new(setup, library, detail);
@@ -41,7 +41,7 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
     let home = if rng.percent(50) { sim.activity().busiest } else { rng.below(MACHINES) };
     let shard = ShardId(home as u32);
     let config = sim.view().expect("the cluster is whole").shards[&shard].clone();
-    let hosts: Vec<_> = config.proven().map(|copy| copy.node.0 as HostId).collect();
+    let hosts: Vec<_> = config.in_sync().map(|copy| copy.node.0 as HostId).collect();
     let how = rng.pick(&[Death::Killed, Death::PowerLost]);
     if rng.percent(50) {
         sim.strike(Fault::Stop { hosts, how, damage: Some(Damage::Emptied), downtime: rng.span_ms(10..=3_000) });

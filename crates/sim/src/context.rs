@@ -28,13 +28,13 @@ pub enum Event {
         driver: DriverId,
         resume: Option<upwell_protocol::CallerId>,
     },
-    /// For one life of a node only.
-    Host(Life, HostEvent),
+    /// For one incarnation of a node only.
+    Host(HostIncarnation, HostEvent),
     Driver(DriverId, DriverEvent),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Life {
+pub struct HostIncarnation {
     pub host: HostId,
     pub number: u32,
 }

@@ -53,7 +53,7 @@ struct Options {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Level {
-    /// Faults, and the lives of nodes and drivers.
+    /// Faults, and the incarnations of nodes and drivers.
     Faults,
     /// Also requests, replies and blobs.
     Sessions,

@@ -76,8 +76,8 @@ pub struct Nemesis {
 impl Kind {
     fn is_survivable(self, setup: &Setup) -> bool {
         use Kind::*;
-        let is_on_disk = setup.charter.durability != Durability::None;
-        let has_copies = setup.charter.copies > 1;
+        let is_on_disk = setup.cluster_config.durability != Durability::None;
+        let has_copies = setup.cluster_config.copies > 1;
         match self {
             CrashWorkers | StallDisk | BreakSession | CutOffDriver | KillDriver | ResetConnections => true,
             // These have runs of their own.
@@ -93,7 +93,7 @@ impl Kind {
     fn destroys_data(self, setup: &Setup) -> bool {
         match self {
             Kind::DamageDisk | Kind::WipeLonePrimary | Kind::DestroyMachine => true,
-            Kind::KillNode | Kind::PowerOffMachine | Kind::Drain => setup.charter.durability == Durability::None,
+            Kind::KillNode | Kind::PowerOffMachine | Kind::Drain => setup.cluster_config.durability == Durability::None,
             _ => false,
         }
     }
@@ -143,7 +143,7 @@ impl Nemesis {
     /// Half of the faults are panics.
     pub fn draw_panics(setup: &Setup) -> Self {
         let mut nemesis = Nemesis::draw(setup);
-        if setup.charter.durability != Durability::None {
+        if setup.cluster_config.durability != Durability::None {
             nemesis.kinds.extend(vec![Kind::Panic; nemesis.kinds.len()]);
         }
         nemesis
@@ -255,7 +255,7 @@ impl Nemesis {
             Kind::KillNode => stop(vec![host], Death::Killed, None),
             Kind::KillSeveral => stop(if self.rng.percent(25) { everyone } else { side }, Death::Killed, None),
             Kind::Drain => {
-                let is_alone = sim.setup.charter.durability == Durability::None || self.rng.percent(70);
+                let is_alone = sim.setup.cluster_config.durability == Durability::None || self.rng.percent(70);
                 Fault::Drain(if is_alone { vec![host] } else { side }, span)
             }
             Kind::PowerOffMachine => stop(machine, Death::PowerLost, None),
@@ -276,7 +276,7 @@ impl Nemesis {
                 let triggers: [fn(&Record, Applying) -> bool; 5] = [
                     |_, _| true,
                     |_, applying| applying == Applying::FirstTime,
-                    |record, _| matches!(record, Record::Letter { .. }),
+                    |record, _| matches!(record, Record::ShardMessage { .. }),
                     |record, _| matches!(record, Record::Finish { .. }),
                     |record, _| matches!(record, Record::Submit { .. }),
                 ];

@@ -39,7 +39,7 @@ pub fn run_panics(seed: u64, trace: impl Into<Trace>) -> Report {
 /// The same, always with `memory` durability, and with many nodes often killed or losing power at once.
 pub fn run_in_memory(seed: u64, trace: impl Into<Trace>) -> Report {
     let mut setup = Setup::draw(seed);
-    setup.charter.durability = Durability::Memory;
+    setup.cluster_config.durability = Durability::Memory;
     run_against(Nemesis::draw_blackouts, setup, trace.into())
 }
 
@@ -70,7 +70,7 @@ fn run_against_any(mut setup: Setup, trace: Trace) -> Report {
         0 | 1 => Nemesis::draw_dense,
         2 => Nemesis::draw_panics,
         3 => {
-            setup.charter.durability = Durability::Memory;
+            setup.cluster_config.durability = Durability::Memory;
             Nemesis::draw_blackouts
         }
         _ => Nemesis::draw,

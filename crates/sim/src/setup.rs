@@ -1,7 +1,7 @@
 //! The cluster that a run starts with, and what things cost in it.
 
 use upwell_node::Limits;
-use upwell_protocol::{Charter, Durability, Duration};
+use upwell_protocol::{ClusterConfig, Durability, Duration};
 
 use crate::rng::Rng;
 
@@ -12,7 +12,7 @@ const MAX_EVENTS_PER_MACHINE: u64 = 200_000;
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub seed: u64,
-    pub charter: Charter,
+    pub cluster_config: ClusterConfig,
     /// The machine of each node. Node 0 founds the cluster.
     pub machines: Vec<usize>,
     /// How many of the last nodes stay off until they are told to join.
@@ -53,7 +53,12 @@ impl Setup {
         let mut micros = |choices: &[u64]| Duration::from_micros(rng.pick(choices));
         Setup {
             seed,
-            charter: Charter { durability: Durability::Disk, copies: 3, retention_s: RETENTION_S, boot: None },
+            cluster_config: ClusterConfig {
+                durability: Durability::Disk,
+                copies: 3,
+                retention_s: RETENTION_S,
+                boot: None,
+            },
             machines: (0..machines).collect(),
             latecomers: 0,
             spot_nodes: 0,
@@ -82,10 +87,10 @@ impl Setup {
             setup.machines.extend((0..rng.within(1..=2)).map(|_| rng.below(machines)));
         }
         if machines == 1 {
-            setup.charter.copies = 1;
-            setup.charter.durability = rng.pick(&[Durability::Disk, Durability::Disk, Durability::None]);
+            setup.cluster_config.copies = 1;
+            setup.cluster_config.durability = rng.pick(&[Durability::Disk, Durability::Disk, Durability::None]);
         } else if rng.percent(12) {
-            setup.charter.durability = Durability::Memory;
+            setup.cluster_config.durability = Durability::Memory;
         }
         setup.latecomers = usize::from(setup.machines.len() > 3 && rng.percent(15));
         setup.cpus_per_node = rng.pick(&[2, 2, 4]);
@@ -98,7 +103,7 @@ impl Setup {
                 window_bytes: 16 * unit_bytes,
                 snapshot_after_bytes: 4 * unit_bytes,
                 segment_bytes: 8 * unit_bytes,
-                open_jobs: unit_bytes / 128,
+                open_work_items: unit_bytes / 128,
                 blocked_tasks: unit_bytes / 512,
                 backlog: setup.limits.backlog,
                 name_fan_out: unit_bytes.div_ceil(512),

@@ -192,12 +192,14 @@ impl Simulation {
         }
     }
 
-    /// The dead nodes that a job is pinned to just now. It waits for an operator to forget them. There are none while a
-    /// shard has no primary, since forgetting must not be what cures that.
+    /// The dead nodes that a work item is pinned to just now. It waits for an operator to forget them. There are none
+    /// while a shard has no primary, since forgetting must not be what cures that.
     pub(crate) fn awaited_in_vain(&self) -> BTreeSet<HostId> {
         let is_led = |view: &View| view.shards.values().all(|shard| shard.lost || shard.primary.is_some());
         let Some(view) = self.view().filter(is_led) else { return BTreeSet::new() };
-        let is_open = |job| self.members().flat_map(|host| &host.process).any(|process| process.has_job(job, &self.cx));
+        let is_open = |work_item| {
+            self.members().flat_map(|host| &host.process).any(|process| process.has_work_item(work_item, &self.cx))
+        };
         let pins = self.cx.oracle.submissions().filter_map(|spec| match spec.demand()?.placement {
             Placement::Node { node, soft: false } if view.living(node).is_none() && is_open(spec.id) => {
                 Some(node.0 as HostId)
@@ -220,7 +222,7 @@ impl Simulation {
             Event::Boot(host) => self.hosts[host].boot(cx),
             Event::Packet(packet) => self.hosts[packet.to].receive(packet, cx),
             Event::Dial { host, driver, resume } => self.hosts[host].answer(driver, resume, cx),
-            Event::Host(life, event) => self.hosts[life.host].handle(life, event, cx),
+            Event::Host(incarnation, event) => self.hosts[incarnation.host].handle(incarnation, event, cx),
             Event::Driver(driver, event) => self.drivers[driver].handle(event, cx),
         }
     }
@@ -354,7 +356,7 @@ impl Simulation {
     pub fn is_whole(&self) -> bool {
         let peers: BTreeSet<Peer> = self.members().flat_map(|host| &host.process).map(|process| process.peer).collect();
         let machines: BTreeSet<usize> = self.members().map(|host| host.machine).collect();
-        let copies = machines.len().min(self.setup.charter.copies.into());
+        let copies = machines.len().min(self.setup.cluster_config.copies.into());
         let is_full = |view: &View| {
             let living = view.members.values().filter(|member| member.alive).map(|member| &member.info.peer);
             let has_copies = |shard: &Arc<ShardConfig>| shard.primary.is_some() && 1 + shard.backups.len() >= copies;
@@ -380,8 +382,8 @@ impl Simulation {
             let nodes = |peers: &[Peer]| peers.iter().map(|peer| peer.node.0).collect::<Vec<_>>();
             let (primary, backups, learners) = (config.primary.as_slice(), &config.backups, &config.learners);
             let (primary, backups, learners) = (nodes(primary), nodes(backups), nodes(learners));
-            let (epoch, last_proven) = (config.epoch, config.last_proven.keys());
-            lines.push(format!("{shard:?} {epoch:?} on {primary:?} {backups:?} {learners:?}, {last_proven:?}"));
+            let (epoch, last_in_sync) = (config.epoch, config.last_in_sync.keys());
+            lines.push(format!("{shard:?} {epoch:?} on {primary:?} {backups:?} {learners:?}, {last_in_sync:?}"));
         }
         lines.iter().fold(String::new(), |mut text, line| {
             write!(text, "\n  {line}").expect("a string has room");

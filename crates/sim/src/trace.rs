@@ -14,7 +14,7 @@ const LINE_LIMIT_BYTES: usize = 420;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Detail {
     Nothing,
-    /// Faults, and the lives of nodes and drivers.
+    /// Faults, and the incarnations of nodes and drivers.
     Faults,
     /// Requests, replies and blobs.
     Sessions,

@@ -1,4 +1,4 @@
-//! The registry of names is lost, and perhaps its heir too, while drivers claim, look up and free a few names.
+//! The registry of names is lost, and perhaps its successor too, while drivers claim, look up and free a few names.
 //!
 //! No driver or actor is near a lost shard, so the oracle still holds names to their promises.
 
@@ -11,7 +11,7 @@ const MACHINES: usize = 8;
 const NAMES: [&str; 3] = ["a", "b", "c"];
 const DRIVERS: usize = 4;
 const MOVES: usize = 40;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 type Outcome = Result<(), Violation>;
 
@@ -35,11 +35,11 @@ fn script(rng: &mut Rng, class: FunctionId, hosts: &[HostId]) -> Function {
 }
 
 fn copies(sim: &Simulation, shard: ShardId) -> Vec<HostId> {
-    sim.view().expect("the cluster is up").shards[&shard].proven().map(|copy| copy.node.0 as HostId).collect()
+    sim.view().expect("the cluster is up").shards[&shard].in_sync().map(|copy| copy.node.0 as HostId).collect()
 }
 
 fn play(sim: &mut Simulation, class: FunctionId, rng: &mut Rng) -> Outcome {
-    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)?;
+    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)?;
     sim.run_for(Duration::from_secs(2))?;
     let view = sim.view().expect("the cluster is whole");
     let victims = view.members.iter().filter(|(_, member)| member.seniority < 2).map(|(node, _)| node.shard());
@@ -56,7 +56,7 @@ fn play(sim: &mut Simulation, class: FunctionId, rng: &mut Rng) -> Outcome {
     sim.accept_loss_sparing_actors();
     for (shard, held) in &victims[..rng.within(1..=2)] {
         sim.run_for(rng.span_ms(10..=1_500))?;
-        sim.require(Promise::Recovery, PATIENCE, |sim| {
+        sim.require(Promise::Recovery, TIMEOUT, |sim| {
             copies(sim, *shard) == *held && sim.statuses().filter(|it| it.view.is_some()).count() == MACHINES
         })?;
         let downtime = rng.span_ms(10..=500);
@@ -64,23 +64,23 @@ fn play(sim: &mut Simulation, class: FunctionId, rng: &mut Rng) -> Outcome {
         // Shards then hear of the loss at different times.
         let noise = Noise { loss_percent: 2, repeat_percent: 2, delay_percent: 30, delay: rng.span_ms(5..=300) };
         sim.strike(Fault::Noise(noise, Duration::from_secs(2)));
-        sim.require(Promise::Recovery, PATIENCE, |sim| sim.view().is_some_and(|view| view.is_lost(*shard)))?;
+        sim.require(Promise::Recovery, TIMEOUT, |sim| sim.view().is_some_and(|view| view.is_lost(*shard)))?;
     }
-    sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
+    sim.require(Promise::Completion, TIMEOUT, |sim| sim.living_drivers().is_empty())?;
     sim.run_for(Duration::from_secs(5))?;
 
     let before = sim.oracle().failures_shown().len();
     run_drivers(sim, rng);
-    sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
+    sim.require(Promise::Completion, TIMEOUT, |sim| sim.living_drivers().is_empty())?;
     assert!(!sim.oracle().failures_shown()[before..].contains(&Failure::Lost), "names cannot be used");
     Ok(())
 }
 
 #[test]
-fn names_keep_their_promises_through_the_loss_of_the_registry_and_of_its_heir() {
+fn names_keep_their_promises_through_the_loss_of_the_registry_and_of_its_successor() {
     for seed in 0..SEEDS {
         let mut setup = Setup::plain(seed, MACHINES);
-        setup.charter.copies = 2;
+        setup.cluster_config.copies = 2;
         setup.limits.name_fan_out = [1, 2, 4][seed as usize % 3];
         let mut library = Library::default();
         let class = library.add(Function::default());

@@ -6,12 +6,12 @@ use upwell_sim::{Death, Detail, Fault, Promise, Rng, Setup, Simulation, Violatio
 
 const SEEDS: u64 = 60;
 const STEADY: usize = 3;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(), Violation> {
     let machines = sim.setup.machines.len();
-    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)?;
-    sim.require(Promise::Recovery, PATIENCE, |sim| sim.view().is_some_and(|view| view.voters.len() == STEADY))?;
+    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)?;
+    sim.require(Promise::Recovery, TIMEOUT, |sim| sim.view().is_some_and(|view| view.voters.len() == STEADY))?;
     sim.run_for(Duration::from_secs(2))?;
     scripts.iter().for_each(|script| _ = sim.start_driver(*script, rng.below(machines)));
     let requests = sim.activity().requests + rng.within(1..=150) as u64;
@@ -21,7 +21,7 @@ fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(
         hosts: (STEADY..machines).collect(),
         how: rng.pick(&[Death::Killed, Death::PowerLost]),
     });
-    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)?;
+    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)?;
     finish_work(sim)
 }
 

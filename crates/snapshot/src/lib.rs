@@ -38,7 +38,7 @@ pub use cut::watch::Tracking;
 pub use cut::{Cut, Cutter, Delta, Figures};
 pub use descriptors::{WatchedWrite, note_watched};
 pub use error::{Declined, Refused};
-pub use image::{Chain, ImageId, Index, Requirements, Spares};
+pub use image::{Chain, ImageId, Index, LibraryCache, Requirements};
 pub use pause::{ON_RESTORE, incarnation, take_turn};
 pub use process::VALUE_OF_ENGINES_TIMERS;
 pub use restore::{Trial, restore, try_restore};

@@ -5,7 +5,7 @@ use upwell_store::tables::{By, MoveReason, Record, StepId, Tables};
 
 const PUTS: usize = 5_000;
 const MOST_PER_RECORD: usize = PUTS / 10;
-const LETTER_BYTES: usize = 1_000;
+const SHARD_MESSAGE_BYTES: usize = 1_000;
 
 const CALLER: CallerId = CallerId { shard: ShardId(0), epoch: Epoch(1), serial: 0 };
 const TASK: TaskId = TaskId { caller: CALLER, position: 0 };
@@ -18,13 +18,13 @@ struct Shard {
 impl Shard {
     fn new(id: u32) -> Self {
         let mut tables = Tables::new(ShardId(id), ShardId(0));
-        tables.limit(1, LETTER_BYTES);
+        tables.limit(1, SHARD_MESSAGE_BYTES);
         Shard { id: ShardId(id), tables }
     }
 
     /// Its task holds each value that it has put, and some of them twice.
     fn with_history() -> Self {
-        let (label, args, needs, refs, deterministic, extras) = Default::default();
+        let (label, args, needs, refs, deterministic, extra_options) = Default::default();
         let kind = Kind::Task(Demand::default());
         let spec = Spec {
             id: TASK,
@@ -37,14 +37,14 @@ impl Shard {
             returns: 1,
             deterministic,
             runs_ahead: false,
-            extras,
+            extra_options,
         };
         let mut shard = Shard::new(0);
         shard.apply(Record::Submit {
-            by: By::Lease { caller: CALLER, number: 1, driver: true, job: None },
+            by: By::Lease { caller: CALLER, number: 1, driver: true, work_item: None },
             spec: spec.into(),
         });
-        let by = By::Step { step: StepId { job: TASK, index: 0 }, slot: None };
+        let by = By::Step { step: StepId { work_item: TASK, index: 0 }, slot: None };
         for put in puts() {
             shard.apply(Record::Put { by, id: put.task, value: Value::done(), program: None, is_arguments: false });
             shard.apply(Record::Hold {
@@ -62,18 +62,18 @@ impl Shard {
         assert!(self.tables.objects().count().abs_diff(before) <= MOST_PER_RECORD);
     }
 
-    /// Delivers at most this many of its letters.
+    /// Delivers at most this many of its shard messages.
     fn deliver(&mut self, to: &mut Shard, most: usize) {
-        let Some(channel) = self.tables.post().channel(to.id) else { return };
+        let Some(channel) = self.tables.shard_outbox().channel(to.id) else { return };
         let parts: Vec<_> = channel.outbox.iter().take(most).cloned().collect();
         let count = channel.acknowledged + parts.len() as u64;
-        parts.into_iter().for_each(|envelope| to.apply(Record::Letter { from: self.id, envelope }));
+        parts.into_iter().for_each(|envelope| to.apply(Record::ShardMessage { from: self.id, envelope }));
         self.apply(Record::Acknowledged { by: to.id, count });
     }
 
-    fn send_task(&mut self, to: &mut Shard, most_letters: usize) {
-        self.apply(Record::Move { job: TASK, to: to.id, reason: MoveReason::Rescue });
-        self.deliver(to, most_letters);
+    fn send_task(&mut self, to: &mut Shard, most_shard_messages: usize) {
+        self.apply(Record::Move { work_item: TASK, to: to.id, reason: MoveReason::Rescue });
+        self.deliver(to, most_shard_messages);
     }
 
     fn settle(&mut self) {
@@ -105,7 +105,7 @@ fn a_task_holds_all_that_it_made_wherever_it_goes_and_nothing_once_it_has_ended(
         [&first, &second, third].map(Shard::puts_held)
     };
     assert_eq!(settle_all(&mut third), [PUTS; 3]);
-    third.apply(Record::Fail { job: TASK, failure: Failure::Lost });
+    third.apply(Record::Fail { work_item: TASK, failure: Failure::Lost });
     assert_eq!(settle_all(&mut third), [0; 3]);
 }
 
@@ -113,7 +113,7 @@ fn a_task_holds_all_that_it_made_wherever_it_goes_and_nothing_once_it_has_ended(
 fn holds_that_were_sent_ahead_of_a_task_that_never_comes_are_given_up() {
     let (mut first, mut second) = (Shard::with_history(), Shard::new(1));
     first.send_task(&mut second, 3);
-    assert!(second.puts_held() > 0 && second.tables.job(TASK).is_none());
+    assert!(second.puts_held() > 0 && second.tables.work_item(TASK).is_none());
     second.apply(Record::Lost(first.id));
     assert_eq!(second.puts_held(), 0);
 }

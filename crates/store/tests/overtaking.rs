@@ -1,11 +1,11 @@
-//! Letters from different shards arrive in any order.
+//! Shard messages from different shards arrive in any order.
 
 use upwell_protocol::*;
 use upwell_store::tables::{By, MoveReason, Record, StepId, Tables};
 
 const CALLER: CallerId = CallerId { shard: ShardId(0), epoch: Epoch(1), serial: 0 };
 const TASK: TaskId = TaskId { caller: CALLER, position: 0 };
-const DRIVER: By = By::Lease { caller: CALLER, number: 1, driver: true, job: None };
+const DRIVER: By = By::Lease { caller: CALLER, number: 1, driver: true, work_item: None };
 
 struct Shards([Tables; 3]);
 
@@ -20,15 +20,18 @@ impl Shards {
 
     fn deliver(&mut self, from: u32, to: u32) {
         self.apply(from, Record::Settle);
-        let Some(channel) = self.0[from as usize].post().channel(ShardId(to)) else { return };
-        let (letters, count) = (channel.outbox.clone(), channel.written());
-        letters.into_iter().for_each(|envelope| self.apply(to, Record::Letter { from: ShardId(from), envelope }));
+        let Some(channel) = self.0[from as usize].shard_outbox().channel(ShardId(to)) else { return };
+        let (shard_messages, count) = (channel.outbox.clone(), channel.written());
+        shard_messages
+            .into_iter()
+            .for_each(|envelope| self.apply(to, Record::ShardMessage { from: ShardId(from), envelope }));
         self.apply(from, Record::Acknowledged { by: ShardId(to), count });
     }
 
     fn submit(&mut self, refs: Vec<ObjectId>, stream: Option<Flow>) {
         let (label, args, needs, deterministic, runs_ahead) = Default::default();
-        let (kind, extras) = (Kind::Task(Demand::default()), Some(Extras { stream, ..Extras::default() }.into()));
+        let (kind, extra_options) =
+            (Kind::Task(Demand::default()), Some(ExtraOptions { stream, ..ExtraOptions::default() }.into()));
         let spec = Spec {
             id: TASK,
             driver: CALLER,
@@ -40,13 +43,13 @@ impl Shards {
             returns: 1,
             deterministic,
             runs_ahead,
-            extras,
+            extra_options,
         };
         self.apply(0, Record::Submit { by: DRIVER, spec: spec.into() });
     }
 
     fn move_task(&mut self, from: u32, to: u32) {
-        self.apply(from, Record::Move { job: TASK, to: ShardId(to), reason: MoveReason::Rescue });
+        self.apply(from, Record::Move { work_item: TASK, to: ShardId(to), reason: MoveReason::Rescue });
         self.deliver(from, to);
     }
 }
@@ -56,12 +59,12 @@ fn a_stream_that_has_diverged_says_so_though_its_failure_overtakes_its_end() {
     let mut shards = Shards::new();
     shards.submit(Vec::new(), Some(Flow::Free));
     shards.move_task(0, 1);
-    let step = StepId { job: TASK, index: 0 };
+    let step = StepId { work_item: TASK, index: 0 };
     for item in [Some(Value::done()), None] {
         let yielded = Yield { index: 0, item, digest: Digest::default(), fingerprint: Fingerprint::default() };
         shards.apply(1, Record::Yield { step, yielded });
     }
-    shards.apply(1, Record::Move { job: TASK, to: ShardId(2), reason: MoveReason::Rescue });
+    shards.apply(1, Record::Move { work_item: TASK, to: ShardId(2), reason: MoveReason::Rescue });
     shards.deliver(1, 2);
     shards.apply(2, Record::Skip { step, failure: Failure::Lost });
     shards.deliver(2, 0);
@@ -78,7 +81,7 @@ fn a_lender_keeps_its_hold_until_the_owner_has_heard_the_borrower() {
         caller,
         number: 1,
         driver: true,
-        job: None,
+        work_item: None,
     });
     let (id, value) = (TaskId { caller: owner, position: 0 }, Value::done());
     let objects = vec![id.result(0)];

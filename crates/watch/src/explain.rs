@@ -1,7 +1,7 @@
 //! Why a task or an actor is waiting, followed to its root, and what has happened to it.
 
 use serde::Serialize;
-use upwell_protocol::watch::{JobReport, Outcome, Query, State};
+use upwell_protocol::watch::{Outcome, Query, State, WorkItemReport};
 use upwell_protocol::{ActorId, NodeId, ObjectId, View};
 
 use crate::line::{Error, Line, Sighting, unix_s};
@@ -22,8 +22,9 @@ pub struct Explanation {
     /// Oldest first, as far as living nodes remember.
     pub story: Vec<Moment>,
     #[serde(skip)]
-    pub job: Option<JobReport>,
-    /// Which has that job.
+    #[serde(rename = "job")]
+    pub work_item: Option<WorkItemReport>,
+    /// Which has that work item.
     #[serde(skip)]
     pub node: Option<NodeId>,
 }
@@ -47,17 +48,24 @@ pub fn resolve(line: &mut Line, id_or_name: &str) -> Result<ObjectId, Error> {
         return Ok(id);
     }
     let sightings = line.ask_all(&Query { actors: u32::MAX, ..Query::default() })?;
-    let name_of = |job: &JobReport| Some(words::actor_name(job.vitals.as_ref()?.name.as_ref()?).to_owned());
-    let jobs = sightings.iter().flat_map(|it| &it.seen.account.jobs);
-    match jobs.filter(|job| name_of(job).as_deref() == Some(id_or_name)).collect::<Vec<_>>()[..] {
-        [job] => Ok(job.id),
-        ref jobs => Err(Error::NoSuchName { name: id_or_name.into(), count: jobs.len() }),
+    let name_of =
+        |work_item: &WorkItemReport| Some(words::actor_name(work_item.vitals.as_ref()?.name.as_ref()?).to_owned());
+    let work_items = sightings.iter().flat_map(|it| &it.seen.account.work_items);
+    match work_items.filter(|work_item| name_of(work_item).as_deref() == Some(id_or_name)).collect::<Vec<_>>()[..] {
+        [work_item] => Ok(work_item.id),
+        ref work_items => Err(Error::NoSuchName { name: id_or_name.into(), count: work_items.len() }),
     }
 }
 
 pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error> {
-    let mut explanation =
-        Explanation { chain: Vec::new(), remark: None, congestion: None, story: Vec::new(), job: None, node: None };
+    let mut explanation = Explanation {
+        chain: Vec::new(),
+        remark: None,
+        congestion: None,
+        story: Vec::new(),
+        work_item: None,
+        node: None,
+    };
     let (mut next, mut seen) = (Some(subject), Vec::new());
     while let Some(id) = next {
         if seen.contains(&id.task) {
@@ -69,47 +77,50 @@ pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error>
         }
         let (spans, incidents) = (MAX_STORY_PER_NODE, MAX_STORY_PER_NODE);
         let sightings = line.ask_all(&Query { about: Some(id), spans, incidents, ..Query::default() })?;
-        let job = sightings.iter().find_map(|it| Some((it.node(), it.seen.account.jobs.first()?)));
+        let work_item = sightings.iter().find_map(|it| Some((it.node(), it.seen.account.work_items.first()?)));
         if seen.is_empty() {
-            (explanation.story, explanation.job) = (story(id, &sightings), job.map(|(_, job)| job.clone()));
-            explanation.node = job.map(|(node, _)| node);
+            (explanation.story, explanation.work_item) =
+                (story(id, &sightings), work_item.map(|(_, work_item)| work_item.clone()));
+            explanation.node = work_item.map(|(node, _)| node);
             let has_ended =
                 |it: &Sighting| it.seen.account.outcome.as_ref().is_some_and(|it| !matches!(it, Outcome::Pending));
             let transfers = sightings.iter().map(|it| (it.node(), &it.seen.account.transfers));
             explanation.congestion =
-                congestion::describe(transfers).filter(|_| job.is_some() || !sightings.iter().any(has_ended));
+                congestion::describe(transfers).filter(|_| work_item.is_some() || !sightings.iter().any(has_ended));
         }
         let view = line.view()?;
-        explanation.chain.push(job.map_or_else(|| absent(id, &sightings, &view), |(node, job)| link(job, node, &view)));
+        explanation.chain.push(
+            work_item.map_or_else(|| absent(id, &sightings, &view), |(node, work_item)| link(work_item, node, &view)),
+        );
         seen.push(id.task);
-        next = job.and_then(|(_, job)| awaited_by(job));
+        next = work_item.and_then(|(_, work_item)| awaited_by(work_item));
     }
     Ok(explanation)
 }
 
-fn awaited_by(job: &JobReport) -> Option<ObjectId> {
-    match job.state {
+fn awaited_by(work_item: &WorkItemReport) -> Option<ObjectId> {
+    match work_item.state {
         State::AwaitingArgument(on) | State::Blocked { on, .. } => Some(on),
         State::Behind(Some(call)) | State::Serving(call) => Some(call.result(0)),
-        State::Behind(None) => job.callee.map(ActorId::object),
+        State::Behind(None) => work_item.callee.map(ActorId::object),
         _ => None,
     }
 }
 
-fn link(job: &JobReport, node: NodeId, view: &View) -> Link {
-    let noun = match (job.id.is_actor(), job.callee) {
+fn link(work_item: &WorkItemReport, node: NodeId, view: &View) -> Link {
+    let noun = match (work_item.id.is_actor(), work_item.callee) {
         (true, _) => "actor",
         (_, Some(_)) => "call",
         _ => "task",
     };
-    let mut text = format!("The {noun} {}, on node {node}, {}.", job.label, words::why(job, view));
-    if let Some(pid) = job.pid {
+    let mut text = format!("The {noun} {}, on node {node}, {}.", work_item.label, words::why(work_item, view));
+    if let Some(pid) = work_item.pid {
         text += &format!(" Its worker has the PID {pid}.");
     }
-    if job.crashes > 0 {
-        text += &format!(" Its worker has died {} time(s).", job.crashes);
+    if work_item.crashes > 0 {
+        text += &format!(" Its worker has died {} time(s).", work_item.crashes);
     }
-    Link { id: job.id.to_string(), state: words::state(&job.state), text }
+    Link { id: work_item.id.to_string(), state: words::state(&work_item.state), text }
 }
 
 fn absent(id: ObjectId, sightings: &[Sighting], view: &View) -> Link {

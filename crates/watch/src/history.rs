@@ -30,7 +30,7 @@ pub struct Event {
     pub kind: &'static str,
     pub text: String,
     pub count: u32,
-    /// It is of a node or a shard, not of a job.
+    /// It is of a node or a shard, not of a work item.
     pub is_major: bool,
     /// It is not a consequence of another.
     pub is_cause: bool,
@@ -110,7 +110,7 @@ impl History {
         }
         self.events.insert(self.events.partition_point(|known| known.at_s <= event.at_s), event);
         if self.events.len() > MAX_EVENTS {
-            // A storm of jobs' events must not push out its cause, nor old causes all that is new.
+            // A storm of work items' events must not push out its cause, nor old causes all that is new.
             let minor = self.events[..MAX_EVENTS / 2].iter().position(|event| !event.is_major);
             self.events.remove(minor.unwrap_or(0));
         }

@@ -17,7 +17,7 @@ pub(crate) const QUICK_BYTES: usize = 32 << 10;
 const BACKLOG: libc::c_int = 4096;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 64;
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Tracebacks and labels come from users' programs, so the page may run nothing but its own files.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
@@ -125,7 +125,7 @@ fn start_conversation(stream: Arc<TcpStream>, answer: Answer) {
 fn configure(listener: &TcpListener) {
     let socket = listener.as_raw_fd();
     let options = [
-        (libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, PATIENCE.as_secs() as libc::c_int),
+        (libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, TIMEOUT.as_secs() as libc::c_int),
         (libc::SOL_SOCKET, libc::SO_SNDBUF, 4 * QUICK_BYTES as libc::c_int),
     ];
     // SAFETY: the socket is open, and each value has the size that is given.
@@ -150,7 +150,7 @@ fn converse(mut stream: &TcpStream, answer: &dyn Fn(Request) -> Response) -> io:
     let (mut buffer, mut filled, began) = (vec![0; MAX_REQUEST_BYTES], 0, Instant::now());
     stream.set_nonblocking(false)?;
     let response = loop {
-        stream.set_read_timeout(Some(PATIENCE.checked_sub(began.elapsed()).ok_or(io::ErrorKind::TimedOut)?))?;
+        stream.set_read_timeout(Some(TIMEOUT.checked_sub(began.elapsed()).ok_or(io::ErrorKind::TimedOut)?))?;
         match stream.read(&mut buffer[filled..])? {
             0 => return Ok(()),
             count => filled += count,
@@ -161,7 +161,7 @@ fn converse(mut stream: &TcpStream, answer: &dyn Fn(Request) -> Response) -> io:
             Err(refusal) => break Response::text(400, refusal),
         }
     };
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     stream.write_all(response.encode().as_bytes())
 }
 

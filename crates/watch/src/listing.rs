@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use upwell_link::Address;
-use upwell_protocol::watch::{JobReport, Observation, Origin, Query, State};
+use upwell_protocol::watch::{Observation, Origin, Query, State, WorkItemReport};
 use upwell_protocol::{CallerId, Duty, Member, NodeId, UNIT, View};
 
 use crate::line::{Error, Line, NODES_PER_S, Sighting};
@@ -33,7 +33,7 @@ pub struct NodeRow {
     pub objects: u64,
     pub blob_bytes: u64,
     pub store_bytes: u64,
-    /// Proven copies of its shard.
+    /// In-sync copies of its shard.
     pub copies: usize,
     /// These three take two answers to know. What workers use beyond `cpus` is in `extra_cores`.
     pub busy_cpus: Option<f64>,
@@ -102,7 +102,7 @@ impl NodeRow {
             cpus: cpu as f64 / UNIT as f64,
             gpus: member.info.resources.gpus() as f64 / UNIT as f64,
             is_spot: member.info.is_spot(),
-            copies: view.shards.get(&node.shard()).map_or(0, |it| it.proven().count()),
+            copies: view.shards.get(&node.shard()).map_or(0, |it| it.in_sync().count()),
             ..NodeRow::default()
         };
         let Some(Observation { account, usage, status, .. }) = seen.filter(|_| member.alive) else { return row };
@@ -128,8 +128,8 @@ impl NodeRow {
 }
 
 impl WorkRow {
-    pub fn new(job: &JobReport, node: NodeId, view: &View) -> Self {
-        let actor = job.vitals.as_ref().map(|vitals| ActorColumns {
+    pub fn new(work_item: &WorkItemReport, node: NodeId, view: &View) -> Self {
+        let actor = work_item.vitals.as_ref().map(|vitals| ActorColumns {
             name: vitals.name.as_deref().map(|key| words::actor_name(key).to_owned()),
             restarts: vitals.restarts,
             checkpoint_age_us: vitals.checkpoint_age_us,
@@ -139,9 +139,9 @@ impl WorkRow {
             restores_from: vitals.restores_from,
         });
         let (id, label, node, driver) =
-            (job.id.to_string(), job.label.clone(), node.to_string(), job.driver.to_string());
-        let (state, why) = (words::state(&job.state), words::why(job, view));
-        WorkRow { id, label, node, driver, state, why, has_savepoint: job.has_savepoint, actor }
+            (work_item.id.to_string(), work_item.label.clone(), node.to_string(), work_item.driver.to_string());
+        let (state, why) = (words::state(&work_item.state), words::why(work_item, view));
+        WorkRow { id, label, node, driver, state, why, has_savepoint: work_item.has_savepoint, actor }
     }
 }
 
@@ -159,8 +159,9 @@ pub fn nodes(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<
 pub fn work(line: &mut Line, only: Option<NodeId>, query: &Query, limit: usize) -> Result<Vec<WorkRow>, Error> {
     let (peers, view) = (line.peers(only)?, line.view()?);
     let sightings = peers.chunks(NODES_PER_S).flat_map(|page| line.ask(page, |_| query.clone()));
-    let rows = sightings
-        .flat_map(|it| Vec::from_iter(it.seen.account.jobs.iter().map(|job| WorkRow::new(job, it.node(), &view))));
+    let rows = sightings.flat_map(|it| {
+        Vec::from_iter(it.seen.account.work_items.iter().map(|work_item| WorkRow::new(work_item, it.node(), &view)))
+    });
     Ok(rows.take(limit).collect())
 }
 
@@ -173,10 +174,13 @@ pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<J
     let program_of = |driver: CallerId| programs.iter().find(|row| row.driver == driver.to_string()).cloned();
     for sighting in &sightings {
         let (account, node) = (&sighting.seen.account, sighting.node());
-        let scripts = account.jobs.iter().filter(|job| job.label == SCRIPT_CLASS).filter_map(|job| match job.state {
-            State::Serving(run) => Some((run.result(0).to_string(), "script", job.driver)),
-            _ => None,
-        });
+        let scripts =
+            account.work_items.iter().filter(|work_item| work_item.label == SCRIPT_CLASS).filter_map(|work_item| {
+                match work_item.state {
+                    State::Serving(run) => Some((run.result(0).to_string(), "script", work_item.driver)),
+                    _ => None,
+                }
+            });
         let drivers = account.drivers.iter().map(|driver| (driver.to_string(), "driver", *driver));
         rows.extend(scripts.chain(drivers).map(|(id, kind, driver)| JobRow {
             id,

@@ -103,7 +103,7 @@ pub(crate) fn render(Observation { status, usage, account, .. }: &Observation) -
     }
     page.one("running", "Tasks and calls that workers have.", account.running);
     page.one("queued", "Jobs in the node's own queue.", account.queued);
-    page.one("jobs", "Tasks and actors in the shards that the node leads.", counts.jobs);
+    page.one("jobs", "Tasks and actors in the shards that the node leads.", counts.work_items);
     page.one("actors", "Actors that have a worker here.", account.actor_count);
     page.one("workers", "Worker processes.", counts.workers);
     page.one("objects", "Objects that the node's shards hold.", counts.objects);

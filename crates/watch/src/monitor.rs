@@ -68,7 +68,8 @@ pub struct Point {
 #[derive(Serialize)]
 pub struct Snapshot {
     pub at_s: f64,
-    pub jobs: Vec<ProgramRow>,
+    #[serde(rename = "jobs")]
+    pub work_items: Vec<ProgramRow>,
     pub prints: Vec<PrintRow>,
     pub points: Vec<Point>,
     pub nodes: Vec<NodeRow>,
@@ -198,19 +199,29 @@ impl Monitor {
     }
 
     fn snapshot(&self, view: &View, nodes: Vec<NodeRow>) -> Snapshot {
-        let jobs = self.nodes.iter().flat_map(|(node, it)| it.latest.account.jobs.iter().map(move |job| (*node, job)));
-        let (mut actors, mut tasks): (Vec<_>, Vec<_>) = jobs.partition(|(_, job)| job.id.is_actor());
-        actors.sort_by_key(|(_, job)| (std::cmp::Reverse(job.vitals.as_ref().map(|it| it.restarts)), job.id));
+        let work_items = self
+            .nodes
+            .iter()
+            .flat_map(|(node, it)| it.latest.account.work_items.iter().map(move |work_item| (*node, work_item)));
+        let (mut actors, mut tasks): (Vec<_>, Vec<_>) = work_items.partition(|(_, work_item)| work_item.id.is_actor());
+        actors.sort_by_key(|(_, work_item)| {
+            (std::cmp::Reverse(work_item.vitals.as_ref().map(|it| it.restarts)), work_item.id)
+        });
         // Those that are waiting come first, and of each caller's the oldest.
-        tasks.sort_by_key(|(_, job)| (matches!(job.state, State::Running { .. }), job.id));
-        let rows =
-            |jobs: Vec<_>| jobs.into_iter().take(ROWS_SHOWN).map(|(node, job)| WorkRow::new(job, node, view)).collect();
+        tasks.sort_by_key(|(_, work_item)| (matches!(work_item.state, State::Running { .. }), work_item.id));
+        let rows = |work_items: Vec<_>| {
+            work_items
+                .into_iter()
+                .take(ROWS_SHOWN)
+                .map(|(node, work_item)| WorkRow::new(work_item, node, view))
+                .collect()
+        };
         let outages = view.shards.keys().filter_map(|shard| Outage::of(view, *shard));
-        let mut jobs = self.programs.rows(self.nodes.values().map(|known| &known.latest.account));
-        jobs.truncate(PROGRAMS_SHOWN);
+        let mut work_items = self.programs.rows(self.nodes.values().map(|known| &known.latest.account));
+        work_items.truncate(PROGRAMS_SHOWN);
         Snapshot {
             at_s: unix_s(),
-            jobs,
+            work_items,
             prints: self.history.prints.clone(),
             points: self.points.iter().cloned().collect(),
             nodes,

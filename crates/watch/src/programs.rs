@@ -1,4 +1,5 @@
-//! Users' jobs, past and present, and how far each of their functions has got. One job is all that one driver started.
+//! Users' jobs, past and present, and how far each of their functions has got. One job is all that one driver
+//! started.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -82,8 +83,9 @@ impl Programs {
             }
         }
         // A driver that did nothing, as that of `upwell wait` does, was no job.
-        let jobs = functions.into_iter().filter(|(_, functions)| !functions.is_empty());
-        let mut rows: Vec<_> = jobs.map(|(driver, it)| self.row(driver, it, connected.contains(&driver))).collect();
+        let work_items = functions.into_iter().filter(|(_, functions)| !functions.is_empty());
+        let mut rows: Vec<_> =
+            work_items.map(|(driver, it)| self.row(driver, it, connected.contains(&driver))).collect();
         let rank = |row: &ProgramRow| (row.state == "ended", -row.started_s.unwrap_or(f64::MAX));
         rows.sort_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("times are numbers"));
         rows

@@ -1,6 +1,6 @@
 //! States and incidents, in plain words.
 
-use upwell_protocol::watch::{Incident, JobReport, State, Subject, What};
+use upwell_protocol::watch::{Incident, State, Subject, What, WorkItemReport};
 use upwell_protocol::{Demand, NodeId, NodeInfo, Placement, View};
 
 /// Its key begins with its namespace.
@@ -39,14 +39,14 @@ pub fn state(state: &State) -> &'static str {
     }
 }
 
-/// Follows the job's name in a sentence.
-pub fn why(job: &JobReport, view: &View) -> String {
-    match &job.state {
+/// Follows the work item's name in a sentence.
+pub fn why(work_item: &WorkItemReport, view: &View) -> String {
+    match &work_item.state {
         State::AwaitingArgument(_) => "is waiting for an argument that has not been computed yet".into(),
         State::FetchingArgument(_) => "is waiting for a large argument to be fetched or rebuilt".into(),
         State::Behind(Some(_)) => "is behind an earlier call to its actor".into(),
         State::Behind(None) => "is waiting for its actor to be ready, or for an earlier call's arguments".into(),
-        State::Queued => job.demand.as_ref().map(|demand| why_queued(demand, view)).unwrap_or_default(),
+        State::Queued => work_item.demand.as_ref().map(|demand| why_queued(demand, view)).unwrap_or_default(),
         State::AwaitingWorker => "has its resources, and is waiting for a worker process to start".into(),
         State::Running { for_us } => format!("has been running for {}", duration(*for_us)),
         State::Blocked { for_us, .. } => format!("began {} ago, and is blocked in a get or a wait", duration(*for_us)),
@@ -58,18 +58,18 @@ pub fn why(job: &JobReport, view: &View) -> String {
     }
 }
 
-fn why_queued(Demand { resources: needs, placement, terms, .. }: &Demand, view: &View) -> String {
-    let suits = terms.filter(view, needs);
+fn why_queued(Demand { resources: needs, placement, constraints, .. }: &Demand, view: &View) -> String {
+    let suits = constraints.filter(view, needs);
 
     let is_large_enough = |info: &&NodeInfo| info.resources.covers(needs);
     match placement {
         Placement::Node { node, soft: false } if view.working(*node).is_none() => {
             format!("may run only on node {node}, which is down")
         }
-        _ if !terms.unfit.is_empty() && !view.living_nodes().filter(is_large_enough).any(&suits) => {
+        _ if !constraints.unfit.is_empty() && !view.living_nodes().filter(is_large_enough).any(&suits) => {
             "cannot be restored from its snapshot on any node. The log of each says what it lacks".into()
         }
-        _ if terms.seat.is_some() => format!("is waiting for {needs} in its placement group"),
+        _ if constraints.bundle_slot.is_some() => format!("is waiting for {needs} in its placement group"),
         _ if !view.living_nodes().any(|info| is_large_enough(&info)) => {
             format!("needs {needs}, which no node has. It waits for such a node to join")
         }
@@ -95,7 +95,7 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
     let subject = match subject {
         Subject::Node(node, _) => format!("Node {node}"),
         Subject::Shard(shard) => format!("Shard {}", shard.home()),
-        Subject::Job(_, label) => label.clone(),
+        Subject::WorkItem(_, label) => label.clone(),
         Subject::Blob(_) => "A lost value".into(),
     };
     let what = match what {
@@ -103,9 +103,11 @@ pub fn incident(Incident { subject, what, .. }: &Incident, on: NodeId) -> String
         What::Died => "died".into(),
         What::Left => "left".into(),
         // A small shard is rebuilt within one turn of the node's loop, during which its clock stands still.
-        What::TakenOver { jobs, took_us: 0 } => format!("was rebuilt on node {on}, with {jobs} task(s) and actor(s)"),
-        What::TakenOver { jobs, took_us } => {
-            format!("was rebuilt on node {on}, with {jobs} task(s) and actor(s), in {}", duration(*took_us))
+        What::TakenOver { work_items, took_us: 0 } => {
+            format!("was rebuilt on node {on}, with {work_items} task(s) and actor(s)")
+        }
+        What::TakenOver { work_items, took_us } => {
+            format!("was rebuilt on node {on}, with {work_items} task(s) and actor(s), in {}", duration(*took_us))
         }
         What::Panicked(message) => format!("met a bug in Upwell on node {on}: {message}"),
         What::CopiesShort => "is short of copies".into(),

@@ -6,7 +6,7 @@ use std::{env, net::SocketAddr, sync::Arc, sync::LazyLock};
 use upwell_node::{Config, Hook, Input, Limits, Node, Output};
 use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{
-    CallerId, Charter, DiskImage, DiskOp, Durability, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
+    CallerId, ClusterConfig, DiskImage, DiskOp, Durability, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
     SessionId, Spec, TaskId, Time, UNIT,
 };
 
@@ -14,7 +14,7 @@ pub const NODES: usize = 2;
 const CPUS: u32 = 2;
 /// Short enough to pass within one input.
 const RETENTION_S: u32 = 4;
-/// Small enough that a few requests cause snapshots, letters in parts and shelved jobs.
+/// Small enough that a few requests cause snapshots, shard messages in parts and encoded work items.
 const UNIT_BYTES: usize = 128;
 /// Nodes that are still talking after this, with no time passing, would go on for ever.
 const MAX_ROUNDS: usize = 1_000;
@@ -51,11 +51,15 @@ pub fn peer(node: usize) -> Peer {
 fn config(node: usize) -> Config {
     let resources = Resources { other: [("GPU".into(), UNIT), ("a".into(), UNIT)].into(), ..Resources::cpus(CPUS) };
     let info = NodeInfo { peer: peer(node), machine: node.to_string(), rack: None, resources, labels: BTreeMap::new() };
-    let limits =
-        Limits { message_bytes: UNIT_BYTES, snapshot_after_bytes: 8 * UNIT_BYTES, open_jobs: 2, ..Limits::default() };
+    let limits = Limits {
+        message_bytes: UNIT_BYTES,
+        snapshot_after_bytes: 8 * UNIT_BYTES,
+        open_work_items: 2,
+        ..Limits::default()
+    };
     Config {
         info,
-        found: (node == 0).then_some(Charter {
+        found: (node == 0).then_some(ClusterConfig {
             durability: Durability::Disk,
             copies: 1,
             retention_s: RETENTION_S,
@@ -126,7 +130,7 @@ impl Cluster {
             }
             Output::Disk(volume, DiskOp::Sync { ticket }) => Input::Synced { volume, ticket },
             Output::Replay(replay) => Input::Replayed(replay.run()),
-            Output::PersistBlob { blob, .. } | Output::MirrorBlob(blob) => Input::BlobPersisted(blob),
+            Output::PersistBlob { blob, .. } | Output::ReplicateBlob(blob) => Input::BlobPersisted(blob),
             Output::StartWorker(variables) => Input::WorkerStarted(self.open_session(node), variables),
             Output::Dismiss(session) if self.clients.remove(&session).is_some() => {
                 Input::Closed { session, for_good: false }
@@ -145,7 +149,7 @@ impl Cluster {
         match reply {
             Reply::Welcome { caller, applied, .. } => (client.caller, client.requests) = (Some(caller), applied),
             Reply::Run(run) => client.steps.push(run.spec),
-            Reply::Bundle(runs) => client.steps.extend(runs.into_iter().map(|run| run.spec)),
+            Reply::DispatchBatch(runs) => client.steps.extend(runs.into_iter().map(|run| run.spec)),
             _ => {}
         }
     }

@@ -1,7 +1,8 @@
-//! Applies well-formed requests and letters to real nodes, whose tables are checked before every record.
+//! Applies well-formed requests and shard messages to real nodes, whose tables are checked before every record.
 //!
-//! No series of requests may cause a panic, there or in any shard that they cause letters to, or in a replay. A made-up
-//! letter may stop shards, or be passed to and fro for ever, but it may not end a node or block its loop.
+//! No series of requests may cause a panic, there or in any shard that they cause shard messages to, or in a replay. A
+//! made-up shard message may stop shards, or be passed to and fro for ever, but it may not end a node or block its
+//! loop.
 
 mod cluster;
 mod draws;
@@ -15,7 +16,7 @@ use std::sync::{Arc, Mutex, Once};
 
 use upwell_node::{Hook, Input};
 use upwell_protocol::watch::Query;
-use upwell_protocol::{Command, Duration, Mail, Message, ShardId, codec};
+use upwell_protocol::{Command, Duration, Message, MessageBatch, ShardId, codec};
 use upwell_store::tables::{Envelope, Record};
 
 use self::cluster::{Cluster, IS_TRACED, NODES, peer};
@@ -24,7 +25,7 @@ use crate::generate::generate;
 
 const PAUSES_MS: [u64; 8] = [1, 1, 1, 20, 20, 300, 1_100, 3_000];
 const RESTART: &str = "a restart that the input asked for";
-/// Ends a letter that is in one part.
+/// Ends a shard message that is in one part.
 const LAST_PART: u8 = 0;
 
 /// What the hook and the input tell each other.
@@ -32,7 +33,7 @@ const LAST_PART: u8 = 0;
 struct Shared {
     /// This shard is to panic at its next record, and so to replay its log.
     restart: Option<ShardId>,
-    /// How many letters each shard has had from each other.
+    /// How many shard messages each shard has had from each other.
     received: BTreeMap<(ShardId, ShardId), u64>,
 }
 
@@ -43,7 +44,7 @@ pub(crate) fn check_requests(input: &[u8]) -> bool {
     has_worked
 }
 
-pub(crate) fn check_letters(input: &[u8]) -> bool {
+pub(crate) fn check_shard_messages(input: &[u8]) -> bool {
     hush_panics(|| play(input, true).1)
 }
 
@@ -73,10 +74,10 @@ fn hook(shared: Arc<Mutex<Shared>>) -> Hook {
             println!("    {:?} {applying:?} {record:?}", tables.shard());
         }
         let mut shared = shared.lock().expect("nothing panics with the lock");
-        for (from, channel) in tables.post().channels() {
+        for (from, channel) in tables.shard_outbox().channels() {
             shared.received.insert((tables.shard(), from), channel.received);
         }
-        if let Record::Letter { from, .. } = record {
+        if let Record::ShardMessage { from, .. } = record {
             *shared.received.entry((tables.shard(), *from)).or_default() += 1;
         }
         if shared.restart.take_if(|shard| *shard == tables.shard()).is_some() {
@@ -87,7 +88,7 @@ fn hook(shared: Arc<Mutex<Shared>>) -> Hook {
 }
 
 /// Returns the cluster as it ends, and whether any worker was given anything to do.
-fn play(input: &[u8], forges_letters: bool) -> (Cluster, bool) {
+fn play(input: &[u8], forges_shard_messages: bool) -> (Cluster, bool) {
     let shared = Arc::new(Mutex::new(Shared::default()));
     let (mut cluster, mut draws) = (Cluster::start(&hook(shared.clone())), Draws::new(input));
     let mut has_worked = draws.below(2) == 1 && scenes::play(&mut cluster, 0, &mut draws).is_some();
@@ -103,7 +104,7 @@ fn play(input: &[u8], forges_letters: bool) -> (Cluster, bool) {
                 drop(cluster.nodes[node].account(cluster.now, &query))
             }
             5 => _ = scenes::play(&mut cluster, node, &mut draws),
-            6..8 if forges_letters => forge_letter(&mut cluster, node, &shared, &mut draws),
+            6..8 if forges_shard_messages => forge_shard_message(&mut cluster, node, &shared, &mut draws),
             8..16 => pause_ms = PAUSES_MS[draws.below(PAUSES_MS.len())],
             _ => requests::send(&mut cluster, &mut draws),
         }
@@ -121,14 +122,16 @@ fn play(input: &[u8], forges_letters: bool) -> (Cluster, bool) {
     (cluster, has_worked)
 }
 
-fn forge_letter(cluster: &mut Cluster, node: usize, shared: &Mutex<Shared>, draws: &mut Draws) {
-    let (Ok(mut mail), Ok(envelope)) = (generate::<Mail>(draws), generate::<Envelope>(draws)) else { return };
+fn forge_shard_message(cluster: &mut Cluster, node: usize, shared: &Mutex<Shared>, draws: &mut Draws) {
+    let (Ok(mut message_batch), Ok(envelope)) = (generate::<MessageBatch>(draws), generate::<Envelope>(draws)) else {
+        return;
+    };
     let from = peer((node + 1) % NODES);
     if !draws.rarely() {
-        (mail.from, mail.to, mail.view) = (from.node.shard(), peer(node).node.shard(), 0);
+        (message_batch.from, message_batch.to, message_batch.view) = (from.node.shard(), peer(node).node.shard(), 0);
         let received = &shared.lock().expect("nothing panics with the lock").received;
-        mail.first = received.get(&(mail.to, mail.from)).copied().unwrap_or(0);
-        mail.letters = vec![[codec::encode(&envelope), vec![LAST_PART]].concat().into()];
+        message_batch.first = received.get(&(message_batch.to, message_batch.from)).copied().unwrap_or(0);
+        message_batch.shard_messages = vec![[codec::encode(&envelope), vec![LAST_PART]].concat().into()];
     }
-    cluster.tell(node, Input::Message { from, message: Message::Mail(mail) });
+    cluster.tell(node, Input::Message { from, message: Message::MessageBatch(message_batch) });
 }

@@ -86,8 +86,8 @@ fn mend_spec(spec: &mut Spec, id: TaskId, draws: &mut Draws) {
         make_plain(spec, id.caller, draws);
     }
     let is_step = matches!(spec.kind, Kind::Task(_) | Kind::Call(_));
-    if let Some(extras) = &mut spec.extras {
-        (extras.is_void, extras.stream) = (false, extras.stream.filter(|_| is_step));
+    if let Some(extra_options) = &mut spec.extra_options {
+        (extra_options.is_void, extra_options.stream) = (false, extra_options.stream.filter(|_| is_step));
     }
     spec.returns = match &spec.kind {
         Kind::Actor(_, options) => options.name.is_some().into(),
@@ -101,9 +101,9 @@ pub fn plain_demand(cpus: u32) -> Demand {
     Demand { resources: Resources::cpus(cpus), max_retries: 1, ..Demand::default() }
 }
 
-/// Declared, and with no wishes, as the fast paths require.
+/// Deterministic, and with no wishes, as the fast paths require.
 fn make_plain(spec: &mut Spec, driver: CallerId, draws: &mut Draws) {
-    (spec.deterministic, spec.extras, spec.driver) = (true, None, driver);
+    (spec.deterministic, spec.extra_options, spec.driver) = (true, None, driver);
     let demand = plain_demand(draws.below(2) as u32);
     let actors: Vec<_> = draws.objects.iter().filter_map(|id| id.as_actor()).collect();
     match &mut spec.kind {

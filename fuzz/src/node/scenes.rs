@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use upwell_node::Input;
 use upwell_protocol::session::{Finish, Op, PutKind, Request};
-use upwell_protocol::{Digest, Duration, Extras, Flow, Kind, SessionId, Spec, TaskId, Value};
+use upwell_protocol::{Digest, Duration, ExtraOptions, Flow, Kind, SessionId, Spec, TaskId, Value};
 
 use super::cluster::Cluster;
 use super::draws::Draws;
@@ -31,18 +31,19 @@ pub fn play(cluster: &mut Cluster, node: usize, draws: &mut Draws) -> Option<()>
         None,
         Op::Put { id, value: Value::inline("code"), digest: Digest::default(), kind: PutKind::Code },
     )?;
-    let task = Spec { kind: Kind::Task(plain_demand(1)), needs: vec![id.result(0)], ..declared()? };
+    let task = Spec { kind: Kind::Task(plain_demand(1)), needs: vec![id.result(0)], ..deterministic()? };
     match kind {
         0 => scene.burst(driver, &task, length),
         1 => {
-            let extras = Extras { stream: Some([Flow::Free, Flow::Paced][length % 2]), ..Extras::default() };
-            scene.submit(driver, None, Spec { extras: Some(extras.into()), ..task }).map(drop)
+            let extra_options =
+                ExtraOptions { stream: Some([Flow::Free, Flow::Paced][length % 2]), ..ExtraOptions::default() };
+            scene.submit(driver, None, Spec { extra_options: Some(extra_options.into()), ..task }).map(drop)
         }
         _ => scene.rollout(driver, task, length),
     }
 }
 
-fn declared() -> Option<Spec> {
+fn deterministic() -> Option<Spec> {
     Some(Spec { deterministic: true, returns: 1, ..generate(&mut Draws::new(&[])).ok()? })
 }
 
@@ -61,7 +62,7 @@ impl Scene<'_, '_> {
         let task = self.submit(driver, None, Spec { refs: vec![actor.object()], ..task })?;
         let worker = self.cluster.worker_of(task)?;
         for _ in 0..steps {
-            let call = self.submit(worker, Some(task), Spec { kind: Kind::Call(actor), ..declared()? })?;
+            let call = self.submit(worker, Some(task), Spec { kind: Kind::Call(actor), ..deterministic()? })?;
             self.send(worker, Some(task), Op::Get(vec![call.result(0)]))?;
             self.finish(call)?;
         }

@@ -78,7 +78,7 @@ fn no_requests_make_a_node_panic() {
 }
 
 #[test]
-fn no_letters_end_a_node() {
+fn no_shard_messages_end_a_node() {
     run_on_noise("letters");
 }
 

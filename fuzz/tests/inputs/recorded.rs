@@ -33,8 +33,11 @@ fn note_input(input: &Input, seeds: &mut Seeds) {
     match input {
         Input::Message { message, .. } => {
             seeds.add("wire", &[&[wire::MESSAGE], &encode(message)]);
-            if let Message::Mail(mail) = message {
-                mail.letters.iter().for_each(|letter| seeds.add("records", &[&[stored::LETTER], letter]));
+            if let Message::MessageBatch(message_batch) = message {
+                message_batch
+                    .shard_messages
+                    .iter()
+                    .for_each(|shard_message| seeds.add("records", &[&[stored::SHARD_MESSAGE], shard_message]));
             }
         }
         Input::Request { request, .. } => {

@@ -8,7 +8,7 @@ use upwell_link::frame;
 use upwell_protocol::watch::{Account, Observation, Usage};
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{
-    BlobId, Command, Counts, Duration, Edition, ObjectId, PartialBlob, Peer, Piece, Status, codec::encode,
+    BlobId, Command, Counts, Duration, Generation, ObjectId, PartialBlob, Peer, Piece, Status, codec::encode,
 };
 
 use crate::Seeds;
@@ -22,7 +22,7 @@ pub fn add(seeds: &mut Seeds) {
     let blob = ObjectId::from_bytes([1; ObjectId::BYTES]).task.blob();
     add_frames(blob, seeds);
     add_handshake(seeds);
-    let of = PartialBlob { download: 7, blob, edition: Edition(3) };
+    let of = PartialBlob { download: 7, blob, generation: Generation(3) };
     for range in [0..0, 1 << 20..2 << 20] {
         let piece = Piece {
             read: 1,

@@ -15,7 +15,7 @@ import sys
 from typing import Any
 
 from upwell._core.process import process
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 
 _PASSING = re.compile(r"0x[0-9a-f]+|\d{4}-\d\d-\d\d_\d\d-\d\d-\d\d")
 """Addresses, and the times that Tune puts in names."""
@@ -33,7 +33,7 @@ def unrepeatable(real: Any) -> Any:
             return real(*args, **keywords)
         finally:
             if process.actor and not process.script and Recorder.is_recording():
-                Noise.note()
+                Nondeterminism.note()
 
     return run
 

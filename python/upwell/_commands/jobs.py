@@ -24,9 +24,9 @@ from upwell.exceptions import RayError, SessionLost
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 _WARNINGS_PERIOD_S = 1.0
-_STOP_PATIENCE_S = 5.0
+_STOP_TIMEOUT_S = 5.0
 """For one round of stopping a whole job. The command then looks at what is left."""
-_NODE_PATIENCE_S = 15.0
+_NODE_TIMEOUT_S = 15.0
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
 
@@ -79,7 +79,7 @@ def _show_last_output(driver: str, follower: Follower) -> None:
         if any(changes.values()):
             read = _on(max(changes, key=changes.__getitem__), script_files.read)
             for index in range(2):
-                follower.finish_with_tail(index, *upwell.get(read.remote(driver, index + 1), timeout=_NODE_PATIENCE_S))
+                follower.finish_with_tail(index, *upwell.get(read.remote(driver, index + 1), timeout=_NODE_TIMEOUT_S))
             return
     print("upwell: no machine that is up has what the script may have printed", file=sys.stderr)
 
@@ -104,7 +104,7 @@ def stop(lines: list[str]) -> int:
             _, node, pid = kind.split(":")
             for number in script.STOP_SIGNALS:
                 _asking = _on(node, _ask_to_stop).remote(int(pid), int(number))
-                if upwell.wait([ref], timeout=_STOP_PATIENCE_S)[0]:
+                if upwell.wait([ref], timeout=_STOP_TIMEOUT_S)[0]:
                     break
         if kind == "actor":
             endings.append(session.kill(ref, False))
@@ -113,7 +113,7 @@ def stop(lines: list[str]) -> int:
             endings += [ref] * (kind == "task")
     session.flush()
     if endings:
-        upwell.wait(endings, num_returns=len(endings), timeout=_STOP_PATIENCE_S if len(work) > 1 else None)
+        upwell.wait(endings, num_returns=len(endings), timeout=_STOP_TIMEOUT_S if len(work) > 1 else None)
     return 0
 
 
@@ -138,7 +138,7 @@ def _on_each_node(function: Callable[..., Any], *args: Any) -> dict[str, Any]:
     """Its results, from those that answer in time."""
     nodes = [node["NodeID"] for node in upwell.nodes() if node["Alive"]]
     asked, results = {_on(node, function).remote(*args): node for node in nodes}, {}
-    ready, late = upwell.wait(list(asked), num_returns=len(asked), timeout=_NODE_PATIENCE_S)
+    ready, late = upwell.wait(list(asked), num_returns=len(asked), timeout=_NODE_TIMEOUT_S)
     for ref in late:
         upwell.cancel(ref)
     for ref in ready:

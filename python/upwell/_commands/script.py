@@ -28,7 +28,7 @@ from upwell._core.high_descriptors import FIRST_OF_ENGINE
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._decorator import remote
-from upwell._native import Leftovers, Performer, Recorder, Spooler
+from upwell._native import Leftovers, Recorder, Spooler, TaskContext
 from upwell.util.placement_group import _libraries_groups, _remove_groups
 
 if TYPE_CHECKING:
@@ -41,7 +41,7 @@ _SIGNALLED = 128
 _REQUESTS_TO_END = signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2
 STOP_SIGNALS = signal.SIGRTMIN + 6, signal.SIGRTMIN + 7
 """The second has a native handler, for a script that never comes back to Python."""
-_BRIEF_LIFE_S = 60
+_BRIEF_LIFETIME_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
 _STORED_AS = "upwell." + "_script"
@@ -134,7 +134,7 @@ class Script:
 
         if (run := thread.run) is None and not Recorder.is_recording():
             return work()
-        performer = Performer(self._session)
+        task_context = TaskContext(self._session)
         if not (past := recall(_OUTSIDE)):
             record(_OUTSIDE, True)
         ending = Request(replayed(_RESULT, lambda: site_of(os.urandom(8)))) if logs_result else None
@@ -144,8 +144,8 @@ class Script:
         upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
 
         def work_for_no_step() -> Any:
-            thread.run, branch = None, Recorder.enter(None)
-            performer.act_for(NO_STEP)
+            thread.run, input_stream = None, Recorder.enter(None)
+            task_context.act_for(NO_STEP)
             try:
                 with self._live_run() as older_groups:
                     if past:
@@ -153,8 +153,8 @@ class Script:
                         _remove_groups(older_groups)
                     return work()
             finally:
-                performer.act_for(run.id if run else None)
-                Recorder.enter(branch)
+                task_context.act_for(run.id if run else None)
+                Recorder.enter(input_stream)
                 thread.run = run
 
         if ending and ending.is_logged:
@@ -189,7 +189,7 @@ class Script:
         It returns only if the script keeps dying.
         """
         with unrecorded():
-            is_brief = time.time() - self._began_at < _BRIEF_LIFE_S
+            is_brief = time.time() - self._began_at < _BRIEF_LIFETIME_S
             has_crashed = any(node["Alive"] and node["NodeID"] == self._began_on for node in upwell.nodes())
         brief_lives = self._brief_lives + has_crashed if is_brief else 0
         if brief_lives < _MAX_BRIEF_LIVES:

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
     from upwell._commands.script import Script
     from upwell._native import ObjectRef, Run, Session
-    from upwell._worker.run.actors import HostedActor
+    from upwell._worker.run.actors import ActorInstance
     from upwell.util._feasibility import Bundle
 
 
@@ -107,8 +107,8 @@ class Program(NamedTuple):
 
     def changed(self, **fields: Any) -> Program:
         job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
-        seat = group and (group.id, group.captures)
-        traits = job, namespace, environment.key, cores, on_divergence, is_pinned, seat, program.mark
+        bundle_slot = group and (group.id, group.captures)
+        traits = job, namespace, environment.key, cores, on_divergence, is_pinned, bundle_slot, program.mark
         return program._replace(token=repr((*traits, program.edition) if program.edition else traits))
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -142,7 +142,7 @@ class Engine:
 
     Recipe = _native.Recipe
     Caller = _native.Caller
-    Performer = _native.Performer
+    TaskContext = _native.TaskContext
 
 
 class Process:
@@ -170,13 +170,14 @@ class Process:
         """Each ends something that the script has made, and that its next `init()` must not find in the way."""
         self.task: tuple[str, str, int | None] | None = None
         """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
-        self.actor: HostedActor | None = None
+        self.actor: ActorInstance | None = None
         self.cuts_tried = 0
         self.stopped_s = 0.0
         """For how long cuts have kept its threads from running."""
         self.end_cuts: Callable[[], None] = lambda: None
         self.begin_turns: Callable[[FrameType], Any] | None = None
-        """If an actor's own code is behind that frame, it takes turns from now on, and this gives the strand."""
+        """If an actor's own code is behind that frame, it takes turns from now on, and this gives the logical
+        thread."""
         self.stray_directory: str | None = None
         """The node's own, in which a worker has stayed since this machine lacks its program's."""
         self.gpu_ids: list[int | str] = []
@@ -210,7 +211,7 @@ def _attach() -> Attachment:
 
 
 class _Forking(threading.local):
-    loans: object = None
+    pins: object = None
     """While the child has this, the arrays that it inherits stay where they are in the node's memory."""
 
 
@@ -220,17 +221,17 @@ _inherited: list[object] = []
 
 def _before_fork() -> None:
     if process.attachment:
-        _forking.loans = process.attachment.session.lend_to_child()
+        _forking.pins = process.attachment.session.lend_to_child()
 
 
 def _after_fork() -> None:
-    _forking.loans = None
+    _forking.pins = None
 
 
 def _forget_parent() -> None:
     if attachment := thread.attachment or process.attachment:
         process.parents = process.address or f"unix:{os.environ.get('UPWELL_SOCKET')}", attachment.program
-    _inherited.append(_forking.loans)
+    _inherited.append(_forking.pins)
     process.forget()
     vars(thread).clear()
 

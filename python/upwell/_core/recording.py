@@ -16,7 +16,7 @@ from types import FunctionType
 from typing import Any, ParamSpec, TypeVar, cast
 
 from upwell._core.process import process, thread
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -37,7 +37,7 @@ def unrecorded(*, saves: bool | None = None) -> _Unrecorded:
 
 
 class _Pause(threading.local):
-    hides_noise = False
+    hides_nondeterminism = False
     """The innermost `unrecorded` is an actor's own."""
 
 
@@ -51,7 +51,7 @@ step_with_unrecorded: bytes | None = None
 def note_unrecorded(step: bytes) -> None:
     global step_with_unrecorded
     step_with_unrecorded = step
-    Noise.note()
+    Nondeterminism.note()
 
 
 class _Unrecorded:
@@ -60,14 +60,18 @@ class _Unrecorded:
     _is_users = False
 
     def __enter__(self) -> None:
-        hides_noise = self._is_users and process.actor is not None and not process.is_script
-        self._before = Recorder.set_paused(True), Noise.set_ignored(not hides_noise), pause.hides_noise
-        pause.hides_noise = hides_noise
+        hides_nondeterminism = self._is_users and process.actor is not None and not process.is_script
+        self._before = (
+            Recorder.set_paused(True),
+            Nondeterminism.set_ignored(not hides_nondeterminism),
+            pause.hides_nondeterminism,
+        )
+        pause.hides_nondeterminism = hides_nondeterminism
 
     def __exit__(self, *_: object) -> None:
-        was_paused, was_ignored, pause.hides_noise = self._before
+        was_paused, was_ignored, pause.hides_nondeterminism = self._before
         Recorder.set_paused(was_paused)
-        Noise.set_ignored(was_ignored)
+        Nondeterminism.set_ignored(was_ignored)
 
     def __call__(self, function: Callable[P, T]) -> Callable[P, T]:
         @functools.wraps(function)
@@ -87,21 +91,21 @@ class _UsersUnrecorded(_Unrecorded):
         self._saves = saves
 
     def __enter__(self) -> None:
-        self._step = branch.step if (branch := Recorder.branch()) else thread.run and thread.run.id
+        self._step = input_stream.step if (input_stream := Recorder.input_stream()) else thread.run and thread.run.id
         Recorder.note_unrecorded()
         if self._step and self._saves is not False:
             note_unrecorded(self._step)
         super().__enter__()
         if self._step and not self._saves:
-            Noise.watch_for_secrets(True)
+            Nondeterminism.watch_for_secrets(True)
 
     def __exit__(self, *_: object) -> None:
         if self._step and not self._saves:
-            Noise.watch_for_secrets(False)
+            Nondeterminism.watch_for_secrets(False)
         if self._saves is not False:
-            Noise.note()
+            Nondeterminism.note()
         super().__exit__()
-        for listener in () if pause.hides_noise else after_pause:
+        for listener in () if pause.hides_nondeterminism else after_pause:
             listener()
 
 
@@ -113,7 +117,7 @@ class Excuse:
 
 def excused(function: Callable[P, T], excuse: int = Excuse.ALL) -> Callable[P, T]:
     """For the engine's own work, and for a stand-in that records all that it does. The net notes none of its calls."""
-    return cast("Callable[P, T]", Noise.excused(function, excuse))
+    return cast("Callable[P, T]", Nondeterminism.excused(function, excuse))
 
 
 def with_excused_methods(cls: type[T]) -> type[T]:

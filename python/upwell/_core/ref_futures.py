@@ -23,14 +23,14 @@ if TYPE_CHECKING:
     import asyncio
     from types import FrameType
 
-    from upwell._native import Branch, Incoming, Session
+    from upwell._native import Incoming, InputStream, Session
 
 T = TypeVar("T")
 
-_IDLE_LIFE_S = 1.0
+_IDLE_LIFETIME_S = 1.0
 _REPLAY_CHECK_S = 0.05
 """How often futures that are held back look whether the replay is over."""
-_BLOCKED_PATIENCE_S, _UNBEGUN_PATIENCE_S = 10.0, 60.0
+_BLOCKED_TIMEOUT_S, _UNBEGUN_TIMEOUT_S = 10.0, 60.0
 """A replay that differs may never ask for the future that came next. The others are held back for so long, while it
 waits for one of them and while it does not."""
 _FUTURE = site_of("future")
@@ -135,11 +135,13 @@ class _Resolver:
             _pending[future] = None
         settle: Callable[[Any], None] = functools.partial(_settle, future, convert, ref)
         # An actor whose calls overlap records the order of its turns instead.
-        if not (process.actor and process.actor.overlap) and (branch := Recorder.start_branch(_FUTURE, False)):
-            future.upwell_rank = branch.id  # type: ignore[attr-defined]
-            sequence = _Sequence.of(branch)
-            sequence.begin(branch.id, future)
-            settle = functools.partial(sequence.arrive, branch.id, settle)
+        if not (process.actor and process.actor.overlap) and (
+            input_stream := Recorder.start_input_stream(_FUTURE, False)
+        ):
+            future.upwell_rank = input_stream.id  # type: ignore[attr-defined]
+            sequence = _Sequence.of(input_stream)
+            sequence.begin(input_stream.id, future)
+            settle = functools.partial(sequence.arrive, input_stream.id, settle)
         self.expect(ref, settle)
         return future
 
@@ -173,7 +175,7 @@ class _Resolver:
 
     def _has_work(self) -> bool:
         with self._changed:
-            if not self._changed.wait_for(lambda: self._open, _IDLE_LIFE_S):
+            if not self._changed.wait_for(lambda: self._open, _IDLE_LIFETIME_S):
                 self._starter = None
             return self._starter is not None
 
@@ -211,8 +213,8 @@ class _Sequence:
 
     _of_steps: ClassVar[weakref.WeakValueDictionary[bytes, _Sequence]] = weakref.WeakValueDictionary()
 
-    def __init__(self, branch: Branch) -> None:
-        self._branch = branch
+    def __init__(self, input_stream: InputStream) -> None:
+        self._input_stream = input_stream
         self._arrived: dict[int, Callable[[], None]] = {}
         self._lock = threading.RLock()
         self._awaited: int | None = None
@@ -224,8 +226,8 @@ class _Sequence:
         """By rank, those that are yet to be completed."""
 
     @classmethod
-    def of(cls, branch: Branch) -> _Sequence:
-        return cls._of_steps.setdefault(branch.step, _Sequence(branch.sibling(_FUTURE)))
+    def of(cls, input_stream: InputStream) -> _Sequence:
+        return cls._of_steps.setdefault(input_stream.step, _Sequence(input_stream.sibling(_FUTURE)))
 
     def begin(self, rank: int, future: Future[Any]) -> None:
         if rank in self._passed_over:
@@ -257,7 +259,7 @@ class _Sequence:
             self._release()
 
     def _next(self) -> int | None:
-        outer = Recorder.enter(self._branch)
+        outer = Recorder.enter(self._input_stream)
         try:
             if self._awaited is None and (past := recall(_FUTURE)):
                 (self._awaited,) = past
@@ -273,14 +275,14 @@ class _Sequence:
         if self._awaited is None or not Recorder.is_replaying():
             return False
         waited_s = self._looks_in_vain * _REPLAY_CHECK_S
-        if self._awaited in self._begun or waited_s < _BLOCKED_PATIENCE_S:
+        if self._awaited in self._begun or waited_s < _BLOCKED_TIMEOUT_S:
             return True
         held: list[Any] = [self._begun[rank] for rank in self._arrived]
         if any(future._waiters or future._condition._waiters for future in held):
             return False
-        if waited_s >= _UNBEGUN_PATIENCE_S:
+        if waited_s >= _UNBEGUN_TIMEOUT_S:
             self._passed_over.add(self._awaited)
-        return waited_s < _UNBEGUN_PATIENCE_S
+        return waited_s < _UNBEGUN_TIMEOUT_S
 
 
 resolvers: dict[Session, _Resolver] = {}

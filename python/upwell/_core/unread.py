@@ -18,7 +18,7 @@ RAISED, READ = "raised", "read"
 CONSTRUCTOR = "constructor"
 """The kind of all constructors' errors, of which a reader learns only that an actor is dead."""
 
-_PATIENCE_S = 5.0
+_TIMEOUT_S = 5.0
 _READ_GAP_S = 1.0
 """A worker that reads errors of one kind says so no more often than this."""
 _MAX_KINDS = 256
@@ -40,9 +40,9 @@ class _Unread:
         if "1" in (os.environ.get("UPWELL_IGNORE_UNHANDLED_ERRORS"), os.environ.get("RAY_IGNORE_UNHANDLED_ERRORS")):
             return
         with self._lock:
-            is_known = kind in self._timers or kind in self._reported or self.was_read(kind, _PATIENCE_S)
+            is_known = kind in self._timers or kind in self._reported or self.was_read(kind, _TIMEOUT_S)
             if not is_known and len(self._timers) + len(self._reported) < _MAX_KINDS:
-                timer = threading.Timer(_PATIENCE_S, self._report, [kind])
+                timer = threading.Timer(_TIMEOUT_S, self._report, [kind])
                 timer.daemon, self._timers[kind] = True, (timer, text)
                 with contextlib.suppress(RuntimeError):  # The interpreter is exiting, and `report_all` follows.
                     timer.start()

@@ -25,7 +25,7 @@ from upwell._worker.checkpoint.image.machines import check_snapshot
 if TYPE_CHECKING:
     from upwell._native import Session
     from upwell._worker.checkpoint.image.cuts import Cuts
-    from upwell._worker.run.actors import HostedActor
+    from upwell._worker.run.actors import ActorInstance
 
 
 class Round(NamedTuple):
@@ -74,7 +74,7 @@ class Probe:
             self._before_call(process.actor, order)
         return order
 
-    def wants_checkpoint(self, actor: HostedActor) -> bool:
+    def wants_checkpoint(self, actor: ActorInstance) -> bool:
         """Of the kind that the actor would have anyway, with the reply of the call that is ending."""
         return any(it.is_checkpointed and it.calls == self._calls for it in self._due(actor.cls.__name__))
 
@@ -96,7 +96,7 @@ class Probe:
             self._seen.add(subject)
             self._write(what, subject, run)
 
-    def _note_actor(self, actor: HostedActor, run: Run) -> None:
+    def _note_actor(self, actor: ActorInstance, run: Run) -> None:
         self._note("spared" if actor.settings.keeps_no_history else "seen", actor.cls.__name__, run)
 
     def _due(self, subject: str) -> tuple[Round, ...]:
@@ -117,7 +117,7 @@ class Probe:
                 self._die(run.label, run, run.id, _claimed(run, results), kills_node)
 
     @unrecorded()
-    def _before_call(self, actor: HostedActor, run: Run) -> None:
+    def _before_call(self, actor: ActorInstance, run: Run) -> None:
         subject = actor.cls.__name__
         if actor.settings.keeps_no_history:
             return
@@ -132,7 +132,7 @@ class Probe:
             self._look_back(actor, run)  # It may have come back from a cut just now.
         self._calls += 1
 
-    def _look_back(self, actor: HostedActor, run: Run) -> None:
+    def _look_back(self, actor: ActorInstance, run: Run) -> None:
         if self._calls == 0 and (before := self._logbook.read(actor.id)) is not None:
             self._logbook.discard(actor.id)
             self._compare(actor.cls.__name__, run, before, _look_into(actor))
@@ -173,7 +173,7 @@ def _claimed(run: Run, results: list[Any]) -> dict[str, Likeness]:
     return {}
 
 
-def _look_into(actor: HostedActor) -> dict[str, Likeness]:
+def _look_into(actor: ActorInstance) -> dict[str, Likeness]:
     """Nothing, if its state may be changing at this moment."""
     threads = [it for it in threading.enumerate() if it is not threading.current_thread()]
     if not actor.overlap and all(it.name.startswith("upwell") or it is threading.main_thread() for it in threads):

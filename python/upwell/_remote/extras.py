@@ -81,7 +81,7 @@ def returns_of(options: Options, generator: bool) -> int:
 
 def for_task(recipe: Recipe, options: Options, generator: bool) -> Recipe:
     manner = _manner(portable(options), generator, options.get("max_retries", DEFAULT_RETRIES))
-    return recipe.with_extras(manner=manner.encode(), is_paced=_is_paced(manner))
+    return recipe.with_extra_options(manner=manner.encode(), is_paced=_is_paced(manner))
 
 
 def for_call(recipe: Recipe, own: Options, actors: Options, generator: bool) -> Recipe:
@@ -89,7 +89,7 @@ def for_call(recipe: Recipe, own: Options, actors: Options, generator: bool) -> 
     manner = _manner(own, generator, (actors | own).get("max_task_retries", 0))
     if manner.group not in actors.get("groups", [DEFAULT_GROUP]):
         raise ValueError(f"The actor has no concurrency group named {manner.group!r}.")
-    return recipe.with_extras(
+    return recipe.with_extra_options(
         manner=manner.encode(),
         is_paced=_is_paced(manner),
         is_concurrent=actors.get("allow_out_of_order_execution", "groups" in actors),
@@ -110,7 +110,7 @@ def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurre
         max_restarts, max_call_retries = None, DEFAULT_RETRIES if max_call_retries is None else max_call_retries
         if max_call_retries == _UNLIMITED:
             max_call_retries = None
-    return recipe.with_extras(
+    return recipe.with_extra_options(
         is_concurrent=concurrency is not None,
         max_restarts=max_restarts,
         max_call_retries=max_call_retries,

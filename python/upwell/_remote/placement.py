@@ -80,7 +80,7 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
         return Placed(unpinned, resources, None)
 
     strategy = _strategy(options, program.group)
-    group, bundle = _seat(strategy, program.group)
+    group, bundle = _bundle_slot(strategy, program.group)
     if group:
         _check_fit(label, resources, group, bundle)
     if node_labels.HEAD_RESOURCE in resources and calling_module().startswith("ray."):
@@ -144,7 +144,7 @@ def _strategy(options: dict[str, Any], current: Membership | None) -> Any:
     return PlacementGroupSchedulingStrategy(group, index, captures)
 
 
-def _seat(strategy: Any, current: Membership | None) -> tuple[Membership | None, int | None]:
+def _bundle_slot(strategy: Any, current: Membership | None) -> tuple[Membership | None, int | None]:
     captor = current if current and current.captures else None
     if not isinstance(strategy, PlacementGroupSchedulingStrategy):
         return (captor if strategy is None else None), None

@@ -1,8 +1,8 @@
-"""The template. Its node starts it with a control socket as stdin, and sends a request for each worker that it wants.
-It is told, by the same socket, of each worker's pipes and of how each ends.
+"""The fork server. Its node starts it with a control socket as stdin, and sends a request for each worker that it
+wants. It is told, by the same socket, of each worker's pipes and of how each ends.
 
 It has no threads and runs no user code, so forking it is safe, and all that it has imported is shared by its workers.
-Workers that need variables of their own are forked by further templates: see `templates`.
+Workers that need variables of their own are forked by further fork servers: see `fork_servers`.
 """
 
 import contextlib
@@ -26,7 +26,7 @@ from upwell._worker.effects.processes import leftovers, segments
 from upwell._worker.run import cores, exits, lineage
 from upwell._worker.run.serving import Worker
 from upwell._worker.run.surroundings import Surroundings
-from upwell._worker.startup.fork_server import REQUEST, VARIABLE, Origin, Templates
+from upwell._worker.startup.fork_server import REQUEST, VARIABLE, ForkServers, Origin
 
 _FORK_RETRY_S = 0.1
 _SIGNAL_CHECK_S = 2.0
@@ -54,8 +54,8 @@ def main() -> None:
     class_ids.make_ids_repeatable()
     preload()
     # Listing the modules writes to the page of each one's name, which a worker would have to copy.
-    template, surroundings = os.getpid(), Surroundings()
-    others = None if starter else Templates(variables, reports)
+    server_pid, surroundings = os.getpid(), Surroundings()
+    others = None if starter else ForkServers(variables, reports)
     signal.signal(signal.SIGCHLD, lambda *_: _report_ends(reports))
     _report_ends(reports)
     if starter:
@@ -74,7 +74,7 @@ def main() -> None:
                     with contextlib.suppress(OSError):
                         os.chdir(directory)
                 surroundings.origin = origin
-                _become_worker(socket, reports, (node, template), surroundings)
+                _become_worker(socket, reports, (node, server_pid), surroundings)
     if starter:  # Its workers would die with it.
         with contextlib.suppress(ChildProcessError):
             while True:
@@ -85,7 +85,7 @@ def main() -> None:
 
 
 def _await_requests(
-    control: int, others: Templates | None, surroundings: Surroundings, variables: dict[str, str]
+    control: int, others: ForkServers | None, surroundings: Surroundings, variables: dict[str, str]
 ) -> list[int] | None:
     """None once no more will come."""
     watched = [control, *(each.fileno() for each in (others.sockets() if others else []))]
@@ -167,10 +167,10 @@ def _fork(reports: int) -> int:
 
 
 def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surroundings: Surroundings) -> NoReturn:
-    node, template = ancestors
+    node, server_pid = ancestors
     try:
         _native.die_with_parent()
-        if os.getppid() == template:  # Or else it died too early for that to notice.
+        if os.getppid() == server_pid:  # Or else it died too early for that to notice.
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGPWR, signal.SIG_DFL)
             leftovers.begin_worker()
@@ -183,7 +183,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
                 sys.breakpointhook = _refuse_breakpoint
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
-            _native.Noise.await_tracer()
+            _native.Nondeterminism.await_tracer()
             nondeterminism.begin()
             worker.serve()
     except Exception as error:

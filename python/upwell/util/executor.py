@@ -21,7 +21,7 @@ from upwell._decorator import remote
 from upwell._native import Recorder
 
 if TYPE_CHECKING:
-    from upwell._native import Branch, ObjectRef
+    from upwell._native import InputStream, ObjectRef
 
 T = TypeVar("T")
 
@@ -36,7 +36,7 @@ class _Call(NamedTuple):
     function: Callable[..., Any]
     args: tuple[Any, ...]
     kwargs: dict[str, Any]
-    branch: Branch | None
+    input_stream: InputStream | None
     """Its own, so that a replay finds it whichever thread made it, and when."""
 
 
@@ -72,16 +72,18 @@ class Executor(concurrent.futures.Executor):
         self._is_shut = False
 
     def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
-        strand = None
+        logical_thread = None
         if process.actor and process.actor.overlap and process.begin_turns:
-            strand = process.begin_turns(sys._getframe(1))  # It takes turns already, so their order is recorded.
-        call = _Call(Future(), fn, args, kwargs, None if strand else self._start_branch())
-        if strand:
-            vars(call.future)["_upwell_hash"] = strand.next_hash()
-        with _within(call.branch):
-            (was_made,) = (call.branch and recall(_WAS_MADE)) or (None,)
-        if call.branch and was_made is None:
-            call.future.add_done_callback(functools.partial(_note_cancellation, call.branch))
+            logical_thread = process.begin_turns(
+                sys._getframe(1)
+            )  # It takes turns already, so their order is recorded.
+        call = _Call(Future(), fn, args, kwargs, None if logical_thread else self._start_input_stream())
+        if logical_thread:
+            vars(call.future)["_upwell_hash"] = logical_thread.next_hash()
+        with _within(call.input_stream):
+            (was_made,) = (call.input_stream and recall(_WAS_MADE)) or (None,)
+        if call.input_stream and was_made is None:
+            call.future.add_done_callback(functools.partial(_note_cancellation, call.input_stream))
         with self._changed:
             if self._is_shut:
                 raise RuntimeError("cannot schedule new futures after shutdown")
@@ -125,16 +127,16 @@ class Executor(concurrent.futures.Executor):
             with self._changed:
                 self._changed.wait_for(lambda: not self._running)
 
-    def _start_branch(self) -> Branch | None:
-        return None if process.actor and process.actor.overlap else Recorder.start_branch(_CALL, False)
+    def _start_input_stream(self) -> InputStream | None:
+        return None if process.actor and process.actor.overlap else Recorder.start_input_stream(_CALL, False)
 
     def _fill_place(self, call: _Call | None, *, is_new: bool = True) -> None:
         while call:
-            future, function, args, kwargs, branch = call
+            future, function, args, kwargs, input_stream = call
             if future.set_running_or_notify_cancel():
                 try:
-                    with _within(branch):
-                        if branch and is_new:
+                    with _within(input_stream):
+                        if input_stream and is_new:
                             record(_WAS_MADE, True)
                         ref: ObjectRef[Any] = self._task_named(name_of(function)).remote(function, *args, **kwargs)
                     return self._watch(ref, future)
@@ -162,17 +164,17 @@ class Executor(concurrent.futures.Executor):
 
 
 @contextlib.contextmanager
-def _within(branch: Branch | None) -> Iterator[None]:
-    outer = Recorder.enter(branch or Recorder.branch())
+def _within(input_stream: InputStream | None) -> Iterator[None]:
+    outer = Recorder.enter(input_stream or Recorder.input_stream())
     try:
         yield
     finally:
         Recorder.enter(outer)
 
 
-def _note_cancellation(branch: Branch, future: Future[Any]) -> None:
+def _note_cancellation(input_stream: InputStream, future: Future[Any]) -> None:
     if future.cancelled():
-        with _within(branch):
+        with _within(input_stream):
             record(_WAS_MADE, False)
 
 

@@ -55,20 +55,20 @@ class Queue:
     # A call that waits in the actor may outlive its caller. So it only waits, and another call then puts or takes.
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         """Waits for room, for at most `timeout` seconds or not at all, and then raises `Full`."""
-        timeout, deadline = _patience(block, timeout), None
+        timeout, deadline = _max_wait(block, timeout), None
         while not get(self.actor.offer.remote(item)):
             if timeout == 0 or not (deadline := get(self.actor.await_room.remote(timeout, deadline))):
                 raise Full
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
-        timeout, deadline = _patience(block, timeout), None
+        timeout, deadline = _max_wait(block, timeout), None
         while not await self.actor.offer.remote(item):
             if timeout == 0 or not (deadline := await _or_cancel(self.actor.await_room.remote(timeout, deadline))):
                 raise Full
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
         """Waits for an item, for at most `timeout` seconds or not at all, and then raises `Empty`."""
-        timeout, deadline = _patience(block, timeout), None
+        timeout, deadline = _max_wait(block, timeout), None
         while True:
             with self._taking() as taking:
                 if taken := get(taking):
@@ -77,7 +77,7 @@ class Queue:
                 raise Empty
 
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
-        timeout, deadline = _patience(block, timeout), None
+        timeout, deadline = _max_wait(block, timeout), None
         while True:
             with self._taking() as taking:
                 if taken := await taking:
@@ -123,7 +123,7 @@ class Queue:
             kill(actor)
 
 
-def _patience(block: bool, timeout: float | None) -> float | None:
+def _max_wait(block: bool, timeout: float | None) -> float | None:
     if block and timeout is not None and timeout < 0:
         raise ValueError("'timeout' must be a non-negative number")
     return timeout if block else 0

@@ -12,7 +12,7 @@ use std::{thread, time::Duration};
 
 use serde_json::json;
 use upwell_link::private;
-use upwell_protocol::watch::{JobReport, Query, State};
+use upwell_protocol::watch::{Query, State, WorkItemReport};
 use upwell_protocol::{CallerId, ObjectId};
 use upwell_watch::listing::{SCRIPT_CLASS, SCRIPT_METHOD};
 use upwell_watch::{Line, NODES_PER_S, Site, words};
@@ -150,7 +150,7 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         Stoppable::Program(driver) => return Err(Error::NothingToStop(format!("No node has work of {driver}."))),
     };
     let explanation = upwell_watch::explain(&mut line, *job)?;
-    let found = match explanation.job {
+    let found = match explanation.work_item {
         Some(found) => Some(found),
         None => successor_of(&mut line, *job)?,
     };
@@ -165,7 +165,7 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         return Err(Error::NothingToStop(explanation.chain[0].text.clone()));
     };
     let host = found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?;
-    let (kind, id) = match host.and_then(|it| it.job.zip(it.node)) {
+    let (kind, id) = match host.and_then(|it| it.work_item.zip(it.node)) {
         Some((host, node)) if host.label == SCRIPT_CLASS => {
             let script = |pid| format!("script:{node}:{pid}");
             let kind = host.pid.or(found.pid).map_or("call".into(), script);
@@ -186,15 +186,15 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
 }
 
 /// The call of a job's script that has been started afresh. A job's ID begins with its driver's.
-fn successor_of(line: &mut Line, job: ObjectId) -> Result<Option<JobReport>, Error> {
+fn successor_of(line: &mut Line, job: ObjectId) -> Result<Option<WorkItemReport>, Error> {
     let (peers, query) =
         (line.peers(None)?, Query { driver: Some(job.task.caller), actors: u32::MAX, ..Query::default() });
-    let mut actors = line.ask(&peers, |_| query.clone()).into_iter().flat_map(|it| it.seen.account.jobs);
+    let mut actors = line.ask(&peers, |_| query.clone()).into_iter().flat_map(|it| it.seen.account.work_items);
     let call = actors.find_map(|actor| match actor.state {
         State::Serving(call) if actor.label == SCRIPT_CLASS => Some(call.result(0)),
         _ => None,
     });
-    Ok(call.map(|call| upwell_watch::explain(line, call)).transpose()?.and_then(|it| it.job))
+    Ok(call.map(|call| upwell_watch::explain(line, call)).transpose()?.and_then(|it| it.work_item))
 }
 
 /// Those that the driver's program has run or is to run, as far as living nodes remember.
@@ -210,7 +210,7 @@ fn functions_of(line: &mut Line, driver: CallerId) -> Result<Vec<String>, Error>
         let account = sighting.seen.account;
         let programs = account.programs.into_iter().filter(|program| program.driver == driver);
         names.extend(programs.flat_map(|program| program.functions).map(|(name, _)| name));
-        names.extend(account.jobs.into_iter().map(|job| job.label));
+        names.extend(account.work_items.into_iter().map(|job| job.label));
     }
     Ok(names)
 }
@@ -227,7 +227,7 @@ fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Pyt
         // Only after looking, so that the first round can tell whether there was anything.
         let is_complete =
             line.command(&peers, upwell_protocol::Command::Stop(driver)) && sightings.len() == peers.len();
-        let jobs = sightings.into_iter().flat_map(|sighting| sighting.seen.account.jobs);
+        let jobs = sightings.into_iter().flat_map(|sighting| sighting.seen.account.work_items);
         let work: Vec<_> = jobs
             .filter(|job| job.callee.is_none() && !matches!(job.state, State::Dead(_)))
             .map(|job| (if job.id.is_actor() { "actor" } else { "task" }, job.id))

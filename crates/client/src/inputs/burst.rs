@@ -1,15 +1,16 @@
-//! Lets a thread add native readings of a clock to its tape without the session's lock. MuJoCo makes 140 in a step.
+//! Lets a thread add native readings of a clock to its input log without the session's lock. MuJoCo makes 140 in a
+//! step.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use super::input_log::Site;
 use super::pace::Pace;
 use super::stint;
-use super::tape::Site;
 
-/// So much is kept here at most, which the tape's own limit then sees.
+/// So much is kept here at most, which the input log's own limit then sees.
 const MAX_TRUE_READINGS: usize = 1 << 16;
 
 thread_local! {
@@ -17,7 +18,7 @@ thread_local! {
     static CURRENT: RefCell<Option<(u64, Site, Burst)>> = const { RefCell::new(None) };
 }
 
-/// Readings that follow on from the end of one track. The tape closes it before anything looks at that.
+/// Readings that follow on from the end of one track. The input log closes it before anything looks at that.
 #[derive(Clone)]
 pub struct Burst(Arc<Mutex<Readings>>);
 

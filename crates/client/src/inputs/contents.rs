@@ -1,7 +1,8 @@
-//! The large inputs of a step, such as the contents of files. They go to the object store, and the tape names them.
+//! The large inputs of a step, such as the contents of files. They go to the object store, and the input log names
+//! them.
 //!
 //! So they can spill to disk, and a step that moves carries none of them. The step holds them until it ends or has a
-//! savepoint. Like the tape, they stay in the worker until an output depends on them.
+//! savepoint. Like the input log, they stay in the worker until an output depends on them.
 
 use bytes::Bytes;
 use upwell_protocol::session::{Op, PutKind};

@@ -5,29 +5,29 @@
 
 mod burst;
 mod contents;
+mod input_log;
 mod pace;
 mod recorder;
 pub mod stint;
-mod tape;
 mod timeline;
 mod track;
 
 use std::time::Instant;
 
 use bytes::Bytes;
-use upwell_protocol::session::{Branch, Op};
+use upwell_protocol::session::{InputStream, Op};
 use upwell_protocol::{Fingerprint, Map, TaskId, codec};
 use upwell_session::{RecordedInputs, Staged};
 
 use self::contents::Contents;
-pub use self::recorder::{OwnTape, Recorder, Usage};
-pub use self::tape::Site;
-use self::tape::{Cursor, Key, Tape};
+pub use self::input_log::Site;
+use self::input_log::{Cursor, InputLog, Key};
+pub use self::recorder::{OwnInputLog, Recorder, Usage};
 pub use self::timeline::Clock;
 
 /// All that recorded inputs are encoded as, for the test that pins the formats.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub struct InputFormats(tape::Chunk, timeline::Anchor, track::Run, Place);
+pub struct InputFormats(input_log::Chunk, timeline::Anchor, track::Run, Place);
 
 #[derive(Default)]
 pub struct Inputs {
@@ -39,7 +39,7 @@ pub struct Inputs {
     is_actor: bool,
     is_concurrent: bool,
     /// Its steps take turns with other threads or coroutines.
-    pub has_strands: bool,
+    pub has_logical_threads: bool,
     /// The last savepoint was taken because its step cannot be replayed.
     pub is_capture_unrepeatable: bool,
     /// The replay of one of its steps has differed, and it has gone on regardless.
@@ -50,7 +50,7 @@ pub struct Inputs {
 
 #[derive(Default)]
 struct StepInputs {
-    tape: Tape,
+    input_log: InputLog,
     contents: Contents,
     /// How much of what it did before it has yet to do again.
     has_history: bool,
@@ -60,11 +60,11 @@ struct StepInputs {
     has_diverged: bool,
     is_listed: bool,
     sees_marker: bool,
-    /// By all its branches, since it first read any input.
+    /// By all its input streams, since it first read any input.
     all_outputs: u64,
     /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
     outputs: Option<u64>,
-    /// For each place, how many branches have been started there, or objects numbered.
+    /// For each place, how many input streams have been started there, or objects numbered.
     started: Map<Key, u64>,
     /// For each global generator, how many outputs had been made when its seed was last seen to.
     seeded_at: Map<Key, u64>,
@@ -99,7 +99,7 @@ impl RecordedInputs for Inputs {
         items: Vec<(u32, Fingerprint)>,
     ) {
         let inputs = self.steps.entry(step).or_default();
-        inputs.tape.add_past(past);
+        inputs.input_log.add_past(past);
         inputs.saved_items.extend(items);
         (inputs.has_history, inputs.yielded) = (has_history, yielded);
         inputs.outputs = (!self.is_concurrent).then_some(inputs.outputs.unwrap_or(0));
@@ -120,9 +120,14 @@ impl RecordedInputs for Inputs {
         (self.has_diverged, self.has_just_diverged) = (true, true);
     }
 
-    fn take_ahead_of(&mut self, within: Option<TaskId>, branch: impl Fn() -> Branch, op: &Op) -> Vec<(TaskId, Bytes)> {
+    fn take_ahead_of(
+        &mut self,
+        within: Option<TaskId>,
+        input_stream: impl Fn() -> InputStream,
+        op: &Op,
+    ) -> Vec<(TaskId, Bytes)> {
         // The history behind a savepoint may yet be replayed.
-        let is_parting = matches!(op, Op::AcceptDormancy(_));
+        let is_parting = matches!(op, Op::AcceptEviction(_));
         if self.steps.is_empty()
             || !(op.is_output() || is_parting || (matches!(op, Op::BeginCheckpoint) && !self.is_capture_unrepeatable))
         {
@@ -143,9 +148,9 @@ impl RecordedInputs for Inputs {
         if let Some(inputs) = within.filter(|_| op.is_output()).and_then(|step| self.steps.get_mut(&step)) {
             inputs.all_outputs += 1;
         }
-        // Other branches race with the main one, so a count of theirs would mark no fixed point.
+        // Other input streams race with the main one, so a count of theirs would mark no fixed point.
         if let Some(outputs) = within
-            .filter(|_| op.is_output() && branch() == Branch::MAIN)
+            .filter(|_| op.is_output() && input_stream() == InputStream::MAIN)
             .and_then(|step| self.steps.get_mut(&step)?.outputs.as_mut())
         {
             *outputs += 1;
@@ -158,7 +163,7 @@ impl RecordedInputs for Inputs {
         {
             let inputs = self.steps.get_mut(&step).expect("a step is listed only until it is forgotten");
             inputs.is_listed = false;
-            pieces.extend(inputs.tape.take_pieces().into_iter().map(|piece| (step, piece)));
+            pieces.extend(inputs.input_log.take_pieces().into_iter().map(|piece| (step, piece)));
         }
         pieces
     }
@@ -188,7 +193,7 @@ impl Inputs {
     }
 
     pub(crate) fn with_news(&self, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
-        self.changed.iter().copied().filter(move |step| self.steps[step].tape.has_news(with_native_clocks))
+        self.changed.iter().copied().filter(move |step| self.steps[step].input_log.has_news(with_native_clocks))
     }
 
     pub fn take_saved_items(&mut self, step: TaskId) -> Vec<(u32, Fingerprint)> {
@@ -200,7 +205,7 @@ impl Inputs {
         let inputs = self.open(step);
         let listed = |counts: &Map<Key, u64>| counts.iter().map(|(key, count)| (*key, *count)).collect();
         let (outputs, started, seeded_at) = (inputs.outputs, listed(&inputs.started), listed(&inputs.seeded_at));
-        let cursor = (!inputs.is_behind()).then(|| inputs.tape.cursor())?;
+        let cursor = (!inputs.is_behind()).then(|| inputs.input_log.cursor())?;
         inputs.contents.handle_savepoint();
         Some(codec::encode(&Place { cursor, outputs, started, seeded_at }))
     }
@@ -209,28 +214,29 @@ impl Inputs {
     pub fn resume_at(&mut self, step: TaskId, place: &[u8]) -> Result<(), codec::Malformed> {
         let Place { cursor, outputs, started, seeded_at } = codec::decode(place)?;
         let (started, seeded_at) = (started.into_iter().collect(), seeded_at.into_iter().collect());
-        self.steps.insert(step, StepInputs { tape: cursor.into(), outputs, started, seeded_at, ..Default::default() });
+        self.steps
+            .insert(step, StepInputs { input_log: cursor.into(), outputs, started, seeded_at, ..Default::default() });
         Ok(())
     }
 
-    /// What is left on the tape of a step that has caught up is stale, unless a file was changed by it. And overlapping
-    /// calls have shown each other their inputs, with or without an output of their own.
+    /// What is left in the input log of a step that has caught up is stale, unless a file was changed by it. And
+    /// overlapping calls have shown each other their inputs, with or without an output of their own.
     fn advance(&mut self, step: TaskId, change: impl FnOnce(&mut StepInputs)) {
         let Some(inputs) = self.steps.get_mut(&step) else { return };
         let was_behind = inputs.is_behind();
         change(inputs);
         let has_caught_up = was_behind && !inputs.is_behind() && !inputs.has_diverged;
-        if has_caught_up && !self.is_concurrent && !self.has_strands {
-            let tape = &mut self.open(step).tape;
-            if !tape.has_save_ahead() {
-                tape.discard_past();
+        if has_caught_up && !self.is_concurrent && !self.has_logical_threads {
+            let input_log = &mut self.open(step).input_log;
+            if !input_log.has_save_ahead() {
+                input_log.discard_past();
             }
         }
     }
 
     fn open(&mut self, step: TaskId) -> &mut StepInputs {
         let inputs = self.steps.entry(step).or_default();
-        inputs.tape.decode();
+        inputs.input_log.decode();
         if !std::mem::replace(&mut inputs.is_listed, true) {
             self.changed.push(step);
         }

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use upwell_protocol::session::{Branch, Op, PutKind};
+use upwell_protocol::session::{InputStream, Op, PutKind};
 use upwell_protocol::{ObjectId, TaskId, codec};
 use upwell_session::{Confirmation, Context, Made, Urgency};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::burst::Burst;
-use super::tape::{Key, Site, Tape};
+use super::input_log::{InputLog, Key, Site};
 use super::timeline::{Anchor, Clock};
 use super::track::Track;
 use super::{StepInputs, stint};
@@ -22,55 +22,57 @@ use crate::{Error, Host, Outgoing, Session};
 
 /// A look costs a few microseconds, so calls that follow each other more quickly than this share one.
 const LOOK_GAP: Duration = Duration::from_micros(200);
-/// Small files are only summarised once this much of a tape is unlogged, which leaves room for what must be recorded.
-const MAX_TAPED_BYTES: usize = 32 << 20;
-/// A thread of no step has nothing to hold an object by, so all of its inputs are on its tape.
+/// Small files are only summarised once this much of an input log is unlogged, which leaves room for what must be
+/// recorded.
+const MAX_LOGGED_BYTES: usize = 32 << 20;
+/// A thread of no step has nothing to hold an object by, so all of its inputs are in its input log.
 const MAX_OWN_INPUT_BYTES: usize = 1 << 20;
 
-/// Stands for the tape, the branch and the site of the latest reading of a clock. An estimate lags, and so would be earlier
-/// than what another thread, coroutine or call has been shown meanwhile.
+/// Stands for the input log, the input stream and the site of the latest reading of a clock. An estimate lags, and so
+/// would be earlier than what another thread, coroutine or call has been shown meanwhile.
 static LATEST_READER: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static IS_PAUSED: Cell<bool> = const { Cell::new(false) };
-    static OWN_TAPE: RefCell<Option<OwnTape>> = const { RefCell::new(None) };
+    static OWN_INPUT_LOG: RefCell<Option<OwnInputLog>> = const { RefCell::new(None) };
 }
 
 /// The inputs of an actor's thread that belongs to no step. Whoever logs that thread's work logs these with it.
 #[derive(Clone, Default)]
-pub struct OwnTape(Arc<Mutex<StepInputs>>);
+pub struct OwnInputLog(Arc<Mutex<StepInputs>>);
 
-impl OwnTape {
-    /// `past` is all that was taken from earlier attempts' tapes, in order.
+impl OwnInputLog {
+    /// `past` is all that was taken from earlier attempts' input logs, in order.
     pub fn new(past: &[u8]) -> Self {
         let mut inputs = StepInputs::default();
-        inputs.tape.add_past(past);
-        inputs.tape.decode();
-        OwnTape(Arc::new(Mutex::new(inputs)))
+        inputs.input_log.add_past(past);
+        inputs.input_log.decode();
+        OwnInputLog(Arc::new(Mutex::new(inputs)))
     }
 
     pub fn take(&self) -> Vec<u8> {
-        self.0.lock().tape.take_pieces().concat()
+        self.0.lock().input_log.take_pieces().concat()
     }
 
     pub fn discard_past(&self) {
-        self.0.lock().tape.discard_past();
+        self.0.lock().input_log.discard_past();
     }
 
-    /// Has the calling thread read and write this tape, whatever step it acts for. Returns the one that it had.
-    pub fn mount(tape: Option<OwnTape>) -> Option<OwnTape> {
+    /// Has the calling thread read and write this input log, whatever step it acts for. Returns the one that it had.
+    pub fn mount(input_log: Option<OwnInputLog>) -> Option<OwnInputLog> {
         stint::end();
-        OWN_TAPE.replace(tape)
+        OWN_INPUT_LOG.replace(input_log)
     }
 
     pub fn is_mounted() -> bool {
-        OWN_TAPE.with_borrow(Option::is_some)
+        OWN_INPUT_LOG.with_borrow(Option::is_some)
     }
 }
 
-/// Each call is for the step and the branch of the calling thread. If it has none, nothing is recalled or recorded.
+/// Each call is for the step and the input stream of the calling thread. If it has none, nothing is recalled or
+/// recorded.
 ///
-/// A worker's child has no session, and may have a tape of its own.
+/// A worker's child has no session, and may have an input log of its own.
 #[derive(Clone, Copy)]
 pub struct Recorder<'a>(pub Option<&'a Session>);
 
@@ -84,11 +86,11 @@ pub struct Usage {
 
 impl<'a> Recorder<'a> {
     fn state(self) -> Option<Locked<'a>> {
-        self.0?.author.exchange.lock().ok()
+        self.0?.submitter.exchange.lock().ok()
     }
 
     fn context(self) -> Context {
-        self.0.map(|session| session.author.contexts.get()).unwrap_or_default()
+        self.0.map(|session| session.submitter.contexts.get()).unwrap_or_default()
     }
 
     /// `None` in a forked child too.
@@ -96,62 +98,63 @@ impl<'a> Recorder<'a> {
         self.0.filter(|_| self.state().is_some())
     }
 
-    /// `work` is also given the branch.
+    /// `work` is also given the input stream.
     fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64) -> T) -> Option<T> {
         if IS_PAUSED.get() {
             return None;
         }
-        if let Some(own) = OWN_TAPE.with_borrow(Clone::clone) {
-            return Some(work(&mut own.0.lock(), Branch::MAIN.id));
+        if let Some(own) = OWN_INPUT_LOG.with_borrow(Clone::clone) {
+            return Some(work(&mut own.0.lock(), InputStream::MAIN.id));
         }
         let mut state = self.state()?;
-        let (step, branch) = state.session.work().reader(self.context())?;
-        Some(work(state.session.inputs.open(step.id), branch.id))
+        let (step, input_stream) = state.session.work().reader(self.context())?;
+        Some(work(state.session.inputs.open(step.id), input_stream.id))
     }
 
-    fn with_tape<T>(self, site: Site, work: impl FnOnce(&mut Tape, Key) -> T) -> Option<T> {
-        self.with_inputs(|inputs, branch| work(&mut inputs.tape, (branch, site)))
+    fn with_input_log<T>(self, site: Site, work: impl FnOnce(&mut InputLog, Key) -> T) -> Option<T> {
+        self.with_inputs(|inputs, input_stream| work(&mut inputs.input_log, (input_stream, site)))
     }
 
     pub fn is_recording(self) -> bool {
-        (OwnTape::is_mounted() && !IS_PAUSED.get()) || self.reader().is_some()
+        (OwnInputLog::is_mounted() && !IS_PAUSED.get()) || self.reader().is_some()
     }
 
-    /// Names the next branch that the thread starts at this site. Declared code has branches too, for its history's sake.
-    pub fn start_branch(self, site: Site, shares_work: bool) -> Option<(TaskId, Branch)> {
-        let mut state = self.state().filter(|_| !IS_PAUSED.get() && !OwnTape::is_mounted())?;
+    /// Names the next input stream that the thread starts at this site. Deterministic code has input streams too, for
+    /// its history's sake.
+    pub fn start_input_stream(self, site: Site, shares_work: bool) -> Option<(TaskId, InputStream)> {
+        let mut state = self.state().filter(|_| !IS_PAUSED.get() && !OwnInputLog::is_mounted())?;
         let (step, parent) = state.session.work().member(self.context())?;
         let count = state.session.inputs.open(step.id).started.entry((parent.id, site)).or_default();
         *count += 1;
-        Some((step.id, Branch { id: xxh3_64(&codec::encode(&(parent.id, site, *count))), shares_work }))
+        Some((step.id, InputStream { id: xxh3_64(&codec::encode(&(parent.id, site, *count))), shares_work }))
     }
 
-    /// A number that is one more than the last that this branch drew here, and the same in every attempt.
+    /// A number that is one more than the last that this input stream drew here, and the same in every attempt.
     pub fn next_number(self, site: Site) -> Option<u64> {
-        let (step, _) = self.reader().filter(|_| !OwnTape::is_mounted())?;
-        self.with_inputs(|inputs, branch| {
-            let count = inputs.started.entry((branch, site)).or_default();
+        let (step, _) = self.reader().filter(|_| !OwnInputLog::is_mounted())?;
+        self.with_inputs(|inputs, input_stream| {
+            let count = inputs.started.entry((input_stream, site)).or_default();
             *count += 1;
-            Site::of(&(step, branch, site)).0.wrapping_add(*count)
+            Site::of(&(step, input_stream, site)).0.wrapping_add(*count)
         })
     }
 
     /// Where a new seed of this generator would be recorded, if this is a moment at which it may be given one: before
     /// the step's first draw, and in a replay after each output, since that may have been the last of its history.
     pub fn seeding_site(self, generator: Site) -> Option<Site> {
-        self.with_inputs(|inputs, branch| {
-            let outputs = inputs.outputs.filter(|_| branch == Branch::MAIN.id).unwrap_or_default();
-            match inputs.seeded_at.insert((branch, generator), outputs) {
+        self.with_inputs(|inputs, input_stream| {
+            let outputs = inputs.outputs.filter(|_| input_stream == InputStream::MAIN.id).unwrap_or_default();
+            match inputs.seeded_at.insert((input_stream, generator), outputs) {
                 None => Some(generator),
                 Some(last) => (last != outputs).then(|| Site(xxh3_64(&codec::encode(&(generator, outputs))))),
             }
         })?
     }
 
-    /// The thread's step and branch, if its inputs are being recorded.
-    pub fn reader(self) -> Option<(TaskId, Branch)> {
+    /// The thread's step and input stream, if its inputs are being recorded.
+    pub fn reader(self) -> Option<(TaskId, InputStream)> {
         let state = self.state().filter(|_| !IS_PAUSED.get())?;
-        state.session.work().reader(self.context()).map(|(step, branch)| (step.id, branch))
+        state.session.work().reader(self.context()).map(|(step, input_stream)| (step.id, input_stream))
     }
 
     /// For a thread that belongs to none of them.
@@ -159,11 +162,11 @@ impl<'a> Recorder<'a> {
         self.state().map(|state| state.session.work().begun()).unwrap_or_default()
     }
 
-    /// Makes the calling thread a branch of a step, or of none. Returns what it was.
-    pub fn enter(self, branch: Option<(TaskId, Branch)>) -> Option<(TaskId, Branch)> {
+    /// Makes the calling thread an input stream of a step, or of none. Returns what it was.
+    pub fn enter(self, input_stream: Option<(TaskId, InputStream)>) -> Option<(TaskId, InputStream)> {
         let context = self.context();
-        self.0?.author.contexts.set(Context { branch, ..context });
-        context.branch
+        self.0?.submitter.contexts.set(Context { input_stream, ..context });
+        context.input_stream
     }
 
     /// Returns whether the thread's recording was paused before.
@@ -172,7 +175,7 @@ impl<'a> Recorder<'a> {
         IS_PAUSED.replace(is_paused)
     }
 
-    /// The process is doing something that a re-run would do again, so its tasks are never made dormant.
+    /// The process is doing something that a re-run would do again, so its tasks are never evicted.
     pub fn note_unrecorded() {
         crate::worker::footprint::note_unrecorded();
     }
@@ -192,7 +195,8 @@ impl<'a> Recorder<'a> {
 
     /// Whether an earlier attempt may have gone on from here to change the outside world.
     pub fn has_changes_ahead(self) -> bool {
-        self.with_inputs(|inputs, _| inputs.tape.has_save_ahead() && inputs.tape.has_unread()).unwrap_or(false)
+        self.with_inputs(|inputs, _| inputs.input_log.has_save_ahead() && inputs.input_log.has_unread())
+            .unwrap_or(false)
     }
 
     /// Whether the thread's step keeps ending its own process, and is to find its marker as that is now.
@@ -205,9 +209,9 @@ impl<'a> Recorder<'a> {
         self.with_inputs(|inputs, _| inputs.all_outputs).unwrap_or(0)
     }
 
-    /// As [`Recorder::discard`], for every site and every branch.
+    /// As [`Recorder::discard`], for every site and every input stream.
     pub fn discard_past(self) {
-        self.with_inputs(|inputs, _| inputs.tape.discard_past());
+        self.with_inputs(|inputs, _| inputs.input_log.discard_past());
     }
 
     pub fn has_diverged(self) -> bool {
@@ -222,48 +226,54 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn read_clock(self, site: Site, clock: Clock) -> i64 {
-        let read = |inputs: &mut StepInputs, branch| {
-            let lags = inputs.is_behind() || (!inputs.has_diverged && inputs.tape.is_replaying(branch));
-            let reader = std::ptr::from_ref(inputs).addr() as u64 ^ branch ^ site.0;
-            inputs.tape.read_clock((branch, site), clock, lags, LATEST_READER.swap(reader, Relaxed) == reader)
+        let read = |inputs: &mut StepInputs, input_stream| {
+            let lags = inputs.is_behind() || (!inputs.has_diverged && inputs.input_log.is_replaying(input_stream));
+            let reader = std::ptr::from_ref(inputs).addr() as u64 ^ input_stream ^ site.0;
+            inputs.input_log.read_clock(
+                (input_stream, site),
+                clock,
+                lags,
+                LATEST_READER.swap(reader, Relaxed) == reader,
+            )
         };
         self.with_inputs(read).unwrap_or_else(|| clock.now_ns())
     }
 
-    /// For one that native code has read as `now_ns`. See [`Tape::read_clock`] for the last argument.
+    /// For one that native code has read as `now_ns`. See [`InputLog::read_clock`] for the last argument.
     pub fn read_native_clock(self, site: Site, now_ns: i64, is_in_a_row: bool) -> i64 {
         LATEST_READER.store(0, Relaxed);
         // A library may read a clock as its thread ends, when that has gone.
         if let Some(time_ns) =
-            Burst::add(site, now_ns, is_in_a_row).or_else(|| OWN_TAPE.try_with(|_| ()).err().and(Some(now_ns)))
+            Burst::add(site, now_ns, is_in_a_row).or_else(|| OWN_INPUT_LOG.try_with(|_| ()).err().and(Some(now_ns)))
         {
             return time_ns;
         }
-        self.with_tape(site, |tape, key| tape.read_native_clock(key, now_ns, is_in_a_row)).unwrap_or(now_ns)
+        self.with_input_log(site, |input_log, key| input_log.read_native_clock(key, now_ns, is_in_a_row))
+            .unwrap_or(now_ns)
     }
 
     /// The answer that was recorded, or else this one.
     pub fn decide(self, site: Site, present: bool) -> bool {
-        let decide = |tape: &mut Tape, key| {
-            tape.recall(key, Track::recall_flag).unwrap_or_else(|| {
-                tape.record(key, |track| track.record_flag(present));
+        let decide = |input_log: &mut InputLog, key| {
+            input_log.recall(key, Track::recall_flag).unwrap_or_else(|| {
+                input_log.record(key, |track| track.record_flag(present));
                 present
             })
         };
-        self.with_tape(site, decide).unwrap_or(present)
+        self.with_input_log(site, decide).unwrap_or(present)
     }
 
     pub fn recall(self, site: Site) -> Option<Bytes> {
-        self.with_tape(site, |tape, key| tape.recall(key, Track::recall_bytes))?
+        self.with_input_log(site, |input_log, key| input_log.recall(key, Track::recall_bytes))?
     }
 
     pub fn record(self, site: Site, entry: &[u8]) {
-        self.with_tape(site, |tape, key| tape.record(key, |track| track.record_bytes(entry)));
+        self.with_input_log(site, |input_log, key| input_log.record(key, |track| track.record_bytes(entry)));
     }
 
     /// What has yet to be recalled at this site never will be, by this attempt or a later one.
     pub fn discard(self, site: Site) {
-        self.with_tape(site, |tape, key| tape.record(key, |_| {}));
+        self.with_input_log(site, |input_log, key| input_log.record(key, |_| {}));
     }
 
     /// Whether the call that is ending has read any input, or it is time to ask the kernel what it has read unseen.
@@ -286,38 +296,38 @@ impl<'a> Recorder<'a> {
     /// The same, but a cut that goes with it is kept in reserve only if whoever takes that finds a reason.
     pub fn save_with_cut(self, host: &impl Host, waits: bool, has_marker: bool, follows_up: bool) -> Result<(), Error> {
         let Some(session) = self.session() else { return Ok(()) };
-        session.author.exchange.open()?.session.cut_for_change(follows_up || !waits);
-        self.save_tape(host, waits, has_marker)?;
+        session.submitter.exchange.open()?.session.cut_for_change(follows_up || !waits);
+        self.save_input_log(host, waits, has_marker)?;
         crate::Gate(session).await_release(host)
     }
 
     /// The same for a change whose cut is another's to see to.
-    pub fn save_tape(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
-        let Some(Session { author, .. }) = self.session() else { return Ok(()) };
-        let mut state = author.exchange.open()?;
-        let (id, number) = if OwnTape::is_mounted() {
-            // Its tape is among the turns, which go ahead of any request.
+    pub fn save_input_log(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
+        let Some(Session { submitter, .. }) = self.session() else { return Ok(()) };
+        let mut state = submitter.exchange.open()?;
+        let (id, number) = if OwnInputLog::is_mounted() {
+            // Its input log is among the turns, which go ahead of any request.
             (state.session.next_id(), Some(state.speak().send(None, false, Op::Flush, Vec::new())))
         } else {
-            let reader = state.session.work().reader(author.contexts.get());
+            let reader = state.session.work().reader(submitter.contexts.get());
             let Some((step, _)) = reader.filter(|(step, _)| !step.finished) else { return Ok(()) };
-            (step.id, Self::send_tape(&mut state, step.id, Some(has_marker)))
+            (step.id, Self::send_input_log(&mut state, step.id, Some(has_marker)))
         };
-        let Some(number) = number.filter(|_| waits && author.saves) else {
+        let Some(number) = number.filter(|_| waits && submitter.saves) else {
             state.session.write(Urgency::Now);
             return Ok(());
         };
         drop(state);
-        author.confirm(host, Some(Confirmation::mirrored(Made { id, step: None, number, needs_save: true })))
+        submitter.confirm(host, Some(Confirmation::replicated(Made { id, step: None, number, needs_save: true })))
     }
 
     /// Ahead of a change. Returns the number of the last request, if there was anything to send.
-    pub(crate) fn send_tape(state: &mut Locked, step: TaskId, has_marker: Option<bool>) -> Option<u64> {
-        let tape = &mut state.session.inputs.open(step).tape;
-        let has_marker = has_marker.unwrap_or(tape.has_marker);
-        tape.has_marker = has_marker;
-        tape.note_save();
-        let (pieces, session) = (tape.take_pieces(), state.speak());
+    pub(crate) fn send_input_log(state: &mut Locked, step: TaskId, has_marker: Option<bool>) -> Option<u64> {
+        let input_log = &mut state.session.inputs.open(step).input_log;
+        let has_marker = has_marker.unwrap_or(input_log.has_marker);
+        input_log.has_marker = has_marker;
+        input_log.note_save();
+        let (pieces, session) = (input_log.take_pieces(), state.speak());
         session.send_contents(step);
         let send =
             |piece| session.send(Some(step), false, Op::Inputs { piece, is_provisional: true, has_marker }, Vec::new());
@@ -326,33 +336,34 @@ impl<'a> Recorder<'a> {
 
     /// Waits until what earlier attempts recorded is saved, since this one may go on to change the world by that.
     pub fn confirm_past(self, host: &impl Host) -> Result<(), Error> {
-        let Some(Session { author, .. }) = self.session() else { return Ok(()) };
-        if !author.saves || self.with_inputs(|inputs, _| inputs.tape.may_be_unsaved) != Some(true) {
+        let Some(Session { submitter, .. }) = self.session() else { return Ok(()) };
+        if !submitter.saves || self.with_inputs(|inputs, _| inputs.input_log.may_be_unsaved) != Some(true) {
             return Ok(());
         }
-        let mut state = author.exchange.open()?;
-        let reader = state.session.work().reader(author.contexts.get());
-        if OwnTape::is_mounted() || reader.is_some_and(|(step, _)| !step.finished) {
+        let mut state = submitter.exchange.open()?;
+        let reader = state.session.work().reader(submitter.contexts.get());
+        if OwnInputLog::is_mounted() || reader.is_some_and(|(step, _)| !step.finished) {
             let (id, number) = (state.session.next_id(), state.speak().send(None, false, Op::Flush, Vec::new()));
             drop(state);
-            author.confirm(host, Some(Confirmation::mirrored(Made { id, step: None, number, needs_save: true })))?;
+            submitter
+                .confirm(host, Some(Confirmation::replicated(Made { id, step: None, number, needs_save: true })))?;
         } else {
             drop(state);
         }
-        self.with_inputs(|inputs, _| inputs.tape.may_be_unsaved = false);
+        self.with_inputs(|inputs, _| inputs.input_log.may_be_unsaved = false);
         Ok(())
     }
 
     /// Whether the log outlives this machine.
     pub fn is_durable(self) -> bool {
-        self.session().is_some_and(|session| session.author.saves)
+        self.session().is_some_and(|session| session.submitter.saves)
     }
 
-    /// The size of the largest input that [`Recorder::keep`] or the tape would take now.
+    /// The size of the largest input that [`Recorder::keep`] or the input log would take now.
     pub fn room_bytes(self) -> usize {
-        let room_bytes = |inputs: &mut StepInputs| match inputs.tape.fresh_bytes() {
-            MAX_TAPED_BYTES.. => 0,
-            _ if OwnTape::is_mounted() => MAX_OWN_INPUT_BYTES,
+        let room_bytes = |inputs: &mut StepInputs| match inputs.input_log.fresh_bytes() {
+            MAX_LOGGED_BYTES.. => 0,
+            _ if OwnInputLog::is_mounted() => MAX_OWN_INPUT_BYTES,
             _ => inputs.contents.room_bytes(),
         };
         self.with_inputs(|inputs, _| room_bytes(inputs)).unwrap_or(0)
@@ -360,7 +371,7 @@ impl<'a> Recorder<'a> {
 
     /// Has the object store keep a large input for a replay. Record what this returns.
     pub fn keep(self, host: &impl Host, kind: PutKind, content: &[u8]) -> Option<ObjectId> {
-        self.reader().filter(|_| !OwnTape::is_mounted())?;
+        self.reader().filter(|_| !OwnInputLog::is_mounted())?;
         let payload = Outgoing { buffers: vec![content], ..Outgoing::default() };
         let (digest, bytes) = host.block(|| (payload.digest(), payload.to_bytes()));
         let ids = self.state().map(|mut state| [(); 2].map(|()| state.session.next_id()))?;
@@ -375,9 +386,9 @@ impl<'a> Recorder<'a> {
 
     pub fn usage(self) -> Option<Usage> {
         let mut state = self.state()?;
-        let StepInputs { tape, contents, .. } = state.session.inputs.steps.get_mut(&self.context().step?)?;
-        tape.decode();
-        Some(Usage { unlogged_bytes: tape.fresh_bytes() + contents.unsent_bytes(), has_gap: tape.has_gap })
+        let StepInputs { input_log, contents, .. } = state.session.inputs.steps.get_mut(&self.context().step?)?;
+        input_log.decode();
+        Some(Usage { unlogged_bytes: input_log.fresh_bytes() + contents.unsent_bytes(), has_gap: input_log.has_gap })
     }
 
     /// For a checkpoint.

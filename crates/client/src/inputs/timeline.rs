@@ -1,4 +1,4 @@
-//! The clocks of a worker, which go on from where they were though its job has moved.
+//! The clocks of a worker, which go on from where they were though its work item has moved.
 //!
 //! Each machine's monotonic clock counts from its own boot. So all workers go by that of the cluster's founder: exactly
 //! where they share it, and elsewhere as nearly as the wall clocks agree.
@@ -24,8 +24,8 @@ pub enum Clock {
 static BOOTS: Mutex<[Option<Boot>; 2]> = Mutex::new([None; 2]);
 static MONOTONIC_OFFSET_NS: AtomicI64 = AtomicI64::new(0);
 
-/// The kernel's clocks of processor time start from zero in a new process. So each goes on from its image, if it has one,
-/// and for the code that is recorded from the last reading that was replayed.
+/// The kernel's clocks of processor time start from zero in a new process. So each goes on from its image, if it has
+/// one, and for the code that is recorded from the last reading that was replayed.
 static PROCESS_RESTORED_NS: AtomicI64 = AtomicI64::new(0);
 static PROCESS_REPLAYED_NS: AtomicI64 = AtomicI64::new(0);
 thread_local! {

@@ -1,4 +1,4 @@
-//! What one branch of a step has read at one place in its code, in order.
+//! What one input stream of a step has read at one place in its code, in order.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::codec;

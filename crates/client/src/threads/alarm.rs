@@ -11,7 +11,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, epoll, eventfd, p
 use super::fork::Uninherited;
 use crate::Clock;
 
-/// How long a release or a returned loan waits for a write to ride on.
+/// How long a release or a returned pin waits for a write to ride on.
 pub const CHORE_DELAY: Duration = Duration::from_millis(50);
 
 /// A socket, and what to wait for on it.

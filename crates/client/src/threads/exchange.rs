@@ -69,8 +69,8 @@ impl Exchange {
     }
 
     /// For a thread that may have been stopped in the middle of anything, even with this very lock.
-    pub fn try_lock_for(&self, patience: Duration) -> Option<Locked<'_>> {
-        self.birthplace.is_here().then(|| self.state.try_lock_for(patience)).flatten().map(Locked)
+    pub fn try_lock_for(&self, max_wait: Duration) -> Option<Locked<'_>> {
+        self.birthplace.is_here().then(|| self.state.try_lock_for(max_wait)).flatten().map(Locked)
     }
 
     /// For a thread that is known not to be in a forked child.

@@ -5,5 +5,5 @@ pub mod context;
 pub mod exchange;
 pub mod fork;
 pub mod host;
-pub mod keeper;
+pub mod io_thread;
 pub mod waiters;

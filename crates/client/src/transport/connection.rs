@@ -167,8 +167,8 @@ impl Connection {
                 }
                 NodeFrame::Allocated { blob, offset } => return Ok(Some(Heard::Allocated(blob, offset))),
                 NodeFrame::Lent { blob, offset, size_bytes } => {
-                    let loan = self.memory.as_ref().and_then(|memory| memory.borrow(blob, offset, size_bytes));
-                    self.blobs.push_back((blob, loan.ok_or_else(|| breach("lent memory that it has not shared"))?));
+                    let pin = self.memory.as_ref().and_then(|memory| memory.borrow(blob, offset, size_bytes));
+                    self.blobs.push_back((blob, pin.ok_or_else(|| breach("lent memory that it has not shared"))?));
                 }
                 NodeFrame::Chunk(chunk) => self.assemble(chunk)?,
                 NodeFrame::Status { .. } | NodeFrame::Observation(_) | NodeFrame::Finding(_) => {

@@ -9,9 +9,9 @@ use upwell_protocol::wire::Hello;
 use upwell_session::Role;
 
 use super::connection::Connection;
-use super::scout::{READY_TIMEOUT, STATUS_TIMEOUT, Scout};
+use super::discovery::{Discovery, READY_TIMEOUT, STATUS_TIMEOUT};
 use crate::threads::alarm::Alarm;
-use crate::threads::keeper::Roaming;
+use crate::threads::io_thread::Roaming;
 use crate::worker::nudge;
 use crate::{Error, Host, local_status};
 
@@ -38,9 +38,9 @@ pub fn driver(host: &impl Host, address: &Address, reconnect_timeout: Duration) 
         let connection = host.block(|| Connection::local(socket, &hello, None, &alarm)).map_err(unreachable)?;
         return Ok(Dialled { role: Role::BoundDriver, connection, roaming: None, alarm });
     }
-    let (scout, connection) = Scout::join(host, address, &alarm)?;
+    let (discovery, connection) = Discovery::join(host, address, &alarm)?;
     let saves = connection.welcome.saves;
-    let roaming = saves.then_some(Roaming { scout, caller: connection.welcome.caller, timeout: reconnect_timeout });
+    let roaming = saves.then_some(Roaming { discovery, caller: connection.welcome.caller, timeout: reconnect_timeout });
     let role = if saves { Role::RoamingDriver } else { Role::BoundDriver };
     Ok(Dialled { role, connection, roaming, alarm })
 }

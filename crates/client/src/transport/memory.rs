@@ -1,4 +1,4 @@
-//! A node's shared memory, and loans from it.
+//! A node's shared memory, and pins from it.
 
 use std::collections::hash_map::Entry;
 use std::io::{self, IoSlice};
@@ -17,19 +17,19 @@ use crate::threads::fork::{Birthplace, Uninherited};
 /// The most pieces that Linux takes in one write.
 const PIECES_PER_WRITE: usize = 1024;
 
-/// Mapped read-only, so that no stray write of a user's can change a value. It lives as long as any loan does.
+/// Mapped read-only, so that no stray write of a user's can change a value. It lives as long as any pin does.
 pub struct Memory {
     file: OwnedFd,
     map: MmapRaw,
-    loans: Mutex<Loans>,
+    pins: Mutex<Pins>,
     alarm: Arc<Alarm>,
     birthplace: Birthplace,
-    /// A node takes back all loans when the socket closes, so they keep it open even after the session has ended.
+    /// A node takes back all pins when the socket closes, so they keep it open even after the session has ended.
     socket: Arc<Uninherited>,
 }
 
 #[derive(Default)]
-struct Loans {
+struct Pins {
     /// How often each blob is on loan from each place.
     open: Map<(BlobId, Range<usize>), usize>,
     returns: Vec<BlobId>,
@@ -42,7 +42,7 @@ impl Memory {
     pub fn map(file: OwnedFd, socket: Arc<Uninherited>, alarm: Arc<Alarm>) -> io::Result<Arc<Self>> {
         let map = MmapOptions::new().map_raw_read_only(&file)?;
         let birthplace = Birthplace::here();
-        Ok(Arc::new(Memory { file, map, loans: Mutex::default(), alarm, birthplace, socket }))
+        Ok(Arc::new(Memory { file, map, pins: Mutex::default(), alarm, birthplace, socket }))
     }
 
     /// Fills room that the node has allocated. The kernel copies, which spares a page fault for every page.
@@ -59,48 +59,48 @@ impl Memory {
         Ok(())
     }
 
-    /// The loan is returned when these bytes and all slices of them are dropped. `None` if it is out of bounds.
+    /// The pin is returned when these bytes and all slices of them are dropped. `None` if it is out of bounds.
     pub fn borrow(self: &Arc<Self>, blob: BlobId, offset: u64, size_bytes: u64) -> Option<Bytes> {
         let end = offset.checked_add(size_bytes).filter(|end| *end <= self.map.len() as u64)?;
         let range = offset as usize..end as usize;
-        *self.loans.lock().open.entry((blob, range.clone())).or_default() += 1;
-        Some(Bytes::from_owner(Loan { memory: self.clone(), blob, range }))
+        *self.pins.lock().open.entry((blob, range.clone())).or_default() += 1;
+        Some(Bytes::from_owner(BlobPin { memory: self.clone(), blob, range }))
     }
 
     pub fn returns(&self) -> Vec<BlobId> {
-        let Loans { returns, pinned, .. } = &mut *self.loans.lock();
+        let Pins { returns, pinned, .. } = &mut *self.pins.lock();
         returns.extract_if(.., |blob| !pinned.contains(blob)).collect()
     }
 
     /// Keeps what is on loan now, if anything is, for as long as any process has what this returns.
     pub fn lend_to_child(&self) -> io::Result<Option<Bequest>> {
-        let loans = self.loans.lock();
-        let parts: Vec<_> = loans.open.keys().map(|(_, range)| range.start as u64..range.end as u64).collect();
+        let pins = self.pins.lock();
+        let parts: Vec<_> = pins.open.keys().map(|(_, range)| range.start as u64..range.end as u64).collect();
         (!parts.is_empty()).then(|| Bequest::new(self.file.as_fd(), parts)).transpose()
     }
 
     /// The connection is ending, so nothing will ask this on behalf of a later fork.
     pub fn lend_to_all_children(&self) {
         let bequest = self.lend_to_child().ok().flatten();
-        self.loans.lock().bequest = bequest;
+        self.pins.lock().bequest = bequest;
     }
 
-    /// Each loan that the node has yet to be given back.
+    /// Each pin that the node has yet to be given back.
     pub fn owed(&self) -> Vec<BlobId> {
-        let Loans { open, returns, .. } = &*self.loans.lock();
+        let Pins { open, returns, .. } = &*self.pins.lock();
         let open = open.iter().flat_map(|((blob, _), count)| std::iter::repeat_n(*blob, *count));
         open.chain(returns.iter().copied()).collect()
     }
 
     /// Keeps what is on loan now until [`Memory::unpin`]. Returns each with its address and its length.
     pub fn pin(&self) -> Vec<(BlobId, (usize, usize))> {
-        let Loans { open, pinned, .. } = &mut *self.loans.lock();
+        let Pins { open, pinned, .. } = &mut *self.pins.lock();
         pinned.extend(open.keys().map(|(blob, _)| *blob));
         open.keys().map(|(blob, range)| (*blob, (self.map.as_ptr().addr() + range.start, range.len()))).collect()
     }
 
     pub fn unpin(&self) {
-        self.loans.lock().pinned.clear();
+        self.pins.lock().pinned.clear();
         self.alarm.ring_within(CHORE_DELAY);
     }
 
@@ -110,24 +110,24 @@ impl Memory {
     }
 }
 
-struct Loan {
+struct BlobPin {
     memory: Arc<Memory>,
     blob: BlobId,
     range: Range<usize>,
 }
 
-impl AsRef<[u8]> for Loan {
+impl AsRef<[u8]> for BlobPin {
     fn as_ref(&self) -> &[u8] {
-        // SAFETY: the range was checked against the mapping, which this loan keeps alive, and the node does not let
+        // SAFETY: the range was checked against the mapping, which this pin keeps alive, and the node does not let
         // lent bytes change.
         unsafe { std::slice::from_raw_parts(self.memory.map.as_ptr().add(self.range.start), self.range.len()) }
     }
 }
 
-impl Drop for Loan {
+impl Drop for BlobPin {
     fn drop(&mut self) {
         if self.memory.birthplace.is_here() {
-            let Loans { open, returns, .. } = &mut *self.memory.loans.lock();
+            let Pins { open, returns, .. } = &mut *self.memory.pins.lock();
             if let Entry::Occupied(mut count) = open.entry((self.blob, self.range.clone())) {
                 *count.get_mut() -= 1;
                 if *count.get() == 0 {

@@ -3,7 +3,7 @@
 pub mod burst;
 pub mod connection;
 pub mod dial;
+pub mod discovery;
 pub mod memory;
 pub mod outbox;
-pub mod scout;
 pub mod status;

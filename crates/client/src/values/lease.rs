@@ -14,7 +14,7 @@ use crate::threads::fork::Birthplace;
 
 /// Only the latest are remembered. A history that has more is soon cut by a checkpoint.
 const MAX_CARRIERS: usize = 256;
-const MAKING_PATIENCE: Duration = Duration::from_millis(20);
+const MAKING_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Nothing else is locked or dropped while its lock is held, so a ref may be dropped anywhere.
 pub struct Lease {
@@ -200,7 +200,7 @@ impl Lease {
             return Vec::new();
         }
         if self.is_making() {
-            self.alarm.ring_within(MAKING_PATIENCE);
+            self.alarm.ring_within(MAKING_TIMEOUT);
             return Vec::new();
         }
         let due = abandoned.take_due(Instant::now(), |id| counts.get(id).is_some_and(|count| count.refs > 0));

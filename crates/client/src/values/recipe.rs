@@ -2,7 +2,7 @@
 
 use upwell_protocol::session::CallSite;
 use upwell_protocol::{
-    ActorOptions, CallerId, Demand, Digest, Extras, Flow, Kind, ObjectId, SourceOffer, Spec, TaskId, codec,
+    ActorOptions, CallerId, Demand, Digest, ExtraOptions, Flow, Kind, ObjectId, SourceOffer, Spec, TaskId, codec,
 };
 use upwell_session::Program;
 
@@ -18,7 +18,7 @@ pub struct Recipe {
     pub(crate) target: Option<Ref>,
     pub(crate) returns: u32,
     deterministic: bool,
-    extras: Option<Box<Extras>>,
+    extra_options: Option<Box<ExtraOptions>>,
     digest: Digest,
     /// Of the callee alone, whatever its code. Only an actor's call or creation has one.
     likeness: Option<Digest>,
@@ -81,18 +81,18 @@ impl Recipe {
         };
         let digest = Hash::default().then_bytes(&codec::encode(&(meaning, &label, returns, deterministic))).into();
         let likeness = matches!(kind, Kind::Call(_) | Kind::Actor(..)).then_some(digest);
-        Recipe { label, kind, target, returns, deterministic, extras: None, digest, likeness }
+        Recipe { label, kind, target, returns, deterministic, extra_options: None, digest, likeness }
     }
 
-    /// Of the extras, only a stream changes what a submission makes, and so whether a replay's is the same one.
-    pub fn with_extras(&self, extras: Extras) -> Self {
-        let digest = Hash::from(self.digest).then_bytes(&codec::encode(&extras.stream)).into();
-        let likeness = self.likeness.map(|it| Hash::from(it).then_bytes(&codec::encode(&extras.stream)).into());
-        Recipe { extras: Some(Box::new(extras)), digest, likeness, ..self.clone() }
+    /// Of the extra options, only a stream changes what a submission makes, and so whether a replay's is the same one.
+    pub fn with_extra_options(&self, extra_options: ExtraOptions) -> Self {
+        let digest = Hash::from(self.digest).then_bytes(&codec::encode(&extra_options.stream)).into();
+        let likeness = self.likeness.map(|it| Hash::from(it).then_bytes(&codec::encode(&extra_options.stream)).into());
+        Recipe { extra_options: Some(Box::new(extra_options)), digest, likeness, ..self.clone() }
     }
 
     pub fn stream(&self) -> Option<Flow> {
-        self.extras.as_ref()?.stream
+        self.extra_options.as_ref()?.stream
     }
 
     pub fn is_actor(&self) -> bool {
@@ -105,13 +105,13 @@ impl Recipe {
 
     /// A name stands for one actor, wherever that is made. A task has a site only if it may call actors: any other can
     /// just as well be run anew.
-    pub(crate) fn site(&self, stack: impl FnOnce(&str) -> u64, subject: Option<u16>) -> Option<CallSite> {
-        let of_task = (subject.is_some() && matches!(self.kind, Kind::Task(_))).then_some(self.digest);
+    pub(crate) fn site(&self, stack: impl FnOnce(&str) -> u64, match_key: Option<u16>) -> Option<CallSite> {
+        let of_task = (match_key.is_some() && matches!(self.kind, Kind::Task(_))).then_some(self.digest);
         let is_named = matches!(&self.kind, Kind::Actor(_, options) if options.name.is_some());
         let hash = Hash::from(self.likeness.or(of_task)?)
             .then_bytes(&if is_named { 0 } else { stack(&self.label) }.to_le_bytes());
         let Digest([a, b, c, d, ..]) = hash.into();
-        Some(CallSite { stack: u32::from_le_bytes([a, b, c, d]), subject: subject.unwrap_or(0) })
+        Some(CallSite { stack: u32::from_le_bytes([a, b, c, d]), match_key: match_key.unwrap_or(0) })
     }
 
     /// A spec with no arguments yet. A named actor needs its own claim, so that it starts only once that is settled.
@@ -130,7 +130,7 @@ impl Recipe {
             returns: self.returns,
             deterministic: self.deterministic,
             runs_ahead,
-            extras: self.extras.clone(),
+            extra_options: self.extra_options.clone(),
         }
     }
 

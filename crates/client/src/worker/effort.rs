@@ -1,7 +1,7 @@
 //! How much of a step was its own doing, and how much was a wait for a core.
 //!
-//! Processor time alone would miss a step that sleeps, or waits for a device, a file or a simulator in another process, all of which
-//! a replay waits for again.
+//! Processor time alone would miss a step that sleeps, or waits for a device, a file or a simulator in another process,
+//! all of which a replay waits for again.
 
 use upwell_link::cores::{ThreadTimer, ThreadTimes};
 

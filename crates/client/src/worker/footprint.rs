@@ -1,8 +1,8 @@
 //! Whether a worker could be ended, and its task run again later, with nobody the wiser.
 //!
 //! Others may be relying on a thread, a child process, a socket or a lock of the task's. So it must have none.
-//! Nor may it have written anything that a replay would write again, or have read anything that a replay might find changed.
-//! Only the net could show that, so a worker that has none is never ended.
+//! Nor may it have written anything that a replay would write again, or have read anything that a replay might find
+//! changed. Only the net could show that, so a worker that has none is never ended.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
-/// The main thread, and the keeper.
+/// The main thread, and the IO thread.
 const OWN_THREADS: usize = 2;
 
 static HAS_ACTED_UNRECORDED: AtomicBool = AtomicBool::new(false);

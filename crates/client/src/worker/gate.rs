@@ -1,7 +1,8 @@
 //! A worker's side of cuts. One thread waits until an output needs one, stops the process, and sends what it finds.
 //!
-//! Unlike an image at rest, a cut finds the other threads anywhere, even asleep on this session. So the session's lock is
-//! held across it, and a restored process changes its connection in place before any other thread can have that lock.
+//! Unlike an image at rest, a cut finds the other threads anywhere, even asleep on this session. So the session's lock
+//! is held across it, and a restored process changes its connection in place before any other thread can have that
+//! lock.
 
 use std::os::fd::OwnedFd;
 use std::thread;
@@ -17,11 +18,11 @@ use crate::threads::waiters::Want;
 use crate::{Error, Host, Outgoing, Recorder, Session};
 
 /// A chain that is behind waits this long for an output, which would need another cut anyway.
-const LAPSE_PATIENCE: Duration = Duration::from_millis(20);
+const LAPSE_TIMEOUT: Duration = Duration::from_millis(20);
 const MAX_COVERS: usize = 3;
 const REST_TICK: Duration = Duration::from_micros(500);
 /// How long a cut waits for a moment at which no thread is in the middle of writing a blob, and how often it looks.
-const STAGING_PATIENCE: Duration = Duration::from_secs(3);
+const STAGING_TIMEOUT: Duration = Duration::from_secs(3);
 const STAGING_TICK: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Copy)]
@@ -44,39 +45,39 @@ pub struct Sealed {
 
 impl<'a> Gate<'a> {
     pub fn arm(self) -> Result<(), Error> {
-        self.0.author.exchange.open().map(|mut state| state.session.arm_gate())
+        self.0.submitter.exchange.open().map(|mut state| state.session.arm_gate())
     }
 
     pub fn open(self) -> Result<(), Error> {
-        self.0.author.exchange.open().map(|mut state| state.session.open_gate())
+        self.0.submitter.exchange.open().map(|mut state| state.session.open_gate())
     }
 
     /// For a process that is ending, and whose interpreter may never finish a cut that is under way.
     pub fn abandon(self) -> Result<(), Error> {
-        self.0.author.exchange.open().map(|mut state| state.session.abandon_gate())
+        self.0.submitter.exchange.open().map(|mut state| state.session.abandon_gate())
     }
 
     /// As [`Gate::settle`], and it does not give way to other threads unless it must.
     pub(crate) fn await_release(self, host: &impl Host) -> Result<(), Error> {
-        let is_settled = self.0.author.exchange.open()?.session.is_met(session::Want::Release);
+        let is_settled = self.0.submitter.exchange.open()?.session.is_met(session::Want::Release);
         if is_settled { Ok(()) } else { self.settle(host, false) }
     }
 
     pub fn wish_for_cut(self) -> Result<(), Error> {
-        self.0.author.exchange.open().map(|mut state| state.session.wish_for_cut())
+        self.0.submitter.exchange.open().map(|mut state| state.session.wish_for_cut())
     }
 
     pub fn changes(self) -> Result<u64, Error> {
-        Ok(self.0.author.exchange.open()?.session.changes())
+        Ok(self.0.submitter.exchange.open()?.session.changes())
     }
 
-    /// Returns once a cut is wanted, and whether that may be a delta. Steps that are running are first given the `rest`, in
-    /// which they get on, and more outputs gather. One that no output waits for is put off by `delay`.
+    /// Returns once a cut is wanted, and whether that may be a delta. Steps that are running are first given the
+    /// `rest`, in which they get on, and more outputs gather. One that no output waits for is put off by `delay`.
     pub fn await_need(self, host: &impl Host, rest: Duration, delay: Duration) -> Result<bool, Error> {
-        let (exchange, rested_at) = (&self.0.author.exchange, Instant::now() + rest);
+        let (exchange, rested_at) = (&self.0.submitter.exchange, Instant::now() + rest);
         loop {
             drop(exchange.wait(host, Want::Heard(session::Want::CutOrLapse), None)?);
-            let until = Some(Instant::now() + LAPSE_PATIENCE + delay);
+            let until = Some(Instant::now() + LAPSE_TIMEOUT + delay);
             let mut state = exchange.wait(host, Want::Heard(session::Want::Cut), until)?;
             state.session.ask_for_cut();
             if !state.session.is_met(session::Want::Cut) {
@@ -93,7 +94,7 @@ impl<'a> Gate<'a> {
 
     /// Returns once nothing is held. With `is_thorough` that goes for what no output has needed yet too.
     pub fn settle(self, host: &impl Host, is_thorough: bool) -> Result<(), Error> {
-        let exchange = &self.0.author.exchange;
+        let exchange = &self.0.submitter.exchange;
         let mut state = exchange.open()?;
         if is_thorough {
             state.session.ask_for_cut();
@@ -104,17 +105,17 @@ impl<'a> Gate<'a> {
 
     /// Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind.
     pub fn cover(self, host: &impl Host, waits: bool) -> Result<(), Error> {
-        self.0.author.exchange.open()?.session.demand_cut();
+        self.0.submitter.exchange.open()?.session.demand_cut();
         if waits {
             return self.0.flush(host);
         }
-        self.0.author.exchange.open()?.speak().ask_for_save();
+        self.0.submitter.exchange.open()?.speak().ask_for_save();
         Ok(())
     }
 
     /// Ahead of a change to the outside that no history has. Returns whether a cut of this moment has been saved.
     pub fn cover_change(self, host: &impl Host) -> Result<bool, Error> {
-        let exchange = &self.0.author.exchange;
+        let exchange = &self.0.submitter.exchange;
         // An image, or another thread's logged change, may let the request through with no cut.
         for _ in 0..MAX_COVERS {
             if !exchange.open()?.session.hurry_cut() {
@@ -130,29 +131,29 @@ impl<'a> Gate<'a> {
 
     /// For such a change that has had no cut. It does not wait.
     pub fn leave_behind(self) {
-        if let Ok(mut state) = self.0.author.exchange.open() {
+        if let Ok(mut state) = self.0.submitter.exchange.open() {
             state.session.uncover();
         }
     }
 
-    /// Whether the job's outputs wait for cuts.
+    /// Whether the work item's outputs wait for cuts.
     pub fn is_armed(self) -> bool {
-        self.0.author.exchange.open().is_ok_and(|state| state.session.is_gated())
+        self.0.submitter.exchange.open().is_ok_and(|state| state.session.is_gated())
     }
 
     /// Whether the node has kept one with its last outputs.
     pub fn is_covered(self) -> bool {
-        self.0.author.exchange.open().is_ok_and(|state| state.session.is_covered())
+        self.0.submitter.exchange.open().is_ok_and(|state| state.session.is_covered())
     }
 
     pub fn may_cut(self) -> Result<bool, Error> {
-        Ok(self.0.author.exchange.open()?.session.may_cut())
+        Ok(self.0.submitter.exchange.open()?.session.may_cut())
     }
 
     /// If its next output is expected to be one that the log has already, lets that out and returns true.
     pub fn pass_repeat(self, host: &impl Host) -> Result<bool, Error> {
         loop {
-            let mut state = self.0.author.exchange.open()?;
+            let mut state = self.0.submitter.exchange.open()?;
             let session = &mut state.session;
             if session.may_cut() && !session.inputs.is_any_behind() && !session.work().is_background_behind() {
                 return Ok(false);
@@ -161,14 +162,14 @@ impl<'a> Gate<'a> {
                 return Ok(true);
             }
             drop(state);
-            drop(self.0.author.exchange.wait(host, Want::Heard(session::Want::Identities), None)?);
+            drop(self.0.submitter.exchange.wait(host, Want::Heard(session::Want::Identities), None)?);
         }
     }
 
     /// Waits until every blob that has an ID of this session's is in a request. It gives up after a while.
     pub fn await_blobs(self, host: &impl Host) -> Result<(), Error> {
         let began = Instant::now();
-        while self.0.author.exchange.open()?.is_staging() && began.elapsed() < STAGING_PATIENCE {
+        while self.0.submitter.exchange.open()?.is_staging() && began.elapsed() < STAGING_TIMEOUT {
             host.block(|| thread::sleep(STAGING_TICK));
         }
         Ok(())
@@ -176,7 +177,7 @@ impl<'a> Gate<'a> {
 
     /// `None` if there can be no cut just now, or if there have been other [`Gate::changes`] than these.
     pub fn freeze(self, changes: u64) -> Result<Option<Frozen<'a>>, Error> {
-        let (lease, mut state) = (&self.0.lease, self.0.author.exchange.open()?);
+        let (lease, mut state) = (&self.0.lease, self.0.submitter.exchange.open()?);
         if state.is_staging() || !state.session.may_cut() || state.session.changes() != changes {
             return Ok(None);
         }
@@ -192,12 +193,12 @@ impl<'a> Gate<'a> {
 
     /// Returns whether the node keeps it. The outputs leave either way.
     pub fn send(self, host: &impl Host, sealed: Sealed, link: &Outgoing, is_base: bool) -> Result<bool, Error> {
-        let (author, mut blobs) = (&self.0.author, Vec::new());
-        let value = match author.stage(host, link, Digest::default, &mut blobs) {
+        let (submitter, mut blobs) = (&self.0.submitter, Vec::new());
+        let value = match submitter.stage(host, link, Digest::default, &mut blobs) {
             Ok(value) => value,
             Err(error) => return self.give_up(sealed).and(Err(error)),
         };
-        let (copy, mut state) = (value.body.clone(), author.exchange.open()?);
+        let (copy, mut state) = (value.body.clone(), submitter.exchange.open()?);
         state.session.send_cut(sealed.seal, value, is_base, blobs);
         state.carry_out();
         // Or else this delta would be among the changes in the next, and that in the one after.
@@ -209,16 +210,16 @@ impl<'a> Gate<'a> {
             std::hint::black_box(&bytes);
         }
         drop((state, sealed.holdings));
-        Ok(author.exchange.wait(host, Want::Heard(session::Want::Verdict), None)?.session.has_chain())
+        Ok(submitter.exchange.wait(host, Want::Heard(session::Want::Verdict), None)?.session.has_chain())
     }
 
     pub fn give_up(self, sealed: Sealed) -> Result<(), Error> {
-        self.0.author.exchange.open().map(|mut state| state.session.give_up_cut(sealed.seal))
+        self.0.submitter.exchange.open().map(|mut state| state.session.give_up_cut(sealed.seal))
     }
 
     /// For a worker that is to restore a chain.
     pub fn take_deltas(self) -> Result<Vec<Delivery>, Error> {
-        Ok(self.0.author.exchange.open()?.session.take_deltas())
+        Ok(self.0.submitter.exchange.open()?.session.take_deltas())
     }
 }
 

@@ -14,16 +14,16 @@ use crate::threads::exchange::Exchange;
 const FAULTS: [libc::c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGABRT, libc::SIGTRAP];
 /// The dying thread may hold the session's lock itself.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A process whose memory is damaged may hang in the attempt, and is then ended by an alarm.
-const FAULT_PATIENCE_S: u32 = 5;
+const FAULT_TIMEOUT_S: u32 = 5;
 
 /// A process is a worker once in its life.
 static SPEAKER: OnceLock<(Arc<Exchange>, Contexts)> = OnceLock::new();
 static EARLIER_ACTIONS: OnceLock<[libc::sigaction; FAULTS.len()]> = OnceLock::new();
 
 pub(super) fn listen(session: &Session) {
-    if SPEAKER.set((session.author.exchange.clone(), session.author.contexts)).is_err() {
+    if SPEAKER.set((session.submitter.exchange.clone(), session.submitter.contexts)).is_err() {
         return;
     }
     // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
@@ -43,10 +43,10 @@ pub(super) fn listen(session: &Session) {
 /// The calling thread is about to end its process. It does nothing in a driver, or in a worker's child.
 pub fn say() {
     let Some((exchange, contexts)) = SPEAKER.get() else { return };
-    let Some(mut state) = exchange.try_lock_for(LOCK_PATIENCE).filter(|state| state.ending.is_none()) else { return };
-    // A thread of an actor's pool acts for no call, but its piece of work is a branch of one.
+    let Some(mut state) = exchange.try_lock_for(LOCK_TIMEOUT).filter(|state| state.ending.is_none()) else { return };
+    // A thread of an actor's pool acts for no call, but its piece of work is an input stream of one.
     let context = contexts.get();
-    state.session.tell(context.branch.map(|(parent, _)| parent).or(context.step), Op::Dying);
+    state.session.tell(context.input_stream.map(|(parent, _)| parent).or(context.step), Op::Dying);
 }
 
 extern "C" fn handle_exit() {
@@ -60,7 +60,7 @@ extern "C" fn handle_fault(signal: libc::c_int, info: *mut libc::siginfo_t, _: *
     unsafe {
         if (*info).si_code > 0 || (*info).si_pid() == libc::getpid() {
             libc::signal(libc::SIGALRM, libc::SIG_DFL);
-            libc::alarm(FAULT_PATIENCE_S);
+            libc::alarm(FAULT_TIMEOUT_S);
             say();
             libc::alarm(0);
         }

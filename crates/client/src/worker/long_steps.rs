@@ -1,6 +1,6 @@
 //! Tells the host, now and then, that a step has run for long enough to be worth a thought of a savepoint.
 //!
-//! A busy worker's keeper wakes about once a second for this, and an idle one's never.
+//! A busy worker's IO thread wakes about once a second for this, and an idle one's never.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use upwell_session::Work;
 
 const LONG_STEP: Duration = Duration::from_secs(1);
 const LEAST_GAP: Duration = Duration::from_millis(250);
-/// A reminder starts a thread and takes the interpreter's lock, so the gaps grow to one part in this many of a step's age.
+/// A reminder starts a thread and takes the interpreter's lock, so the gaps grow to one part in this many of a step's
+/// age.
 const GAP_SHARE: u32 = 8;
 
 pub type Listener = Arc<dyn Fn() + Send + Sync>;
@@ -24,7 +25,7 @@ pub struct LongSteps {
 }
 
 impl LongSteps {
-    /// An undeclared step begins. Returns how soon the keeper must be up, unless it will be anyway.
+    /// An undeclared step begins. Returns how soon the IO thread must be up, unless it will be anyway.
     pub fn handle_step(&mut self, now: Time) -> Option<Duration> {
         let is_unwatched = self.look_at.is_none() && self.listener.is_some();
         is_unwatched.then(|| *self.look_at.insert(now + LONG_STEP) - now)

@@ -8,8 +8,8 @@ pub mod last_words;
 mod long_steps;
 pub mod nudge;
 mod peers;
-pub mod performer;
 pub mod pool;
+pub mod task_context;
 mod vigil;
 pub mod write_lease;
 
@@ -17,7 +17,7 @@ use std::mem;
 use std::time::{Duration, Instant};
 
 use upwell_link::frame::FRAME_LIMIT_BYTES;
-use upwell_protocol::session::{Finish, Op, Spool, Will};
+use upwell_protocol::session::{ExitRecord, Finish, Op, Spool};
 use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, TaskId, Value, Variables, codec};
 use upwell_session::Context;
 
@@ -34,7 +34,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const INLINE_RESULTS_BYTES: usize = 32 << 20;
 /// ...but for small ones, which cost a node far more as blobs, each with a file, than in one long record.
 const SMALL_RESULT_BYTES: usize = 8 << 10;
-/// Once this much is inline, only those are that are no longer than the name of a blob, so that the request fits a frame.
+/// Once this much is inline, only those are that are no longer than the name of a blob, so that the request fits a
+/// frame.
 const INLINE_SMALL_RESULTS_BYTES: usize = FRAME_LIMIT_BYTES / 4 * 3;
 const TINY_RESULT_BYTES: usize = 64;
 const SWEEP_DELAY: Duration = Duration::from_millis(250);
@@ -75,7 +76,7 @@ impl Worker<'_> {
     /// A worker's session ends with its node.
     pub fn connect(socket: &str, variables: Variables) -> Result<Session, Error> {
         let session = Session::new(dial::worker(socket, variables)?).inspect(last_words::listen)?;
-        session.author.exchange.open()?.pool.footprint = footprint::Footprint::take();
+        session.submitter.exchange.open()?.pool.footprint = footprint::Footprint::take();
         Ok(session)
     }
 
@@ -93,7 +94,7 @@ impl Worker<'_> {
     pub fn await_order(self, host: &impl Host, collect: impl Fn()) -> Result<Order, Error> {
         if self.0.lease.has_inherited() {
             let until = Some(Instant::now() + SWEEP_DELAY);
-            let is_idle = !self.0.author.exchange.wait(host, Want::Order, until)?.is_met(Want::Order);
+            let is_idle = !self.0.submitter.exchange.wait(host, Want::Order, until)?.is_met(Want::Order);
             if is_idle && self.0.lease.begin_sweep() {
                 collect();
             }
@@ -103,9 +104,9 @@ impl Worker<'_> {
 
     /// `None` if the order was a step that has been withdrawn.
     fn take_order(self, host: &impl Host) -> Result<Option<Order>, Error> {
-        let author = &self.0.author;
-        drop(author.exchange.open()?);
-        let mut state = author.exchange.wait(host, Want::Order, None)?;
+        let submitter = &self.0.submitter;
+        drop(submitter.exchange.open()?);
+        let mut state = submitter.exchange.wait(host, Want::Order, None)?;
         let State { session, pool, .. } = &mut *state;
         let order = session.work().next_order().expect("it was waited for");
         pool.handle_order(order);
@@ -115,36 +116,38 @@ impl Worker<'_> {
         let is_undeclared = matches!(order, Order::Run(run, _) if !run.spec.deterministic);
         let now = state.now();
         if is_undeclared && let Some(delay) = state.pool.long_steps.handle_step(now) {
-            author.exchange.alarm.ring_within(delay);
+            submitter.exchange.alarm.ring_within(delay);
         }
         let Some(order) = state.session.take_order(now) else { return Ok(None) };
         if let Order::Run(run, _) = &order {
-            author.contexts.set(Context::of(run.spec.id));
+            submitter.contexts.set(Context::of(run.spec.id));
         }
         Ok(Some(order))
     }
 
     /// For any thread that is about to change the outside in a way that nothing logs. A step may be begun before its
-    /// submission is saved, and a recovery could then give it other arguments, or not have it at all. Nor would it repeat
-    /// what any of the job's threads has read since its last output.
+    /// submission is saved, and a recovery could then give it other arguments, or not have it at all. Nor would it
+    /// repeat what any of the work item's threads has read since its last output.
     pub fn has_unsaved_past(self, with_native_clocks: bool) -> bool {
-        let Ok(state) = self.0.author.exchange.lock() else { return false };
-        let is_needless = !self.0.author.saves || state.session.program_for(self.0.author.contexts.get()).runs_ahead;
+        let Ok(state) = self.0.submitter.exchange.lock() else { return false };
+        let is_needless =
+            !self.0.submitter.saves || state.session.program_for(self.0.submitter.contexts.get()).runs_ahead;
         let has_new_order = state.pool.saved_orders < Some(state.pool.orders);
         !is_needless && (has_new_order || steps_with_news(&state, with_native_clocks).next().is_some())
     }
 
     /// Returns once that is saved. If the node has gone the process ends here, as it was about to.
     pub fn await_saved_past(self, host: &impl Host) {
-        let Ok(mut state) = self.0.author.exchange.lock() else { return };
+        let Ok(mut state) = self.0.submitter.exchange.lock() else { return };
         let steps: Vec<_> = steps_with_news(&state, true).collect();
-        // Their tapes count as an order, so that another thread does not take them for saved as soon as they are sent.
+        // Their input logs count as an order, so that another thread does not take them for saved as soon as they are
+        // sent.
         state.pool.orders += u64::from(!steps.is_empty());
         let orders = Some(state.pool.orders);
-        steps.into_iter().for_each(|step| _ = crate::Recorder::send_tape(&mut state, step, None));
-        let saved = Want::Heard(upwell_session::Want::Mirrored(state.session.ask_for_save()));
+        steps.into_iter().for_each(|step| _ = crate::Recorder::send_input_log(&mut state, step, None));
+        let saved = Want::Heard(upwell_session::Want::Replicated(state.session.ask_for_save()));
         drop(state);
-        match self.0.author.exchange.wait(host, saved, None) {
+        match self.0.submitter.exchange.wait(host, saved, None) {
             Ok(mut state) => state.pool.saved_orders = state.pool.saved_orders.max(orders),
             Err(_) => rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
                 .unwrap_or_default(),
@@ -159,17 +162,18 @@ impl Worker<'_> {
         checkpoint: Option<&Outgoing>,
         digest_of: Option<&Outgoing>,
     ) -> Result<(), Error> {
-        let author = &self.0.author;
-        let own = author.contexts.get().step.ok_or(Error::NoStep)?;
-        let step = author.exchange.open()?.session.work().acting_for(Some(own)).ok_or(Error::NoStep)?;
+        let submitter = &self.0.submitter;
+        let own = submitter.contexts.get().step.ok_or(Error::NoStep)?;
+        let step = submitter.exchange.open()?.session.work().acting_for(Some(own)).ok_or(Error::NoStep)?;
         let digests_results = !step.is_task && digest_of.is_none();
 
-        let mut hash = digest_of.filter(|_| !step.is_task).map(|it| author.digest(host, it)).unwrap_or_default().into();
+        let mut hash =
+            digest_of.filter(|_| !step.is_task).map(|it| submitter.digest(host, it)).unwrap_or_default().into();
         let (mut values, mut blobs) = (Vec::with_capacity(results.len()), Vec::new());
         let mut inline_bytes = 0;
         for result in results {
             let digest_now = || match result {
-                Ok(payload) => author.digest(host, payload),
+                Ok(payload) => submitter.digest(host, payload),
                 Err(failure) => Hash::default().then_bytes(&codec::encode(failure)).into(),
             };
             let digest = digests_results.then(digest_now);
@@ -183,16 +187,17 @@ impl Worker<'_> {
                         _ => TINY_RESULT_BYTES,
                     };
                     let digest = || digest.unwrap_or_else(digest_now);
-                    let value = author.stage_within(limit_bytes, host, payload, digest, &mut blobs)?;
+                    let value = submitter.stage_within(limit_bytes, host, payload, digest, &mut blobs)?;
                     inline_bytes += value.inline_bytes();
                     values.push(value);
                 }
                 Err(failure) => values.push(failure.clone().into()),
             }
         }
-        let checkpoint = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
+        let checkpoint =
+            checkpoint.map(|state| submitter.stage(host, state, Digest::default, &mut blobs)).transpose()?;
 
-        let mut state = author.exchange.open()?;
+        let mut state = submitter.exchange.open()?;
         let now = state.now();
         let (State { session, pool, .. }, took_us) = (&mut *state, step.took_us(now));
         let is_weighed = !step.is_task || step.deterministic;
@@ -203,12 +208,12 @@ impl Worker<'_> {
         }
         let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us, work_us };
         state.speak().finish(now, own, finish, blobs);
-        author.contexts.set(Context::default());
+        submitter.contexts.set(Context::default());
         Ok(())
     }
 
     /// The buffers of `result` are left to the node.
-    pub fn make_will(
+    pub fn make_exit_record(
         self,
         step: TaskId,
         result: &Outgoing,
@@ -217,17 +222,17 @@ impl Worker<'_> {
     ) -> Result<(), Error> {
         let checkpoint = checkpoint.map(|it| Value { refs: it.distinct_refs(), ..Value::inline(it.to_bytes()) });
         let (pickle, refs, mut state) =
-            (result.stream.concat().into(), result.distinct_refs(), self.0.author.exchange.open()?);
-        let will = Will { step, pickle, refs, blob: state.session.next_id().blob(), checkpoint, spools };
-        state.speak().tell(None, Op::Will(will.into()));
+            (result.stream.concat().into(), result.distinct_refs(), self.0.submitter.exchange.open()?);
+        let exit_record = ExitRecord { step, pickle, refs, blob: state.session.next_id().blob(), checkpoint, spools };
+        state.speak().tell(None, Op::ExitRecord(exit_record.into()));
         Ok(())
     }
 
     /// Answers [`Order::Checkpoint`].
     pub fn checkpoint(self, host: &impl Host, checkpoint: Option<&Outgoing>) -> Result<(), Error> {
-        let (author, mut blobs) = (&self.0.author, Vec::new());
-        let value = checkpoint.map(|state| author.stage(host, state, Digest::default, &mut blobs)).transpose()?;
-        let mut state = author.exchange.open()?;
+        let (submitter, mut blobs) = (&self.0.submitter, Vec::new());
+        let value = checkpoint.map(|state| submitter.stage(host, state, Digest::default, &mut blobs)).transpose()?;
+        let mut state = submitter.exchange.open()?;
         let State { session, pool, .. } = &mut *state;
         let took = pool.checkpoint_began.take().map(|began| began.elapsed()).unwrap_or_default();
         let took_us = pool.work_of_call_us(session.work(), took.as_micros().try_into().unwrap_or(u32::MAX));
@@ -240,11 +245,11 @@ impl Worker<'_> {
 
     /// Ends the actor for good, and waits for the node to hang up, so that it does not take what follows for a crash.
     pub fn exit(self, host: &impl Host, reason: String) {
-        let author = &self.0.author;
-        let Ok(mut state) = author.exchange.open() else { return };
-        let step = state.session.within(author.contexts.get());
+        let submitter = &self.0.submitter;
+        let Ok(mut state) = submitter.exchange.open() else { return };
+        let step = state.session.within(submitter.contexts.get());
         state.speak().queue(step, Op::Exit { reason });
         drop(state);
-        drop(author.exchange.wait(host, Want::Nothing, Some(Instant::now() + EXIT_TIMEOUT)));
+        drop(submitter.exchange.wait(host, Want::Nothing, Some(Instant::now() + EXIT_TIMEOUT)));
     }
 }

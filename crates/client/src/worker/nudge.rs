@@ -1,5 +1,5 @@
 //! How a worker that is computing comes to hear that a step is cancelled. Nothing reads its socket meanwhile, so its
-//! node signals it, and the signal sets the keeper reading.
+//! node signals it, and the signal sets the IO thread reading.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -28,7 +28,7 @@ pub fn listen() {
     unsafe { libc::signal(libc::SIGURG, handle_signal as *const () as libc::sighandler_t) };
 }
 
-/// Has signals wake the keeper, as one that came earlier should have.
+/// Has signals wake the IO thread, as one that came earlier should have.
 pub fn pass_to(alarm: Arc<Alarm>) {
     let alarm = ALARM.get_or_init(|| alarm);
     if WAS_NUDGED.load(SeqCst) {
@@ -40,7 +40,7 @@ pub fn pass_to(alarm: Arc<Alarm>) {
 pub struct Attention(Option<Instant>);
 
 impl Attention {
-    /// Whether a worker's keeper should be reading just now.
+    /// Whether a worker's IO thread should be reading just now.
     pub fn is_called_for(&mut self) -> bool {
         if WAS_NUDGED.swap(false, SeqCst) {
             self.0 = Some(Instant::now() + ATTENTION_SPAN);

@@ -1,4 +1,4 @@
-//! What a worker asks about another job, whose ID it has found outside the engine.
+//! What a worker asks about another work item, whose ID it has found outside the engine.
 
 use std::thread;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use upwell_protocol::{Failure, ObjectId};
 use super::Worker;
 use crate::{Error, Host, Recipe};
 
-/// In which the job's owner is to answer.
+/// In which the work item's owner is to answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 const PING_TICK: Duration = Duration::from_millis(10);
 
@@ -19,7 +19,8 @@ impl Worker<'_> {
     }
 
     /// Waits until the actor has died, or the result is there, and returns true. It returns false once `gives_up` does.
-    /// The calling thread's step lends out its core meanwhile, since the other may need that. No history has any of this.
+    /// The calling thread's step lends out its core meanwhile, since the other may need that. No history has any of
+    /// this.
     pub fn await_end(
         self,
         host: &impl Host,

@@ -18,7 +18,7 @@ pub struct Pool {
     /// A process that was restored from an image has none.
     pub footprint: Option<Footprint>,
     pub long_steps: LongSteps,
-    /// The keeper is to end, since an image is about to be taken or restored.
+    /// The IO thread is to end, since an image is about to be taken or restored.
     pub is_suspended: bool,
     pub vigil: Vigil,
     /// How many orders it has taken, and how many of those are known to be saved.
@@ -39,7 +39,8 @@ impl Pool {
     pub fn handle_order(&mut self, order: &Order) {
         self.orders += 1;
         if matches!(order, Order::Farewell) {
-            self.saved_orders = Some(self.orders); // Its node will answer no more, and its libraries have files to finish.
+            // Its node will answer no more, and its libraries have files to finish.
+            self.saved_orders = Some(self.orders);
         }
         if !order.is_task() {
             self.vigil.handle_order(order);

@@ -10,7 +10,7 @@ use crate::fake::*;
 fn embedded() -> (Node, Session, Wire) {
     let node = Node::alone(Place::SameMachine, Durability::None);
     let address = upwell_link::Address::Local(node.socket.clone());
-    let (session, wire) = node.attach(|| Session::driver(&Plain, &address, PATIENCE).unwrap());
+    let (session, wire) = node.attach(|| Session::driver(&Plain, &address, TIMEOUT).unwrap());
     (node, session, wire)
 }
 
@@ -19,7 +19,7 @@ fn a_frozen_endpoint_does_not_keep_a_driver_from_the_next() {
     let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
     let node = Node::alone(Place::Elsewhere, Durability::Disk);
     let address = address(&[frozen.local_addr().unwrap(), node.peer.address]);
-    let (session, _wire) = node.attach(|| Session::driver(&Plain, &address, PATIENCE).unwrap());
+    let (session, _wire) = node.attach(|| Session::driver(&Plain, &address, TIMEOUT).unwrap());
     assert_eq!(session.node().unwrap(), node.peer.node);
 }
 
@@ -27,7 +27,7 @@ fn a_frozen_endpoint_does_not_keep_a_driver_from_the_next() {
 fn an_address_without_a_fingerprint_is_enough_for_a_user_who_has_the_key() {
     let node = Node::alone(Place::Elsewhere, Durability::Disk);
     let bare = node.peer.address.to_string().parse().unwrap();
-    node.attach(|| Session::driver(&Plain, &bare, PATIENCE).unwrap());
+    node.attach(|| Session::driver(&Plain, &bare, TIMEOUT).unwrap());
 }
 
 #[test]
@@ -40,10 +40,7 @@ fn a_node_that_hangs_up_as_it_begins_another_life_is_asked_again() {
 #[test]
 fn a_dead_address_is_an_error() {
     let dead = Node::start(1, Place::Elsewhere);
-    assert!(matches!(
-        Session::driver(&Plain, &address(&[dead.peer.address]), PATIENCE),
-        Err(Error::Unreachable { .. })
-    ));
+    assert!(matches!(Session::driver(&Plain, &address(&[dead.peer.address]), TIMEOUT), Err(Error::Unreachable { .. })));
 }
 
 #[test]
@@ -94,7 +91,7 @@ fn a_ref_inside_a_value_is_held_once_and_released_with_its_last_copy() {
 }
 
 #[test]
-fn a_large_value_goes_through_shared_memory_and_its_loan_outlives_the_node() {
+fn a_large_value_goes_through_shared_memory_and_its_pin_outlives_the_node() {
     let (node, session, mut wire) = embedded();
     let array = vec![7; 1 << 20];
     let payload = Outgoing { stream: vec![b"pickle"], buffers: vec![&array], ..Outgoing::default() };
@@ -209,7 +206,7 @@ fn a_very_long_list_is_asked_for_in_parts() {
     for waits in [false, true] {
         let (_node, session, mut wire) = embedded();
         let read = || match waits {
-            false => drop(session.get(&Plain, &objects, Some(PATIENCE))),
+            false => drop(session.get(&Plain, &objects, Some(TIMEOUT))),
             true => drop(session.wait(&Plain, &objects, objects.len(), None)),
         };
         let (_, request) = together(read, || (wire.request(), session.close()).0);

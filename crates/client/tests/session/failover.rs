@@ -8,19 +8,19 @@ use crate::fake::*;
 
 /// The driver is told only of the first node, and must learn of the second from the view.
 fn pair() -> (Node, Node, Session, Wire) {
-    let (home, heir) = (Node::start(1, Place::SameMachine), Node::start(2, Place::Elsewhere));
-    [&home, &heir].iter().for_each(|node| node.show(Some(view(1, &[&home, &heir], &home))));
+    let (home, successor) = (Node::start(1, Place::SameMachine), Node::start(2, Place::Elsewhere));
+    [&home, &successor].iter().for_each(|node| node.show(Some(view(1, &[&home, &successor], &home))));
     let (session, wire) = home.driver();
-    (home, heir, session, wire)
+    (home, successor, session, wire)
 }
 
-fn promote(home: &Node, heir: &Node) {
-    heir.show(Some(view(2, &[home, heir], heir)));
+fn promote(home: &Node, successor: &Node) {
+    successor.show(Some(view(2, &[home, successor], successor)));
 }
 
 #[test]
 fn what_the_new_primary_lacks_is_sent_again_with_its_blob() {
-    let (home, heir, session, mut wire) = pair();
+    let (home, successor, session, mut wire) = pair();
     let client = || {
         session.begin_batch();
         let refs = (call(&session, b"applied"), session.put(&Plain, &Outgoing::plain(&[5; 100_000])));
@@ -32,9 +32,9 @@ fn what_the_new_primary_lacks_is_sent_again_with_its_blob() {
         let lost = wire.request();
         drop(wire);
         home.show(None);
-        promote(&home, &heir);
+        promote(&home, &successor);
 
-        let mut wire = heir.welcome(applied.number);
+        let mut wire = successor.welcome(applied.number);
         assert!(wire.take_chunks() == bytes);
         assert_eq!(wire.request_or_flush().number, lost.number);
         let flush = wire.request_or_flush();
@@ -43,23 +43,23 @@ fn what_the_new_primary_lacks_is_sent_again_with_its_blob() {
         wire
     });
     assert!(matches!(refs, Ok((Ok(_), Ok(_)))));
-    assert_eq!(session.node().unwrap(), heir.peer.node);
+    assert_eq!(session.node().unwrap(), successor.peer.node);
 }
 
 #[test]
 fn a_get_leaves_a_silent_node_once_another_says_that_the_shard_has_moved() {
-    let (home, heir, session, mut silent) = pair();
+    let (home, successor, session, mut silent) = pair();
     let (value, _wire) = together(
         || get(&session, object(1)),
         || {
             let first = silent.request();
             // The old primary is cut off, and still believes in itself.
-            promote(&home, &heir);
-            let (hello, mut wire) = heir.accept();
+            promote(&home, &successor);
+            let (hello, mut wire) = successor.accept();
             assert!(matches!(hello, Hello::Driver { resume: Some(CALLER) }));
             wire.reply(Reply::Redirect(None));
 
-            let mut wire = heir.welcome(0);
+            let mut wire = successor.welcome(0);
             let again = wire.request();
             assert!(again.number > first.number);
             wire.reply(Reply::Values { number: again.number, values: vec![plain(b"answer")] });
@@ -71,12 +71,12 @@ fn a_get_leaves_a_silent_node_once_another_says_that_the_shard_has_moved() {
 
 #[test]
 fn a_driver_whose_saved_requests_are_forgotten_is_told_that_its_lease_expired() {
-    let (home, heir, session, mut wire) = pair();
+    let (home, successor, session, mut wire) = pair();
     let (_saved, _) = together(|| call(&session, b"").unwrap(), || wire.save_next());
-    promote(&home, &heir);
+    promote(&home, &successor);
     home.show(None);
     drop(wire);
-    let _wire = heir.welcome(0);
+    let _wire = successor.welcome(0);
     assert!(matches!(session.get(&Plain, &[object(1)], None), Err(Error::Ended(Ending::LeaseExpired))));
 }
 

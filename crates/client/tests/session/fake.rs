@@ -16,7 +16,7 @@ use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::*;
 
 /// Only a test that has already failed waits this long.
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 pub const CALLER: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 
 static KEY: LazyLock<Key> = LazyLock::new(|| {
@@ -86,7 +86,7 @@ impl Node {
             let (listener, admit) = (unix::listen(&node.socket).unwrap(), admit.clone());
             thread::spawn(move || {
                 for stream in listener.incoming().flatten() {
-                    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+                    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
                     unix::admit(&stream, memory.as_fd()).unwrap();
                     admit(Box::new(stream));
                 }
@@ -95,7 +95,7 @@ impl Node {
         let (tls, is_restarting) = (Tls::new(&KEY), node.is_restarting.clone());
         thread::spawn(move || {
             for stream in tcp.incoming().flatten().filter(|_| !is_restarting.swap(false, Relaxed)) {
-                stream.set_read_timeout(Some(PATIENCE)).unwrap();
+                stream.set_read_timeout(Some(TIMEOUT)).unwrap();
                 admit(Box::new(StreamOwned::new(tls.accept(), stream)));
             }
         });
@@ -105,7 +105,7 @@ impl Node {
     pub fn alone(place: Place, durability: Durability) -> Self {
         let node = Node::start(1, place);
         let mut view = view(1, &[&node], &node);
-        view.charter.durability = durability;
+        view.cluster_config.durability = durability;
         node.show(Some(view));
         node
     }
@@ -115,12 +115,13 @@ impl Node {
     }
 
     pub fn accept(&self) -> (Hello, Wire) {
-        self.arrivals.lock().unwrap().recv_timeout(PATIENCE).unwrap()
+        self.arrivals.lock().unwrap().recv_timeout(TIMEOUT).unwrap()
     }
 
     pub fn welcome(&self, applied: u64) -> Wire {
         let (_, mut wire) = self.accept();
-        let saves = self.view.lock().unwrap().as_ref().is_none_or(|view| view.charter.durability != Durability::None);
+        let saves =
+            self.view.lock().unwrap().as_ref().is_none_or(|view| view.cluster_config.durability != Durability::None);
         wire.reply(Reply::Welcome { caller: CALLER, node: self.peer.node, applied, saves, boot: None });
         wire
     }
@@ -131,7 +132,7 @@ impl Node {
     }
 
     pub fn driver(&self) -> (Session, Wire) {
-        self.attach(|| Session::driver(&Plain, &address(&[self.peer.address]), PATIENCE).unwrap())
+        self.attach(|| Session::driver(&Plain, &address(&[self.peer.address]), TIMEOUT).unwrap())
     }
 
     /// Plays the node's part in writing a blob to shared memory, and returns its bytes.
@@ -218,7 +219,7 @@ pub fn view(version: u64, members: &[&Node], primary: &Node) -> View {
     };
     View {
         version,
-        charter: Charter { durability: Durability::Disk, copies: 3, retention_s: 60, boot: None },
+        cluster_config: ClusterConfig { durability: Durability::Disk, copies: 3, retention_s: 60, boot: None },
         registry: CALLER.shard,
         members: members.iter().map(|node| member(node.peer)).collect(),
         shards: vec![(CALLER.shard, Arc::new(ShardConfig { primary: Some(primary.peer), ..Default::default() }))]

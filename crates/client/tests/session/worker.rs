@@ -25,16 +25,16 @@ fn task(position: u64) -> Run {
         returns: 1,
         deterministic: true,
         runs_ahead: false,
-        extras: None,
+        extra_options: None,
     };
     Run {
         spec: spec.into(),
         values: Vec::new(),
         replaying: false,
         finished: false,
-        implied: false,
+        derivable: false,
         gpus: Vec::new(),
-        unhurried: false,
+        deferrable: false,
     }
 }
 
@@ -82,7 +82,7 @@ fn a_replaying_step_takes_its_old_ids_until_its_history_ends() {
 fn large_arguments_travel_as_a_put_and_come_back_as_arguments() {
     let (node, session, mut wire) = start();
     let args = vec![3; 100_000];
-    wire.reply(Reply::Run(Run { implied: true, ..task(1) }));
+    wire.reply(Reply::Run(Run { derivable: true, ..task(1) }));
     let take_blob = || {
         assert!(matches!(wire.request_or_flush().op, Op::Begin));
         node.take_blob(&mut wire, 0)

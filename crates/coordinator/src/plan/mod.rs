@@ -1,18 +1,18 @@
 //! The rules by which one state leads to the next. Only a leader, or the convener of a recovery, runs them.
 
 mod evictions;
-mod offers;
 mod placement;
+mod replica_reports;
 mod roles;
 mod shards;
 
 use std::sync::Arc;
 
-use upwell_protocol::coordination::{Council, CouncilId, Delta, State};
+use upwell_protocol::coordination::{Delta, RaftGroup, RaftGroupId, State};
 use upwell_protocol::{Duty, Health, Member, NodeId, NodeInfo, Peer, Room, ShardChange, Slowness, Time, Vacancy, View};
 
 pub(crate) use evictions::Evictions;
-pub(crate) use offers::{Offer, Offers};
+pub(crate) use replica_reports::{ReplicaReport, ReplicaReports};
 pub(crate) use roles::choose_voters;
 pub(crate) use shards::is_current;
 
@@ -23,7 +23,7 @@ pub(crate) struct Draft<'a> {
     base: &'a State,
     leader: Peer,
     view: View,
-    council: Option<Council>,
+    raft_group: Option<RaftGroup>,
     doubts: Doubts,
 }
 
@@ -40,7 +40,7 @@ pub(crate) struct Doubts {
 
 impl<'a> Draft<'a> {
     pub fn new(base: &'a State, leader: Peer) -> Self {
-        Draft { base, leader, view: View::clone(&base.view), council: None, doubts: Doubts::default() }
+        Draft { base, leader, view: View::clone(&base.view), raft_group: None, doubts: Doubts::default() }
     }
 
     pub fn view(&self) -> &View {
@@ -84,7 +84,7 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Supersedes any earlier life of the same node.
+    /// Supersedes any earlier incarnation of the same node.
     pub fn admit(&mut self, info: NodeInfo) {
         if !topology::is_living(&self.view, info.peer) {
             self.doubts.superseded.extend(self.view.living(info.peer.node).map(|earlier| earlier.peer));
@@ -97,19 +97,25 @@ impl<'a> Draft<'a> {
         }
     }
 
-    pub fn vouch_for(&mut self, peers: impl IntoIterator<Item = Peer>) {
+    pub fn report_alive(&mut self, peers: impl IntoIterator<Item = Peer>) {
         self.doubts.present.extend(peers);
     }
 
-    pub fn seat(&mut self, council: Council) {
-        self.view.voters = council.seats.iter().map(|seat| seat.node).collect();
-        self.council = Some(council);
+    pub fn voter_slot(&mut self, raft_group: RaftGroup) {
+        self.view.voters = raft_group.voter_slots.iter().map(|voter_slot| voter_slot.node).collect();
+        self.raft_group = Some(raft_group);
     }
 
     /// Brings the shards and the schedulers into line with the members.
-    pub fn settle(&mut self, now: Time, changes: &[ShardChange], offers: &mut Offers, evictions: &mut Evictions) {
+    pub fn settle(
+        &mut self,
+        now: Time,
+        changes: &[ShardChange],
+        replica_reports: &mut ReplicaReports,
+        evictions: &mut Evictions,
+    ) {
         shards::create_missing(&mut self.view);
-        let revised = shards::revise(now, &self.view, changes, &self.doubts, offers, evictions);
+        let revised = shards::revise(now, &self.view, changes, &self.doubts, replica_reports, evictions);
         self.view.shards.extend(revised.into_iter().map(|(shard, config)| (shard, Arc::new(config))));
         self.view.schedulers = roles::choose_schedulers(&self.view);
     }
@@ -123,32 +129,32 @@ impl<'a> Draft<'a> {
             members: members.map(|(_, member)| member).collect(),
             shards: self.view.shards.into_iter().filter(|(id, config)| old.shards.get(id) != Some(config)).collect(),
             schedulers: Some(self.view.schedulers).filter(|schedulers| *schedulers != old.schedulers),
-            council: self.council,
+            raft_group: self.raft_group,
             is_recovery: false,
         }
     }
 }
 
 pub(crate) fn changes_anything(delta: &Delta) -> bool {
-    !delta.members.is_empty() || !delta.shards.is_empty() || delta.schedulers.is_some() || delta.council.is_some()
+    !delta.members.is_empty() || !delta.shards.is_empty() || delta.schedulers.is_some() || delta.raft_group.is_some()
 }
 
-/// Replaces the council with the present lives of those of its nodes that are there.
+/// Replaces the Raft group with the present incarnations of those of its nodes that are there.
 pub(crate) fn reseat<'a>(
     state: &State,
     leader: Peer,
     voters: impl Iterator<Item = &'a NodeInfo>,
-    id: CouncilId,
+    id: RaftGroupId,
 ) -> Delta {
     let mut draft = Draft::new(state, leader);
-    let mut seats = Vec::new();
+    let mut voter_slots = Vec::new();
     for info in voters {
-        seats.push(info.peer);
+        voter_slots.push(info.peer);
         draft.admit(info.clone());
     }
-    draft.doubts.is_blackout = seats.iter().all(|seat| !state.council.seats.contains(seat));
-    draft.vouch_for(seats.iter().copied());
-    draft.seat(Council { id, seats });
-    draft.settle(Time::default(), &[], &mut Offers::default(), &mut Evictions::default());
+    draft.doubts.is_blackout = voter_slots.iter().all(|voter_slot| !state.raft_group.voter_slots.contains(voter_slot));
+    draft.report_alive(voter_slots.iter().copied());
+    draft.voter_slot(RaftGroup { id, voter_slots });
+    draft.settle(Time::default(), &[], &mut ReplicaReports::default(), &mut Evictions::default());
     Delta { is_recovery: true, ..draft.finish() }
 }

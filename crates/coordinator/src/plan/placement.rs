@@ -42,7 +42,7 @@ impl<'a> Placement<'a> {
         }
         // Dead machines count until they are forgotten, so that a mass death does not lower the number of copies.
         let machines = view.listed_members().map(|member| &member.info.machine).collect::<Set<_>>().len();
-        let copies = match usize::from(view.charter.copies) {
+        let copies = match usize::from(view.cluster_config.copies) {
             0 | 1 => 1,
             copies if machines >= LARGE_CLUSTER_MACHINES => copies.max(LARGE_CLUSTER_COPIES),
             copies => copies,
@@ -84,7 +84,7 @@ impl<'a> Placement<'a> {
         let home = find(&self.living, shard.home());
         let home = home.filter(|info| evictions.standing(shard, info.peer) != Standing::Barred);
         let mut chosen: Vec<_> = home.or_else(|| self.view.living(config.primary?.node)).into_iter().collect();
-        // A primary that is leaving needs an heir, even if the shard has no other use for a second copy.
+        // A primary that is leaving needs a successor, even if the shard has no other use for a second copy.
         let fewest = if chosen.iter().all(|first| self.is_staying(first.peer.node)) { 1 } else { 2 };
         let count = self.copies.min(self.living_machines).max(fewest);
         if chosen.len() < count && !chosen.iter().any(|info| self.is_steady(info.peer.node)) {
@@ -115,7 +115,8 @@ impl<'a> Placement<'a> {
         find(&self.steady, node).is_some()
     }
 
-    /// Whether a steady node is worth waiting for: it has not failed the shard lately, and is not on the primary's machine.
+    /// Whether a steady node is worth waiting for: it has not failed the shard lately, and is not on the primary's
+    /// machine.
     pub fn has_steady_candidate(&self, shard: ShardId, config: &ShardConfig, evictions: &Evictions) -> bool {
         let primary = config.primary.and_then(|primary| self.view.living(primary.node));
         let fits = |info: &&NodeInfo| is_new_machine(primary.as_slice(), info);

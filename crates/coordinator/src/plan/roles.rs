@@ -13,13 +13,13 @@ const FEWEST_SCHEDULERS: usize = 2;
 /// Each node reports to two, so each hears twice this many.
 const NODES_PER_SCHEDULER: usize = 8;
 
-/// Spreads seats over machines, then over racks, and otherwise leaves them where they are. The answer is in order.
-/// Given two steady machines, most seats are on such machines, and given three, all are.
+/// Spreads voter slots over machines, then over racks, and otherwise leaves them where they are. The answer is in
+/// order. Given two steady machines, most voter slots are on such machines, and given three, all are.
 pub(crate) fn choose_voters(
     view: &View,
     mut nodes: Vec<&NodeInfo>,
     leader: Peer,
-    seated: &[Peer],
+    slot_holders: &[Peer],
     is_present: impl Fn(Peer) -> bool,
 ) -> Vec<Peer> {
     let steady = nodes.iter().filter(|info| !info.is_spot()).map(|info| &info.machine).collect::<Set<_>>().len();
@@ -42,16 +42,16 @@ pub(crate) fn choose_voters(
                 on_machine,
                 nodes[index].is_spot(),
                 in_rack,
-                !seated.contains(peer),
+                !slot_holders.contains(peer),
                 !is_present(*peer),
                 *peer,
             )
         });
         chosen.extend(best.map(|index| nodes.swap_remove(index)));
     }
-    let mut seats: Vec<Peer> = chosen.iter().map(|info| info.peer).collect();
-    seats.sort();
-    seats
+    let mut voter_slots: Vec<Peer> = chosen.iter().map(|info| info.peer).collect();
+    voter_slots.sort();
+    voter_slots
 }
 
 /// Prefers nodes that are not slow, and do not vote. A node finds its schedulers by their places in the pool, so those

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use upwell_protocol::{Duty, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
-use super::{Doubts, Evictions, Offers, placement::Placement};
+use super::{Doubts, Evictions, ReplicaReports, placement::Placement};
 use crate::topology::is_living;
 
 /// Whether a request was made under the configuration that the shard still has.
@@ -32,10 +32,10 @@ pub(super) fn revise(
     view: &View,
     changes: &[ShardChange],
     doubts: &Doubts,
-    offers: &mut Offers,
+    replica_reports: &mut ReplicaReports,
     evictions: &mut Evictions,
 ) -> Vec<(ShardId, ShardConfig)> {
-    offers.forget_the_stale(view);
+    replica_reports.forget_the_stale(view);
     evictions.forget_the_dead(view);
     let mut requests = Map::<ShardId, Vec<&ShardChange>>::default();
     for change in changes.iter().filter(|change| is_current(view, change)) {
@@ -45,7 +45,8 @@ pub(super) fn revise(
     for primary in view.shards.values().filter_map(|config| config.primary) {
         *primaries.entry(primary.node).or_default() += 1;
     }
-    let mut reviser = Reviser { now, view, placement: Placement::new(view), doubts, offers, evictions, primaries };
+    let mut reviser =
+        Reviser { now, view, placement: Placement::new(view), doubts, replica_reports, evictions, primaries };
     let revised = view.shards.iter().filter_map(|(&shard, old)| {
         let requests = requests.get(&shard).map_or(&[][..], Vec::as_slice);
         let mut config = reviser.revise(shard, old, requests);
@@ -64,7 +65,7 @@ struct Reviser<'a> {
     view: &'a View,
     placement: Placement<'a>,
     doubts: &'a Doubts,
-    offers: &'a Offers,
+    replica_reports: &'a ReplicaReports,
     evictions: &'a mut Evictions,
     /// How many shards each node leads.
     primaries: Map<NodeId, usize>,
@@ -89,17 +90,17 @@ impl Reviser<'_> {
                 ShardChange::Abandon { .. }
                 | ShardChange::Evict { .. }
                 | ShardChange::Demote { .. }
-                | ShardChange::Offer { .. } => {}
+                | ShardChange::ReplicaReport { .. } => {}
             }
         }
-        let proven: BTreeMap<_, _> = config.proven().map(|peer| (peer.node, peer.incarnation)).collect();
-        let could_save = proven.len() >= self.placement.copies.min(2);
+        let in_sync: BTreeMap<_, _> = config.in_sync().map(|peer| (peer.node, peer.incarnation)).collect();
+        let could_save = in_sync.len() >= self.placement.copies.min(2);
 
         config.primary.take_if(|primary| !is_living(self.view, *primary));
         config.backups.retain(|backup| is_living(self.view, *backup));
         config.learners.retain(|learner| is_living(self.view, *learner));
         if could_save {
-            config.last_proven = proven;
+            config.last_in_sync = in_sync;
         }
         for request in requests {
             match request {
@@ -111,10 +112,10 @@ impl Reviser<'_> {
         if config.primary.is_none() {
             self.find_primary(shard, &mut config);
         }
-        // The copies that are left may be dead too. If so the shard will save nothing more, and all of `last_proven`
-        // stay fit to go on from. To be sure of that, it saves again only once it has proven a backup again.
-        let is_shaken = self.doubts.is_blackout || old.proven().any(|copy| self.doubts.superseded.contains(copy));
-        if is_shaken && !config.proven().all(|copy| self.doubts.present.contains(copy)) {
+        // The copies that are left may be dead too. If so the shard will save nothing more, and all of `last_in_sync`
+        // stay fit to go on from. To be sure of that, it saves again only once a backup is in sync again.
+        let is_shaken = self.doubts.is_blackout || old.in_sync().any(|copy| self.doubts.superseded.contains(copy));
+        if is_shaken && !config.in_sync().all(|copy| self.doubts.present.contains(copy)) {
             config.backups.clear();
         }
         if old.primary.is_none() && config.primary.is_none() {
@@ -125,14 +126,14 @@ impl Reviser<'_> {
             None => config.learners.clear(),
         }
         if !config.backups.is_empty() || config.lost {
-            config.last_proven.clear();
+            config.last_in_sync.clear();
         } else if let Some(primary) = config.primary.filter(|_| self.placement.copies == 1) {
-            config.last_proven = [(primary.node, primary.incarnation)].into();
+            config.last_in_sync = [(primary.node, primary.incarnation)].into();
         }
         config
     }
 
-    /// The last backup stays until another is proven: without it nothing could be saved anyway, or promoted. So does
+    /// The last backup stays until another is in sync: without it nothing could be saved anyway, or promoted. So does
     /// the last copy on a steady machine, while another such machine could take its place.
     fn evict(&mut self, shard: ShardId, config: &mut ShardConfig, copy: Peer) {
         if config.backups.contains(&copy) || config.learners.contains(&copy) {
@@ -157,14 +158,14 @@ impl Reviser<'_> {
     /// The copy is still wanted, and so is taken on as a learner in the same change.
     fn demote(&self, config: &mut ShardConfig, copy: Peer) {
         let is_last_steady = self.placement.is_steady(copy.node) && self.steady_copies(config) == 1;
-        let has_all_copies = config.proven().count() >= self.placement.copies.min(self.placement.living_machines);
+        let has_all_copies = config.in_sync().count() >= self.placement.copies.min(self.placement.living_machines);
         if config.primary.is_some() && config.backups.len() > 1 && has_all_copies && !is_last_steady {
             config.backups.retain(|backup| *backup != copy);
         }
     }
 
     fn steady_copies(&self, config: &ShardConfig) -> usize {
-        config.proven().filter(|copy| self.placement.is_steady(copy.node)).count()
+        config.in_sync().filter(|copy| self.placement.is_steady(copy.node)).count()
     }
 
     fn find_primary(&mut self, shard: ShardId, config: &mut ShardConfig) {
@@ -172,46 +173,56 @@ impl Reviser<'_> {
         config.primary = if let Some(backup) = config.backups.iter().copied().min_by_key(load) {
             config.backups.retain(|other| *other != backup);
             Some(backup)
-        } else if config.last_proven.is_empty() {
+        } else if config.last_in_sync.is_empty() {
             // Nothing was ever saved, so anyone will do.
             let home = self.view.living(shard.home());
             home.or_else(|| self.placement.candidates(shard, config).next()).map(|info| info.peer)
         } else {
-            self.furthest_offer(shard, config)
+            self.furthest_replica_report(shard, config)
         };
         if let Some(primary) = config.primary {
             *self.primaries.entry(primary.node).or_default() += 1;
         }
     }
 
-    fn furthest_offer(&self, shard: ShardId, config: &mut ShardConfig) -> Option<Peer> {
-        let all_offered = self.offers.of(shard).count() == config.last_proven.len();
-        let usable = self.offers.of(shard).filter(|offer| offer.reach.is_some());
-        let furthest = usable.max_by_key(|offer| (offer.reach, offer.from.node == shard.home()));
+    fn furthest_replica_report(&self, shard: ShardId, config: &mut ShardConfig) -> Option<Peer> {
+        let all_offered = self.replica_reports.of(shard).count() == config.last_in_sync.len();
+        let usable = self.replica_reports.of(shard).filter(|replica_report| replica_report.reach.is_some());
+        let furthest =
+            usable.max_by_key(|replica_report| (replica_report.reach, replica_report.from.node == shard.home()));
         // A damaged copy may yet be mended, so only an operator gives it up.
-        if self.offers.of(shard).any(|offer| offer.damaged > furthest.and_then(|furthest| furthest.reach)) {
+        if self
+            .replica_reports
+            .of(shard)
+            .any(|replica_report| replica_report.damaged > furthest.and_then(|furthest| furthest.reach))
+        {
             return None;
         }
         if all_offered {
             config.lost = furthest.is_none();
         }
-        furthest.filter(|_| all_offered || self.can_do_without_the_rest(shard, config)).map(|offer| offer.from)
+        furthest
+            .filter(|_| all_offered || self.can_do_without_the_rest(shard, config))
+            .map(|replica_report| replica_report.from)
     }
 
-    /// Each of `last_proven` had all that is saved or mirrored, so one that is sure to have lost nothing is enough. Any
-    /// number of others may be old disks. An operator who has a node forgotten says that it has no more to give.
+    /// Each of `last_in_sync` had all that is saved or replicated, so one that is sure to have lost nothing is enough.
+    /// Any number of others may be old disks. An operator who has a node forgotten says that it has no more to give.
     fn can_do_without_the_rest(&self, shard: ShardId, config: &ShardConfig) -> bool {
-        let has_offered = |node: &NodeId| self.offers.of(shard).any(|offer| offer.from.node == *node);
-        self.offers.of(shard).any(|offer| offer.is_sure && offer.reach.is_some())
-            || config.last_proven.keys().all(|node| has_offered(node) || self.view.duty(*node) == Duty::Forgotten)
+        let has_offered =
+            |node: &NodeId| self.replica_reports.of(shard).any(|replica_report| replica_report.from.node == *node);
+        self.replica_reports.of(shard).any(|replica_report| replica_report.is_sure && replica_report.reach.is_some())
+            || config.last_in_sync.keys().all(|node| has_offered(node) || self.view.duty(*node) == Duty::Forgotten)
     }
 
     fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {
         let is_relieved = !self.placement.is_staying(primary.node);
-        let heirs = config.backups.iter_mut().filter(|backup| self.placement.is_staying(backup.node));
-        let heirs = heirs.filter(|backup| is_relieved || backup.node == shard.home());
-        if let Some(heir) = heirs.min_by_key(|heir| (heir.node != shard.home(), self.primaries.get(&heir.node))) {
-            std::mem::swap(heir, &mut primary);
+        let successors = config.backups.iter_mut().filter(|backup| self.placement.is_staying(backup.node));
+        let successors = successors.filter(|backup| is_relieved || backup.node == shard.home());
+        if let Some(successor) =
+            successors.min_by_key(|successor| (successor.node != shard.home(), self.primaries.get(&successor.node)))
+        {
+            std::mem::swap(successor, &mut primary);
             config.primary = Some(primary);
         }
         let machine = |peer: &Peer| self.view.living(peer.node).map(|info| &info.machine);

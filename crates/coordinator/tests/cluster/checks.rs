@@ -17,16 +17,16 @@ pub fn record_view(views: &mut BTreeMap<u64, Arc<View>>, view: Arc<View>) {
     views.insert(view.version, view);
 }
 
-pub fn proven(config: &ShardConfig) -> Vec<Peer> {
+pub fn in_sync(config: &ShardConfig) -> Vec<Peer> {
     config.primary.iter().chain(&config.backups).copied().collect()
 }
 
 fn check(view: &View) {
     for config in view.shards.values() {
-        let copies = [proven(config), config.learners.clone()].concat();
+        let copies = [in_sync(config), config.learners.clone()].concat();
         assert!(copies.iter().all(|copy| view.living(copy.node).is_some_and(|info| info.peer == *copy)));
         assert_eq!(copies.iter().collect::<Set<_>>().len(), copies.len());
-        assert!(config.primary.is_some() || (copies.is_empty() && config.lost == config.last_proven.is_empty()));
+        assert!(config.primary.is_some() || (copies.is_empty() && config.lost == config.last_in_sync.is_empty()));
     }
     assert!(view.voters.iter().chain(&view.schedulers).all(|node| view.living(*node).is_some()));
 }
@@ -58,7 +58,7 @@ pub fn is_settled(cluster: &Cluster) -> bool {
     }
     let living = || view.members.values().filter(|member| member.alive);
     let machines = living().map(|member| &member.info.machine).collect::<Set<_>>().len();
-    let copies = if machines >= 200 { 4 } else { usize::from(view.charter.copies).min(machines) };
+    let copies = if machines >= 200 { 4 } else { usize::from(view.cluster_config.copies).min(machines) };
     let all_machines = view.members.values().map(|member| &member.info.machine).collect::<Set<_>>().len();
     let steady = living().filter(|member| !member.info.is_spot()).count();
     let voters = match steady {
@@ -71,7 +71,7 @@ pub fn is_settled(cluster: &Cluster) -> bool {
         && view.voters.len() == voters.min(5)
         && view.shards.iter().all(|(shard, config)| {
             let at_home = view.living(shard.home()).is_none() || view.working(shard.home()).is_some();
-            at_home && config.learners.is_empty() && proven(config).len() >= copies
+            at_home && config.learners.is_empty() && in_sync(config).len() >= copies
         })
 }
 

@@ -2,7 +2,7 @@
 
 use upwell_protocol::*;
 
-use crate::harness::{CHARTER, Cluster, ms};
+use crate::harness::{CLUSTER_CONFIG, Cluster, ms};
 
 fn congest(cluster: &mut Cluster, nodes: impl Iterator<Item = usize>, queue: Duration) {
     cluster.queues = nodes.map(|node| (node, queue)).collect();
@@ -80,7 +80,7 @@ fn a_copy_behind_a_full_link_is_evicted_only_if_its_primary_goes_on_asking() {
 #[test]
 fn an_operator_can_allow_a_longer_silence() {
     for victim in [0, 4] {
-        let mut cluster = Cluster::empty(4, CHARTER);
+        let mut cluster = Cluster::empty(4, CLUSTER_CONFIG);
         cluster.timeouts.failure = ms(10_000);
         let mut cluster = cluster.grown_to(5);
         cluster.isolate(victim);

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use upwell_protocol::coordination::{Body, Message};
 use upwell_protocol::*;
 
-use crate::checks::proven;
-use crate::harness::{CHARTER, Cluster, ms};
+use crate::checks::in_sync;
+use crate::harness::{CLUSTER_CONFIG, Cluster, ms};
 
 fn size() -> usize {
     std::env::var("CROWD_NODES").map_or(280, |size| size.parse().expect("CROWD_NODES is a number"))
@@ -36,14 +36,14 @@ fn tally(nodes: impl IntoIterator<Item = usize>) -> Vec<usize> {
 
 fn holdings(view: &View) -> Set<(ShardId, usize)> {
     let copies = |(shard, config): (&ShardId, &ShardConfig)| {
-        proven(config).iter().map(|copy| (*shard, copy.node.0 as usize)).collect::<Vec<_>>()
+        in_sync(config).iter().map(|copy| (*shard, copy.node.0 as usize)).collect::<Vec<_>>()
     };
     view.shards.iter().flat_map(|(shard, config)| copies((shard, config))).collect()
 }
 
 #[test]
 fn nodes_that_join_at_once_get_the_state_from_each_other() {
-    let mut cluster = Cluster::empty(1, CHARTER).grown_to(8);
+    let mut cluster = Cluster::empty(1, CLUSTER_CONFIG).grown_to(8);
     let began = cluster.now;
     let messages = record(&mut cluster, |cluster| {
         (8..size()).for_each(|index| _ = cluster.add(NodeId(index as u32), index, None));

@@ -9,10 +9,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::checks;
 
-pub const CHARTER: Charter = Charter { durability: Durability::Disk, copies: 3, retention_s: 60, boot: None };
+pub const CLUSTER_CONFIG: ClusterConfig =
+    ClusterConfig { durability: Durability::Disk, copies: 3, retention_s: 60, boot: None };
 const FIRST_PORT: u16 = 1000;
 const COPIES_INTERVAL: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -37,8 +38,8 @@ pub struct Node {
     pub expulsions: u32,
     pub messages_sent: u64,
     unsynced: Vec<DiskOp>,
-    /// In the machine's memory: the lives that have lost nothing, and the disk as the last one left it.
-    lives: Vec<Incarnation>,
+    /// In the machine's memory: the incarnations that have lost nothing, and the disk as the last one left it.
+    incarnations: Vec<Incarnation>,
     watermark: Files,
     last_sync: Time,
     timer: Option<Time>,
@@ -59,14 +60,14 @@ pub struct Cluster {
     pub views: BTreeMap<u64, Arc<View>>,
     /// Every message that was sent, if wanted.
     pub recording: Option<Vec<(Peer, usize, Message)>>,
-    charter: Charter,
+    cluster_config: ClusterConfig,
     agenda: BTreeMap<(Time, u64), (usize, Happening)>,
     scheduled: u64,
     random: u64,
 }
 
 impl Cluster {
-    pub fn empty(seed: u64, charter: Charter) -> Self {
+    pub fn empty(seed: u64, cluster_config: ClusterConfig) -> Self {
         Cluster {
             nodes: Vec::new(),
             now: Time(1),
@@ -78,7 +79,7 @@ impl Cluster {
             proves_learners: true,
             views: BTreeMap::new(),
             recording: None,
-            charter,
+            cluster_config,
             agenda: BTreeMap::new(),
             scheduled: 0,
             random: seed,
@@ -87,7 +88,7 @@ impl Cluster {
 
     /// A settled cluster with one node on each machine.
     pub fn of(size: usize, seed: u64) -> Self {
-        Cluster::empty(seed, CHARTER).grown_to(size)
+        Cluster::empty(seed, CLUSTER_CONFIG).grown_to(size)
     }
 
     pub fn grown_to(mut self, size: usize) -> Self {
@@ -132,12 +133,12 @@ impl Cluster {
             expulsions: 0,
             messages_sent: 0,
             unsynced: Vec::new(),
-            lives: Vec::new(),
+            incarnations: Vec::new(),
             watermark: Files::new(),
             last_sync: Time(0),
             timer: None,
         });
-        self.start_with(index, (index == 0).then_some(self.charter), vec![address(0)]);
+        self.start_with(index, (index == 0).then_some(self.cluster_config), vec![address(0)]);
         index
     }
 
@@ -146,17 +147,17 @@ impl Cluster {
         self.start_with(index, None, (0..self.nodes.len().min(3)).map(address).collect());
     }
 
-    pub fn start_with(&mut self, index: usize, found: Option<Charter>, contacts: Vec<SocketAddr>) {
+    pub fn start_with(&mut self, index: usize, found: Option<ClusterConfig>, contacts: Vec<SocketAddr>) {
         self.kill(index);
         let incarnation = Incarnation(self.below(u64::MAX));
         let node = &mut self.nodes[index];
         node.info.peer.incarnation = incarnation;
-        node.lives.retain(|_| !node.disk.is_empty() && node.disk == node.watermark && node.reach.is_some());
-        node.lives.push(incarnation);
+        node.incarnations.retain(|_| !node.disk.is_empty() && node.disk == node.watermark && node.reach.is_some());
+        node.incarnations.push(incarnation);
         node.watermark = node.disk.clone();
         let process =
             Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), self.timeouts, 7, self.now);
-        node.process = Some(process.heir_of(&node.lives));
+        node.process = Some(process.successor_of(&node.incarnations));
         self.schedule(self.now, index, Happening::CopiesTurn(incarnation));
     }
 
@@ -169,7 +170,7 @@ impl Cluster {
 
     pub fn power_off(&mut self, index: usize) {
         self.kill(index);
-        self.nodes[index].lives.clear();
+        self.nodes[index].incarnations.clear();
     }
 
     pub fn isolate(&mut self, index: usize) {
@@ -252,7 +253,7 @@ impl Cluster {
     pub fn run_until(&mut self, done: impl Fn(&Cluster) -> bool) -> Duration {
         let start = self.now;
         while !done(self) {
-            assert!(self.now - start < PATIENCE, "gave up waiting:\n{}", checks::describe(self));
+            assert!(self.now - start < TIMEOUT, "gave up waiting:\n{}", checks::describe(self));
             self.run_for(ms(5));
         }
         self.now - start
@@ -279,7 +280,7 @@ impl Cluster {
         match happening {
             Happening::Message(from, message) => process.handle_message(now, from, message),
             Happening::Refused(address) => process.handle_refused(now, address),
-            Happening::Synced(life, ticket, operations) if life == me.incarnation => {
+            Happening::Synced(incarnation, ticket, operations) if incarnation == me.incarnation => {
                 for operation in operations {
                     let DiskOp::Replace { file, bytes } = operation else { panic!("unexpected {operation:?}") };
                     node.disk.insert(file, bytes);
@@ -288,12 +289,12 @@ impl Cluster {
                 process.handle_synced(now, ticket);
             }
             Happening::Timer => drop(node.timer.take_if(|at| *at <= now)),
-            Happening::CopiesTurn(life) if life == me.incarnation => {
+            Happening::CopiesTurn(incarnation) if incarnation == me.incarnation => {
                 let changes = process
                     .view()
-                    .map(|view| wishes(view, me, &node.lives, [node.reach, node.damaged], self.proves_learners));
+                    .map(|view| wishes(view, me, &node.incarnations, [node.reach, node.damaged], self.proves_learners));
                 changes.into_iter().flatten().for_each(|change| process.propose(now, change));
-                self.schedule(now + COPIES_INTERVAL, index, Happening::CopiesTurn(life));
+                self.schedule(now + COPIES_INTERVAL, index, Happening::CopiesTurn(incarnation));
             }
             Happening::Synced(..) | Happening::CopiesTurn(_) => {}
         }
@@ -369,7 +370,7 @@ pub fn address(index: usize) -> SocketAddr {
 fn wishes(
     view: &View,
     me: Peer,
-    lives: &[Incarnation],
+    incarnations: &[Incarnation],
     [reach, damaged]: [Option<(Epoch, Lsn)>; 2],
     proves: bool,
 ) -> Vec<ShardChange> {
@@ -378,14 +379,14 @@ fn wishes(
         let version = config.version;
         if config.primary == Some(me) && proves {
             changes.extend(config.learners.iter().map(|&learner| ShardChange::Prove { shard, version, learner }));
-        } else if let Some(life) = config.last_proven.get(&me.node).filter(|_| config.primary.is_none()) {
-            changes.push(ShardChange::Offer {
+        } else if let Some(incarnation) = config.last_in_sync.get(&me.node).filter(|_| config.primary.is_none()) {
+            changes.push(ShardChange::ReplicaReport {
                 shard,
                 version,
                 from: me,
                 reach,
                 damaged,
-                is_sure: lives.contains(life),
+                is_sure: incarnations.contains(incarnation),
             });
         }
     }

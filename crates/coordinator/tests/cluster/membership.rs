@@ -4,7 +4,7 @@ use upwell_coordinator::{Coordinator, Event};
 use upwell_protocol::coordination::Body;
 use upwell_protocol::*;
 
-use crate::harness::{CHARTER, Cluster, address, ms};
+use crate::harness::{CLUSTER_CONFIG, Cluster, address, ms};
 
 fn expulsions(cluster: &Cluster) -> u32 {
     cluster.nodes.iter().map(|node| node.expulsions).sum()
@@ -13,9 +13,9 @@ fn expulsions(cluster: &Cluster) -> u32 {
 #[test]
 fn an_embedded_node_is_ready_at_once_and_then_does_nothing() {
     let info = Cluster::of(1, 0).nodes[0].info.clone();
-    let charter = Charter { durability: Durability::None, copies: 1, ..CHARTER };
+    let cluster_config = ClusterConfig { durability: Durability::None, copies: 1, ..CLUSTER_CONFIG };
     let mut coordinator =
-        Coordinator::new(info.clone(), Some(charter), Vec::new(), Files::new(), Timeouts::default(), 0, Time(0));
+        Coordinator::new(info.clone(), Some(cluster_config), Vec::new(), Files::new(), Timeouts::default(), 0, Time(0));
     let mut events = Vec::new();
     coordinator.poll(Time(0), &mut events);
     assert!(matches!(events[..], [Event::ViewChanged]), "{events:?}");
@@ -26,7 +26,7 @@ fn an_embedded_node_is_ready_at_once_and_then_does_nothing() {
 #[test]
 fn any_one_node_may_be_killed_the_moment_that_all_have_joined() {
     for (size, victim, seed) in (3..=4).flat_map(|size| (0..size * 20).map(move |n| (size, n % size, n as u64))) {
-        let mut cluster = Cluster::empty(seed, CHARTER);
+        let mut cluster = Cluster::empty(seed, CLUSTER_CONFIG);
         for index in 0..size {
             cluster.add(NodeId(index as u32), index, None);
             cluster.run_for(ms(seed % 7));
@@ -179,7 +179,7 @@ fn only_all_of_the_voters_go_on_once_each_has_been_killed_or_has_lost_power() {
             let version = cluster.view().version;
             (0..size).for_each(|index| if is_sure { cluster.kill(index) } else { cluster.power_off(index) });
             let order: Vec<_> = (1..=size).map(|step| (gone + step) % size).collect();
-            order[..size - 1].iter().for_each(|index| cluster.start_with(*index, Some(CHARTER), Vec::new()));
+            order[..size - 1].iter().for_each(|index| cluster.start_with(*index, Some(CLUSTER_CONFIG), Vec::new()));
             cluster.run_for(ms(10_000));
             assert!(cluster.nodes.iter().flat_map(|node| &node.process).all(|process| process.view().is_none()));
             cluster.start_with(order[size - 1], None, Vec::new());
@@ -271,7 +271,7 @@ fn no_broken_link_stops_a_recovery() {
     }
 }
 
-/// The leader may have proposed a council of itself and the node that it cannot reach, or may have got one.
+/// The leader may have proposed a Raft group of itself and the node that it cannot reach, or may have got one.
 #[test]
 fn a_third_node_that_returns_joins_two_voters_who_cannot_reach_each_other() {
     for (seed, down_ms) in (0..8).flat_map(|seed| [0, 50, 300, 1_000, 5_000].map(|down_ms| (seed, down_ms))) {
@@ -312,7 +312,7 @@ fn a_founder_with_a_disk_from_when_it_was_alone_does_not_carry_on_alone() {
     cluster.kill(0);
     cluster.settle();
     cluster.nodes[0].disk = old_disk;
-    cluster.start_with(0, Some(CHARTER), Vec::new());
+    cluster.start_with(0, Some(CLUSTER_CONFIG), Vec::new());
     cluster.settle();
 }
 
@@ -326,7 +326,7 @@ fn founder_on_a_fork() -> Cluster {
     let true_views = std::mem::take(&mut cluster.views);
     cluster.nodes[0].disk = old_disk;
     while cluster.views.keys().max() <= true_views.keys().max() {
-        cluster.start_with(0, Some(CHARTER), Vec::new());
+        cluster.start_with(0, Some(CLUSTER_CONFIG), Vec::new());
         cluster.run_for(ms(2000));
         cluster.resume();
         cluster.run_for(ms(1000));
@@ -374,7 +374,7 @@ fn a_fork_is_known_as_one_though_its_founder_crashed_just_as_it_began() {
     cluster.isolate(0);
     let true_views = std::mem::take(&mut cluster.views);
     cluster.nodes[0].disk = old_disk;
-    cluster.start_with(0, Some(CHARTER), Vec::new());
+    cluster.start_with(0, Some(CLUSTER_CONFIG), Vec::new());
     cluster.run_until(|cluster| cluster.awaited(0).is_some());
     cluster.resume();
     while cluster.views.is_empty() {
@@ -391,13 +391,13 @@ fn a_fork_is_known_as_one_though_its_founder_crashed_just_as_it_began() {
 fn a_founder_whose_file_is_unreadable_founds_nothing_and_is_found_by_its_cluster() {
     let mut cluster = Cluster::of(3, 9);
     cluster.nodes[0].disk.values_mut().for_each(|bytes| bytes.truncate(10));
-    cluster.start_with(0, Some(CHARTER), Vec::new());
+    cluster.start_with(0, Some(CLUSTER_CONFIG), Vec::new());
     cluster.settle();
 }
 
 #[test]
 fn a_lone_node_survives_a_flipped_bit_anywhere_in_its_file() {
-    let mut cluster = Cluster::empty(11, Charter { copies: 1, ..CHARTER }).grown_to(1);
+    let mut cluster = Cluster::empty(11, ClusterConfig { copies: 1, ..CLUSTER_CONFIG }).grown_to(1);
     for fifth in 0..5 {
         cluster.run_for(ms(100));
         for bytes in cluster.nodes[0].disk.values_mut() {
@@ -412,14 +412,14 @@ fn a_lone_node_survives_a_flipped_bit_anywhere_in_its_file() {
 
 #[test]
 fn a_lone_node_recovers_from_its_own_disk() {
-    let mut cluster = Cluster::empty(11, Charter { copies: 1, ..CHARTER }).grown_to(1);
+    let mut cluster = Cluster::empty(11, ClusterConfig { copies: 1, ..CLUSTER_CONFIG }).grown_to(1);
     cluster.restart(0);
     cluster.settle();
     assert_eq!(cluster.shard(0).epoch, Epoch(2));
 }
 
 #[test]
-fn a_late_join_from_a_dead_life_does_not_supersede_a_live_one() {
+fn a_late_join_from_a_dead_incarnation_does_not_supersede_a_live_one() {
     let mut cluster = Cluster::of(4, 12);
     cluster.recording = Some(Vec::new());
     for _ in 0..2 {
@@ -454,7 +454,7 @@ fn a_node_finds_its_cluster_again_without_contacts_and_ignores_another_which_onl
         cluster.settle();
         cluster.nodes[emptied].disk.clear();
         cluster.views.clear();
-        cluster.start_with(emptied, Some(CHARTER), vec![address(3)]);
+        cluster.start_with(emptied, Some(CLUSTER_CONFIG), vec![address(3)]);
         cluster.run_for(ms(100));
         cluster.start_with(6, None, Vec::new());
         cluster.run_for(ms(2000));

@@ -1,8 +1,8 @@
-//! Backups and empty disks that could bring back a council that has ended.
+//! Backups and empty disks that could bring back a Raft group that has ended.
 
 use upwell_protocol::{Awaited, Duration, Files, NodeId, coordination::Body};
 
-use crate::harness::{CHARTER, Cluster, address, ms};
+use crate::harness::{CLUSTER_CONFIG, Cluster, address, ms};
 
 /// A cluster that has grown and then lost power. Its first nodes are given the disks that they had before it grew.
 fn restored(then: usize, now: usize) -> Cluster {
@@ -17,7 +17,7 @@ fn restored(then: usize, now: usize) -> Cluster {
 
 /// As it was first started, knowing only of the founder.
 fn boot(cluster: &mut Cluster, index: usize) {
-    cluster.start_with(index, (index == 0).then_some(CHARTER), vec![address(0)]);
+    cluster.start_with(index, (index == 0).then_some(CLUSTER_CONFIG), vec![address(0)]);
 }
 
 #[track_caller]
@@ -94,7 +94,7 @@ fn an_operator_has_one_disk_of_three_go_on_but_not_in_advance() {
 }
 
 #[test]
-fn a_newcomer_that_loses_power_before_it_hears_of_its_seat_is_not_taken_for_an_empty_disk() {
+fn a_newcomer_that_loses_power_before_it_hears_of_its_voter_slot_is_not_taken_for_an_empty_disk() {
     let mut cluster = Cluster::of(1, 24);
     cluster.recording = Some(Vec::new());
     cluster.add(NodeId(1), 1, None);

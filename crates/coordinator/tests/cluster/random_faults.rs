@@ -2,7 +2,7 @@
 
 use upwell_protocol::{Awaited, Files, NodeId};
 
-use crate::harness::{CHARTER, Cluster, ms};
+use crate::harness::{CLUSTER_CONFIG, Cluster, ms};
 
 const DEFAULT_SEEDS: u64 = 500;
 const STORMS: usize = 4;
@@ -45,7 +45,7 @@ fn a_seed_replays_exactly() {
 }
 
 fn run(seed: u64) -> Cluster {
-    let mut cluster = Cluster::empty(seed, CHARTER);
+    let mut cluster = Cluster::empty(seed, CLUSTER_CONFIG);
     let size = [2, 3, 3, 4, 4, 5, 7, 12][cluster.below(8) as usize];
     let mut old_disks = vec![Vec::new(); size];
     for index in 0..size {

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use upwell_protocol::*;
 
-use crate::checks::proven;
-use crate::harness::{CHARTER, Cluster, ms};
+use crate::checks::in_sync;
+use crate::harness::{CLUSTER_CONFIG, Cluster, ms};
 
 fn holders(cluster: &Cluster, home: usize) -> BTreeSet<usize> {
-    proven(cluster.shard(home)).iter().map(|peer| peer.node.0 as usize).collect()
+    in_sync(cluster.shard(home)).iter().map(|peer| peer.node.0 as usize).collect()
 }
 
 fn kill_and_bury(cluster: &mut Cluster, victims: &[usize]) {
@@ -16,9 +16,9 @@ fn kill_and_bury(cluster: &mut Cluster, victims: &[usize]) {
     cluster.run_until(|cluster| victims.iter().all(|victim| !cluster.is_listed(*victim)));
 }
 
-/// Eight nodes, of which 5, 6 and 7 hold shard 5 and do not vote. No learner is proven from here on.
-fn cluster_with(charter: Charter) -> Cluster {
-    let mut cluster = Cluster::empty(1, charter).grown_to(5).grown_to(8);
+/// Eight nodes, of which 5, 6 and 7 hold shard 5 and do not vote. No learner is in sync from here on.
+fn cluster_with(cluster_config: ClusterConfig) -> Cluster {
+    let mut cluster = Cluster::empty(1, cluster_config).grown_to(5).grown_to(8);
     assert_eq!(holders(&cluster, 5), [5, 6, 7].into());
     cluster.proves_learners = false;
     cluster
@@ -32,7 +32,7 @@ fn evict(cluster: &mut Cluster, home: usize, copy: usize) {
 
 #[test]
 fn a_backup_stands_in_until_the_home_node_has_caught_up() {
-    let mut cluster = cluster_with(CHARTER);
+    let mut cluster = cluster_with(CLUSTER_CONFIG);
     kill_and_bury(&mut cluster, &[5]);
     assert_eq!((cluster.shard(5).epoch, holders(&cluster, 5)), (Epoch(2), [6, 7].into()));
     cluster.restart(5);
@@ -45,11 +45,11 @@ fn a_backup_stands_in_until_the_home_node_has_caught_up() {
 
 #[test]
 fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() {
-    let mut cluster = cluster_with(CHARTER);
+    let mut cluster = cluster_with(CLUSTER_CONFIG);
     for victim in [7, 6, 5] {
         kill_and_bury(&mut cluster, &[victim]);
     }
-    assert_eq!(Vec::from_iter(cluster.shard(5).last_proven.keys()), [&NodeId(5), &NodeId(6)]);
+    assert_eq!(Vec::from_iter(cluster.shard(5).last_in_sync.keys()), [&NodeId(5), &NodeId(6)]);
     cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
     cluster.restart(5);
     cluster.restart(7);
@@ -57,20 +57,20 @@ fn when_copies_die_in_turn_the_last_two_are_waited_for_and_the_furthest_leads() 
     assert_eq!(cluster.shard(5).primary, None);
     cluster.restart(6);
     cluster.run_until(|cluster| cluster.shard(5).primary == Some(cluster.peer(6)));
-    assert_eq!(Vec::from_iter(cluster.shard(5).last_proven.keys()), [&NodeId(5), &NodeId(6)]);
+    assert_eq!(Vec::from_iter(cluster.shard(5).last_in_sync.keys()), [&NodeId(5), &NodeId(6)]);
 }
 
 #[test]
 fn one_copy_is_enough_if_it_is_sure_to_have_lost_nothing_or_the_rest_are_forgotten() {
     for (durability, is_sure) in [Durability::Disk, Durability::Memory].map(|it| [(it, true), (it, false)]).concat() {
-        let mut cluster = cluster_with(Charter { durability, ..CHARTER });
+        let mut cluster = cluster_with(ClusterConfig { durability, ..CLUSTER_CONFIG });
         if is_sure {
             cluster.kill(6)
         } else {
             cluster.power_off(6)
         }
         kill_and_bury(&mut cluster, &[5, 7]);
-        assert_eq!(cluster.shard(5).last_proven.len(), 3);
+        assert_eq!(cluster.shard(5).last_in_sync.len(), 3);
         cluster.nodes[5].reach = None;
         (5..7).for_each(|index| cluster.restart(index));
         cluster.run_for(ms(10_000));
@@ -83,7 +83,7 @@ fn one_copy_is_enough_if_it_is_sure_to_have_lost_nothing_or_the_rest_are_forgott
 #[test]
 fn two_disks_that_may_be_old_never_outvote_a_third_however_late_it_is() {
     for durability in [Durability::Disk, Durability::Memory] {
-        let mut cluster = cluster_with(Charter { durability, ..CHARTER });
+        let mut cluster = cluster_with(ClusterConfig { durability, ..CLUSTER_CONFIG });
         kill_and_bury(&mut cluster, &[5, 6, 7]);
         cluster.nodes[7].reach = Some((Epoch(1), Lsn(9)));
         (5..7).for_each(|index| cluster.restart(index));
@@ -118,7 +118,7 @@ fn after_all_are_killed_every_shard_goes_on_without_any_one_machine_in_whatever_
 
 #[test]
 fn a_copy_that_has_not_restarted_is_enough_by_itself() {
-    let mut cluster = cluster_with(CHARTER);
+    let mut cluster = cluster_with(CLUSTER_CONFIG);
     cluster.restart(7);
     cluster.run_until(|cluster| cluster.is_listed(7));
     kill_and_bury(&mut cluster, &[5, 7]);
@@ -127,7 +127,7 @@ fn a_copy_that_has_not_restarted_is_enough_by_itself() {
 
 #[test]
 fn a_shard_is_lost_for_good_once_every_disk_is_empty() {
-    let mut cluster = cluster_with(CHARTER);
+    let mut cluster = cluster_with(CLUSTER_CONFIG);
     kill_and_bury(&mut cluster, &[5, 6, 7]);
     for index in 5..8 {
         cluster.nodes[index].reach = None;
@@ -142,7 +142,7 @@ fn a_shard_is_lost_for_good_once_every_disk_is_empty() {
 #[test]
 fn a_shard_waits_for_a_damaged_copy_rather_than_be_lost_or_go_on_from_an_old_one() {
     for others in [None, Some((Epoch(1), Lsn(1)))] {
-        let mut cluster = cluster_with(CHARTER);
+        let mut cluster = cluster_with(CLUSTER_CONFIG);
         kill_and_bury(&mut cluster, &[5, 6, 7]);
         (5..8).for_each(|index| cluster.nodes[index].reach = others);
         cluster.restart(6);
@@ -158,7 +158,7 @@ fn a_shard_waits_for_a_damaged_copy_rather_than_be_lost_or_go_on_from_an_old_one
 
 #[test]
 fn with_memory_durability_too_the_furthest_disk_leads_without_an_operator() {
-    let mut cluster = cluster_with(Charter { durability: Durability::Memory, ..CHARTER });
+    let mut cluster = cluster_with(ClusterConfig { durability: Durability::Memory, ..CLUSTER_CONFIG });
     cluster.nodes[6].reach = Some((Epoch(1), Lsn(9)));
     kill_and_bury(&mut cluster, &[5, 6, 7]);
     (5..8).for_each(|index| cluster.restart(index));
@@ -168,7 +168,7 @@ fn with_memory_durability_too_the_furthest_disk_leads_without_an_operator() {
 
 #[test]
 fn a_shard_that_has_a_primary_cannot_be_declared_lost() {
-    let mut cluster = cluster_with(CHARTER);
+    let mut cluster = cluster_with(CLUSTER_CONFIG);
     cluster.propose(1, ShardChange::Abandon { shard: ShardId(5), version: cluster.shard(5).version });
     cluster.run_for(ms(1000));
     assert!(!cluster.shard(5).lost);
@@ -176,16 +176,16 @@ fn a_shard_that_has_a_primary_cannot_be_declared_lost() {
 
 #[test]
 fn a_shard_that_never_saved_starts_afresh_elsewhere() {
-    let mut cluster = cluster_with(CHARTER);
+    let mut cluster = cluster_with(CLUSTER_CONFIG);
     cluster.add(NodeId(8), 8, None);
     cluster.run_until(|cluster| cluster.is_listed(8));
     kill_and_bury(&mut cluster, &[8]);
-    assert!(cluster.shard(8).primary.is_some() && cluster.shard(8).last_proven.is_empty());
+    assert!(cluster.shard(8).primary.is_some() && cluster.shard(8).last_in_sync.is_empty());
 }
 
 #[test]
-fn the_last_backup_is_evicted_only_once_another_is_proven() {
-    let mut cluster = cluster_with(CHARTER);
+fn the_last_backup_is_evicted_only_once_another_is_in_sync() {
+    let mut cluster = cluster_with(CLUSTER_CONFIG);
     evict(&mut cluster, 5, 6);
     evict(&mut cluster, 5, 7);
     assert_eq!(holders(&cluster, 5), [5, 7].into());
@@ -236,7 +236,7 @@ fn a_larger_cluster_keeps_disjoint_copysets_through_joins_and_restarts() {
 
 #[test]
 fn copies_and_voters_never_share_a_machine_and_span_racks() {
-    let mut cluster = Cluster::empty(6, CHARTER);
+    let mut cluster = Cluster::empty(6, CLUSTER_CONFIG);
     for index in 0..24 {
         cluster.add(NodeId(index as u32), index / 2, Some(index / 8));
         cluster.run_for(ms(50));

@@ -2,7 +2,7 @@
 
 use upwell_protocol::*;
 
-use crate::harness::{CHARTER, Cluster, ms};
+use crate::harness::{CLUSTER_CONFIG, Cluster, ms};
 
 fn add_spot(cluster: &mut Cluster, count: usize) {
     for index in (cluster.nodes.len()..).take(count) {
@@ -19,7 +19,7 @@ fn mixed(seed: u64, steady: usize, spot: usize) -> Cluster {
 }
 
 fn steady_copies(view: &View, config: &ShardConfig) -> Vec<usize> {
-    let copies = config.proven().filter(|copy| !view.members[&copy.node].info.is_spot());
+    let copies = config.in_sync().filter(|copy| !view.members[&copy.node].info.is_spot());
     copies.map(|copy| copy.node.0 as usize).collect()
 }
 
@@ -57,8 +57,8 @@ fn steady_machines_share_the_spot_machines_shards_evenly() {
 }
 
 #[test]
-fn steady_machines_that_join_later_take_every_seat_and_a_copy_of_every_shard() {
-    let mut cluster = Cluster::empty(1, CHARTER);
+fn steady_machines_that_join_later_take_every_voter_slot_and_a_copy_of_every_shard() {
+    let mut cluster = Cluster::empty(1, CLUSTER_CONFIG);
     add_spot(&mut cluster, 9);
     cluster.settle();
     let mut cluster = cluster.grown_to(12);

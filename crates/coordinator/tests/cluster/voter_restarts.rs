@@ -5,7 +5,7 @@
 use upwell_protocol::coordination::{Ballot, Body, Message, RecoveryMessage};
 use upwell_protocol::{Duration, NodeId, Time};
 
-use crate::harness::{CHARTER, Cluster, ms};
+use crate::harness::{CLUSTER_CONFIG, Cluster, ms};
 
 const DEFAULT_SEEDS: u64 = 300;
 const STORMS: usize = 4;
@@ -55,7 +55,7 @@ fn promises(cluster: &Cluster) -> Vec<(usize, usize, Message)> {
 }
 
 fn run(seed: u64) {
-    let mut cluster = Cluster::empty(seed, CHARTER);
+    let mut cluster = Cluster::empty(seed, CLUSTER_CONFIG);
     let (size, machines) = [(2, 2), (3, 3), (4, 2), (4, 4), (5, 5), (7, 5), (7, 5), (9, 3)][cluster.below(8) as usize];
     (0..size).for_each(|index| _ = cluster.add(NodeId(index as u32), index % machines, None));
     cluster.settle();

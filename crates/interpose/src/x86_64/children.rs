@@ -19,7 +19,8 @@ pub extern "C" fn begin() {
     CHILDREN.get().inspect(|it| it.begin());
 }
 
-/// Whether it must be shown to [`finish_wait`]. The C library's `system` and `pclose` wait by no name that can be rebound.
+/// Whether it must be shown to [`finish_wait`]. The C library's `system` and `pclose` wait by no name that can be
+/// rebound.
 pub fn is_wait(call: &Syscall) -> bool {
     call.number == libc::SYS_wait4 && call.arguments[0] as i32 > 0
 }

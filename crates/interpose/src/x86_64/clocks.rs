@@ -1,6 +1,6 @@
 //! Has the clocks that native code reads recorded, so that a replay is given the same readings.
 //!
-//! The interpreter's own readings are left alone: those that a program sees have stand-ins, and the rest are for timeouts.
+//! The interpreter's own readings are left alone: those that a program sees have shims, and the rest are for timeouts.
 //! So are those of a foreign thread, since it is noted as soon as it runs.
 
 use std::ffi::{c_int, c_long};
@@ -28,7 +28,8 @@ static TIME: AtomicUsize = AtomicUsize::new(0);
 /// Where the kernel's function returns to in the C library's, and how far up the stack that has its own caller.
 static IN_LIBC: AtomicUsize = AtomicUsize::new(0);
 static LIBC_FRAME_WORDS: AtomicUsize = AtomicUsize::new(0);
-/// Added to the monotonic clocks of every thread. A replay may have shown those of a machine that had been up for longer.
+/// Added to the monotonic clocks of every thread. A replay may have shown those of a machine that had been up for
+/// longer.
 static AHEAD_NS: AtomicI64 = AtomicI64::new(0);
 /// The site of the process's last reading, or 0 for one that was not recorded.
 static LATEST_SITE: AtomicU64 = AtomicU64::new(0);
@@ -46,14 +47,14 @@ macro_rules! entry {
 
 pub fn divert() -> io::Result<()> {
     vdso::divert(|name, function| {
-        let (real, stand_in) = match name {
+        let (real, shim) = match name {
             b"clock_gettime" => (&CLOCK_GETTIME, entry!(clock_gettime)),
             b"gettimeofday" => (&GETTIMEOFDAY, entry!(gettimeofday)),
             b"time" => (&TIME, entry!(time)),
             _ => return function,
         };
         real.store(function, Relaxed);
-        stand_in
+        shim
     })?;
     let mut now = timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the name ends with a NUL, and is that of a function with these arguments.

@@ -27,11 +27,11 @@ enum Kind {
     Sink,
     /// ...or is only ever shown to people.
     Output,
-    /// A file that a stand-in has given to native code. A replay is given what it held...
+    /// A file that a shim has given to native code. A replay is given what it held...
     Recorded,
     /// ...and may as well write this one again, since it was begun afresh.
     Rewritten,
-    /// A socket that a stand-in has connected. A client asks whether that is still there before each request.
+    /// A socket that a shim has connected. A client asks whether that is still there before each request.
     Followed,
 }
 

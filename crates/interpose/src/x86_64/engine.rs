@@ -1,4 +1,5 @@
-//! Lets through the calls that the engine makes by way of the C library. Those from its own code the kernel lets through.
+//! Lets through the calls that the engine makes by way of the C library. Those from its own code the kernel lets
+//! through.
 //!
 //! The address of each such function, among the engine's imports, is replaced by that of a thunk. That opens the
 //! thread's selector for as long as the function runs.
@@ -11,7 +12,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use super::sys::{self, PAGE_BYTES};
 use super::{libraries, thread};
 
-/// None has over seven arguments or calls back. Those for signals, threads and processes must be caught, and are not here.
+/// None has over seven arguments or calls back. Those for signals, threads and processes must be caught, and are not
+/// here.
 const FUNCTIONS: &str = "accept4 bind chdir chmod clock clock_gettime clock_nanosleep close closedir connect copy_file_range \
     dup2 dup3 epoll_create1 epoll_ctl epoll_wait eventfd fchmod fchown fcntl fdatasync fdopendir flock fstat64 fstatat64 \
     fsync ftruncate64 futimens getcwd getpid getrandom getrusage getsockname getsockopt gettid ioctl isatty linkat listen \

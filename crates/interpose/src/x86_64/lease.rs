@@ -1,4 +1,4 @@
-//! Keeps a machine that has been frozen from changing anything until it knows that its jobs are still its own.
+//! Keeps a machine that has been frozen from changing anything until it knows that its work items are still its own.
 //!
 //! A process may be stopped between its look at the lease and its system call. So a change to a file is the last
 //! instruction of a *restartable sequence*, which the kernel abandons if the thread has left its core since the look.
@@ -65,7 +65,8 @@ pub fn check(call: &Syscall, effect: Effect) {
 }
 
 impl Syscall {
-    /// Makes the call there and then, or once the lease is held. No signal could interrupt it, so it must not be one that waits.
+    /// Makes the call there and then, or once the lease is held. No signal could interrupt it, so it must not be one
+    /// that waits.
     ///
     /// # Safety
     /// It must be the program's own call, or be sound with these arguments.

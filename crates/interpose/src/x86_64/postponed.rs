@@ -1,7 +1,8 @@
 //! Postpones a library's handler of a signal until its thread is at a place where it could wait for the output gate.
 //!
-//! A signal may interrupt the allocator, the engine or the interpreter, and a save needs all three. So one that finds its
-//! thread there is kept, and a timer sends it again a moment later. To the program it has only come that much later.
+//! A signal may interrupt the allocator, the engine or the interpreter, and a save needs all three. So one that finds
+//! its thread there is kept, and a timer sends it again a moment later. To the program it has only come that much
+//! later.
 
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -20,10 +21,10 @@ use crate::{Effect, Excuse, Syscall};
 pub const POSTPONED_SIGNAL: usize = 0x7570_7765_6c6c_2d73;
 const RETRY_NS: usize = 200_000;
 /// Native code may keep the interpreter until its handler has run. This is halved each time that it runs out.
-const PATIENCE_US: i64 = 2_000_000;
+const TIMEOUT_US: i64 = 2_000_000;
 const MAX_HALVINGS: u32 = 10;
 /// A thread that has stayed in the C library or the engine for so long is waiting there.
-const LAST_PATIENCE_US: i64 = 2 * PATIENCE_US;
+const LAST_TIMEOUT_US: i64 = 2 * TIMEOUT_US;
 const MAX_PAUSES: usize = 8;
 const INFO_WORDS: usize = size_of::<siginfo_t>() / size_of::<usize>();
 
@@ -42,7 +43,8 @@ struct Kept {
 static KEPT: [Kept; 64] = unsafe { std::mem::zeroed() };
 static COUNT: AtomicU32 = AtomicU32::new(0);
 static TIMEOUTS: AtomicU32 = AtomicU32::new(0);
-/// A handler that waits for saves may take longer than its signal takes to come again. The program gets half of the time.
+/// A handler that waits for saves may take longer than its signal takes to come again. The program gets half of the
+/// time.
 static RESTS_UNTIL_US: AtomicI64 = AtomicI64::new(0);
 /// The thread whose handler has interrupted nothing but the interpreter.
 static IN_INTERPRETER: AtomicUsize = AtomicUsize::new(0);
@@ -230,8 +232,8 @@ pub extern "C-unwind" fn handle(
     let waited_us = oldest.map_or(0, |it| began_us - it.since_us.load(SeqCst));
     let is_due = match place {
         Place::Nothing => is_own || began_us >= RESTS_UNTIL_US.load(SeqCst),
-        Place::Interpreter => waited_us > PATIENCE_US >> TIMEOUTS.load(SeqCst).min(MAX_HALVINGS),
-        Place::Anything => was_in_handler != 0 || waited_us > LAST_PATIENCE_US,
+        Place::Interpreter => waited_us > TIMEOUT_US >> TIMEOUTS.load(SeqCst).min(MAX_HALVINGS),
+        Place::Anything => was_in_handler != 0 || waited_us > LAST_TIMEOUT_US,
     };
     // Only real-time signals queue.
     let is_to_keep = !is_repeat && if oldest.is_some() { signal >= libc::SIGRTMIN() } else { !is_due };
@@ -250,7 +252,7 @@ pub extern "C-unwind" fn handle(
             unsafe { std::mem::transmute::<usize, extern "C-unwind" fn(c_int, *mut siginfo_t, *mut c_void)>(handler) };
         run_at(place, || handler(signal, info, context));
         let (ended_us, retry_us) = (now_us(), RETRY_NS as i64 / 1000);
-        if (retry_us..PATIENCE_US).contains(&(ended_us - began_us)) && !is_own {
+        if (retry_us..TIMEOUT_US).contains(&(ended_us - began_us)) && !is_own {
             RESTS_UNTIL_US.store(2 * ended_us - began_us, SeqCst);
         }
     }
@@ -259,7 +261,7 @@ pub extern "C-unwind" fn handle(
 fn run_at(place: Place, handler: impl FnOnce()) {
     let thread = Thread::current();
     match (place, INTERPRETER.get()) {
-        // What it does is the program's own, whichever stand-in it has interrupted.
+        // What it does is the program's own, whichever shim it has interrupted.
         (Place::Nothing, Some(interpreter)) => {
             thread.is_in_handler.set(false);
             let (was_claimed, excuse) = (thread.is_claimed.replace(false), thread.excuse.replace(Excuse::None));

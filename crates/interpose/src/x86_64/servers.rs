@@ -1,4 +1,5 @@
-//! Tells the sockets on which the process serves: those that it has accepted, and those for datagrams that it has bound.
+//! Tells the sockets on which the process serves: those that it has accepted, and those for datagrams that it has
+//! bound.
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 

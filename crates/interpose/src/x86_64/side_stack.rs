@@ -18,7 +18,8 @@ pub fn run<T>(context: &libc::ucontext_t, work: impl FnOnce() -> T) -> Option<T>
     let (mut work, mut outcome) = (Some(work), None);
     let mut on_stack = || {
         if context.uc_stack.ss_size != 0 {
-            // Or the kernel would take that stack for free, and write over the handler's frame. The return puts it back.
+            // Or the kernel would take that stack for free, and write over the handler's frame. The return puts it
+            // back.
             let none = libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
             // SAFETY: it reads only that.
             unsafe { call(libc::SYS_sigaltstack, [address(&none)]) };

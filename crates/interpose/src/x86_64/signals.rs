@@ -1,7 +1,8 @@
 //! Shares signals with the program.
 //!
 //! The kernel kills a thread that has SIGSYS blocked when a call is caught. So no thread's mask has it, and each of the
-//! program's handlers is entered through a wrapper that unblocks it. The program's own action for SIGSYS is only kept here.
+//! program's handlers is entered through a wrapper that unblocks it. The program's own action for SIGSYS is only kept
+//! here.
 
 use std::ffi::{c_int, c_void};
 use std::mem::offset_of;

@@ -1,7 +1,7 @@
 //! The places from which a call that was caught is really made, with the thread's own stack and signals.
 //!
-//! Each is entered with the caller's registers, but for the two that a call spoils anyway: `rcx` has the address at which
-//! to go on, and `r11` the [`Duties`].
+//! Each is entered with the caller's registers, but for the two that a call spoils anyway: `rcx` has the address at
+//! which to go on, and `r11` the [`Duties`].
 
 use std::arch::global_asm;
 use std::io;

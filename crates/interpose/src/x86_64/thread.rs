@@ -1,7 +1,7 @@
 //! What the net keeps for each thread.
 //!
-//! A library's thread-local variables are allocated at their first use, which may be inside `malloc`. So this lies in two
-//! words of the thread's control block, which glibc reserves and never uses: its `unused_vgetcpu_cache`.
+//! A library's thread-local variables are allocated at their first use, which may be inside `malloc`. So this lies in
+//! two words of the thread's control block, which glibc reserves and never uses: its `unused_vgetcpu_cache`.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst, compiler_fence};

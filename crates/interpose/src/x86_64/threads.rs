@@ -49,7 +49,7 @@ impl Start {
     pub fn stub(&self, call: &Syscall, stack: usize) -> Option<usize> {
         if self.is_thread() && self.has_control_block() {
             let is_foreign = !self.begins_in_known_code();
-            // One that a library starts as it is loaded, or for a stand-in, is on its way to wait for work.
+            // One that a library starts as it is loaded, or for a shim, is on its way to wait for work.
             let is_running = is_foreign && !call.is_claimed;
             if is_running {
                 report::note_at(THREAD_RAN, call.caller, stack);

@@ -1,4 +1,5 @@
-//! Does by `ptrace` what syscall user dispatch does, for a kernel that lacks that. It runs in the node, not in the worker.
+//! Does by `ptrace` what syscall user dispatch does, for a kernel that lacks that. It runs in the node, not in the
+//! worker.
 //!
 //! The worker cannot tell the difference: its `prctl` succeeds, and a call that is to be caught raises the same SIGSYS.
 

@@ -1,8 +1,9 @@
 //! Gets between a process and the kernel's functions for reading clocks, which make no system call.
 //!
 //! Libraries have found their addresses already, or look them up by themselves. So the vDSO is moved, with the pages
-//! that it reads, and leaves a copy behind in which each function begins with a jump. That leads through a table, in the
-//! page before, to a stand-in or to the function itself. The copy is plain memory, which an image carries like any other.
+//! that it reads, and leaves a copy behind in which each function begins with a jump. That leads through a table, in
+//! the page before, to a shim or to the function itself. The copy is plain memory, which an image carries like any
+//! other.
 
 use std::ops::Range;
 use std::{fs, io, ptr, slice};
@@ -22,7 +23,8 @@ const FAR_JUMP: [u8; 6] = [0xff, 0x25, 0, 0, 0, 0];
 const GETRANDOM: [u8; TABLE_ENTRY_BYTES] =
     [0xb8, 0x3e, 0x01, 0, 0, 0x49, 0x83, 0xf8, 0xff, 0x41, 0x0f, 0x44, 0xc0, 0x0f, 0x05, 0xc3];
 
-/// For a process that has one thread. `divert` is given each function's name and new address, and says where to go instead.
+/// For a process that has one thread. `divert` is given each function's name and new address, and says where to go
+/// instead.
 pub fn divert(mut divert: impl FnMut(&[u8], usize) -> usize) -> io::Result<()> {
     let maps = fs::read_to_string("/proc/self/maps")?;
     let named = |prefix: &'static str| maps.lines().filter(move |it| it.contains(prefix)).filter_map(range_of);

@@ -110,7 +110,8 @@ impl Link<'_> {
         Ok(receive(self.0, RecvFlags::empty())?.0[1] != 0)
     }
 
-    /// For a thread that `ptrace` has been told to stop, which it could not in a call that is held. It makes that again.
+    /// For a thread that `ptrace` has been told to stop, which it could not in a call that is held. It makes that
+    /// again.
     pub fn restart_call_of(self, thread: i32) -> io::Result<()> {
         let (mut done, doing) = io::pipe()?;
         send(self.0, &[RESTART, thread as u64], Some(doing.as_fd()))?;

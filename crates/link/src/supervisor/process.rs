@@ -15,7 +15,7 @@ use crate::leftovers;
 /// `ERESTARTNOINTR`: a thread that is about to be stopped makes its call again afterwards.
 const MAKE_AGAIN: i64 = -513;
 /// The thread that the worker would rather hear from may have ended, or gone into a signal's handler.
-const PREFERENCE_PATIENCE: Duration = Duration::from_millis(500);
+const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// `SECCOMP_IOCTL_NOTIF_SET_FLAGS`, whose one flag has a caller and its listener hand each other their core.
 const SET_FLAGS: libc::Ioctl = 0x4008_2104;
 const KCMP_VM: usize = 1;
@@ -99,7 +99,7 @@ impl Supervisor {
                 self.listeners.push(Listener { descriptor, command }.into());
             }
             Ok(([NEXT, 0, ..], _)) => self.wanted = Some((0, Instant::now())),
-            Ok(([NEXT, thread, ..], _)) => self.wanted = Some((thread as i32, Instant::now() + PREFERENCE_PATIENCE)),
+            Ok(([NEXT, thread, ..], _)) => self.wanted = Some((thread as i32, Instant::now() + PREFERENCE_TIMEOUT)),
             Ok(([RESTART, thread, ..], _doing)) => {
                 for (listener, call) in self.held.extract_if(.., |(_, call)| call.thread == thread as i32) {
                     listener.respond(call.id, Some(MAKE_AGAIN));

@@ -1,12 +1,12 @@
 //! Actor calls across failovers and moves: each runs once, in its caller's order, and all that it held is freed.
 //!
-//! Lanes, turns, barriers, forwards, letters, checkpoints and holds are the real [`upwell_store::tables`], loaded
-//! from a real snapshot at every step. The node around them is a few rules, copied by hand: when a letter may leave,
-//! which one is taken, when a value may be shown, and how a replay consults its history. It leaves out:
+//! Lanes, turns, barriers, forwards, shard messages, checkpoints and holds are the real [`upwell_store::tables`],
+//! loaded from a real snapshot at every step. The node around them is a few rules, copied by hand: when a shard message
+//! may leave, which one is taken, when a value may be shown, and how a replay consults its history. It leaves out:
 //!
 //! - Replication. A shard is a saved log with a short unsaved tail, and a failover cuts the tail.
-//! - Deposed primaries. They can send only saved letters, which the model lets come at any time anyway.
-//! - Placement. A job may move anywhere at any moment, within the budget.
+//! - Deposed primaries. They can send only saved shard messages, which the model lets come at any time anyway.
+//! - Placement. A work item may move anywhere at any moment, within the budget.
 //! - Blobs, arguments that are refs, names, kills, crash limits, declared code, and replays that differ.
 //!
 //! Once no failover is left in the budget, records are saved as they are written, since nothing can cut them.
@@ -62,9 +62,9 @@ pub struct Budget {
 /// A defence to take away, to show that the checker would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
-    SendsUnsavedLetters,
-    AcknowledgesUnsavedLetters,
-    TakesLettersTwice,
+    SendsUnsavedShardMessages,
+    AcknowledgesUnsavedShardMessages,
+    TakesShardMessagesTwice,
     ShowsUnsavedReplies,
     IgnoresHistory,
 }
@@ -124,19 +124,19 @@ impl Model for Calls {
                 elsewhere.any(|at| {
                     world.shards[at]
                         .live
-                        .job(ACTOR)
-                        .is_some_and(|job| job.indices().start > 0 && !job.indices().is_empty())
+                        .work_item(ACTOR)
+                        .is_some_and(|work_item| work_item.indices().start > 0 && !work_item.indices().is_empty())
                 })
             }),
             Property::sometimes(UNSAVED_REPLY, |_, world: &World| {
-                let mut hosts = world.shards.iter().filter_map(|shard| shard.live.job(ACTOR));
-                hosts.any(|job| program::restore(job).1.len() > world.history.len())
+                let mut hosts = world.shards.iter().filter_map(|shard| shard.live.work_item(ACTOR));
+                hosts.any(|work_item| program::restore(work_item).1.len() > world.history.len())
             }),
         ]
     }
 }
 
 fn is_empty(tables: &Tables) -> bool {
-    let has_letters = tables.post().channels().any(|(_, channel)| !channel.outbox.is_empty());
-    tables.job_count() == 0 && tables.objects().count() == 0 && !has_letters
+    let has_shard_messages = tables.shard_outbox().channels().any(|(_, channel)| !channel.outbox.is_empty());
+    tables.work_item_count() == 0 && tables.objects().count() == 0 && !has_shard_messages
 }

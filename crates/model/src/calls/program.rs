@@ -4,12 +4,12 @@
 //! state, so a reply shows whether any call before it was lost, repeated or out of turn.
 
 use upwell_protocol::{Body, CallerId, Demand, Epoch, Kind, ShardId, Spec, TaskId, Value, session::Finish};
-use upwell_store::tables::{Answer, By, Event, Job, Progress, Record, StepId};
+use upwell_store::tables::{Answer, By, Event, Progress, Record, StepId, WorkItem};
 
 pub const DRIVER: CallerId = CallerId { shard: ShardId(0), epoch: Epoch(0), serial: 0 };
 pub const ACTOR: TaskId = TaskId { caller: DRIVER, position: 1 };
 pub const TASK: TaskId = TaskId { caller: DRIVER, position: 2 };
-pub const TASK_STEP: StepId = StepId { job: TASK, index: 0 };
+pub const TASK_STEP: StepId = StepId { work_item: TASK, index: 0 };
 
 /// The names of each caller's calls count up from these.
 pub const DRIVER_CALLS: u8 = b'A';
@@ -18,7 +18,7 @@ pub const TASK_CALLS: u8 = b'a';
 /// Each request of the driver has the number of the ID that it makes.
 pub fn submit_by_driver(spec: Spec) -> Record {
     Record::Submit {
-        by: By::Lease { caller: DRIVER, number: spec.id.position, driver: true, job: None },
+        by: By::Lease { caller: DRIVER, number: spec.id.position, driver: true, work_item: None },
         spec: spec.into(),
     }
 }
@@ -40,7 +40,7 @@ fn spec(id: TaskId, kind: Kind, returns: u32) -> Spec {
         returns,
         deterministic: false,
         runs_ahead: false,
-        extras: None,
+        extra_options: None,
     }
 }
 
@@ -75,14 +75,14 @@ pub fn names(value: &Value) -> Option<&[u8]> {
 }
 
 /// The actor's first step that has not finished, and its state after the checkpoint and a replay up to that step.
-pub fn restore(job: &Job) -> (StepId, Vec<u8>) {
-    let checkpoint = job.actor.as_ref().and_then(|actor| names(actor.checkpoint.as_ref()?));
-    let (mut index, mut state) = (job.indices().start, checkpoint.unwrap_or_default().to_vec());
-    while let Some(step) = job.step(index).filter(|step| step.progress != Progress::Open) {
+pub fn restore(work_item: &WorkItem) -> (StepId, Vec<u8>) {
+    let checkpoint = work_item.actor.as_ref().and_then(|actor| names(actor.checkpoint.as_ref()?));
+    let (mut index, mut state) = (work_item.indices().start, checkpoint.unwrap_or_default().to_vec());
+    while let Some(step) = work_item.step(index).filter(|step| step.progress != Progress::Open) {
         state.extend(&step.spec.args);
         index += 1;
     }
-    (StepId { job: ACTOR, index }, state)
+    (StepId { work_item: ACTOR, index }, state)
 }
 
 /// Whether each caller's calls are there once each, in order, with no gap.

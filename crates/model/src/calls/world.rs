@@ -1,6 +1,6 @@
 //! The state of the whole model, and the records that a node would write next.
 
-use upwell_protocol::session::Branch;
+use upwell_protocol::session::InputStream;
 use upwell_protocol::{CallerId, Digest, Epoch, Lsn, ObjectId, ShardId, TaskId, Value};
 use upwell_store::tables::{By, Channel, MoveReason, Record, Slot, StepId, Tables};
 
@@ -22,7 +22,7 @@ pub enum Step {
     Deliver {
         from: usize,
         to: usize,
-        letter: u64,
+        shard_message: u64,
     },
     Acknowledge {
         by: usize,
@@ -32,9 +32,9 @@ pub enum Step {
 
     /// The shard's workers die with its unsaved records. To keep some of those is the same as to save them first.
     Failover(usize),
-    /// The job's worker, if it has one, is stopped first.
+    /// The work item's worker, if it has one, is stopped first.
     Move {
-        job: TaskId,
+        work_item: TaskId,
         from: usize,
         to: usize,
     },
@@ -64,7 +64,7 @@ fn id(shard: usize) -> ShardId {
 }
 
 fn count(tables: &Tables, other: usize, read: fn(&Channel) -> u64) -> u64 {
-    tables.post().channel(id(other)).map_or(0, read)
+    tables.shard_outbox().channel(id(other)).map_or(0, read)
 }
 
 impl World {
@@ -80,10 +80,10 @@ impl World {
             panicked: false,
         };
         let mut records = vec![program::submit_by_driver(program::actor())];
-        records.push(program::finish(StepId { job: ACTOR, index: 0 }, None));
+        records.push(program::finish(StepId { work_item: ACTOR, index: 0 }, None));
         records.push(program::submit_by_driver(program::task()));
-        for (job, to) in [(ACTOR, model.actor_in), (TASK, model.task_in)].into_iter().filter(|(_, to)| *to != 0) {
-            records.push(Record::Move { job, to: id(to), reason: MoveReason::Rescue });
+        for (work_item, to) in [(ACTOR, model.actor_in), (TASK, model.task_in)].into_iter().filter(|(_, to)| *to != 0) {
+            records.push(Record::Move { work_item, to: id(to), reason: MoveReason::Rescue });
         }
         let sound = Calls { defect: None, late_acknowledgements: false, ..*model };
         world.panicked = records.iter().any(|record| world.commit(&sound, 0, record).is_err());
@@ -109,13 +109,17 @@ impl World {
                 steps.extend((made < model.driver_calls).then_some(Step::DriverCalls));
                 steps.extend((self.driver_read == model.driver_calls).then_some(Step::DriverLeaves));
             }
-            if tables.job(TASK).is_some() && self.awaited(model, at).is_none_or(|id| self.may_read(model, at, id)) {
+            if tables.work_item(TASK).is_some() && self.awaited(model, at).is_none_or(|id| self.may_read(model, at, id))
+            {
                 steps.push(Step::TaskRuns(at));
             }
-            if tables.job(ACTOR).is_some_and(|job| job.step(program::restore(job).0.index).is_some()) {
+            if tables
+                .work_item(ACTOR)
+                .is_some_and(|work_item| work_item.step(program::restore(work_item).0.index).is_some())
+            {
                 steps.push(Step::ActorRuns(at));
             }
-            (0..model.shards).for_each(|from| self.mail_steps(model, from, at, &mut steps));
+            (0..model.shards).for_each(|from| self.message_batch_steps(model, from, at, &mut steps));
         }
         let owing = (0..model.shards).filter(|at| self.has_room(*at) && self.shards[*at].live.objects().owes());
         let settling = if model.early_settling { model.shards } else { usize::from(steps.is_empty()) };
@@ -123,13 +127,14 @@ impl World {
         steps
     }
 
-    /// As in the node's `Mailer`: any saved letter may come, any number of times, and only the next one is taken.
-    fn mail_steps(&self, model: &Calls, from: usize, to: usize, steps: &mut Vec<Step>) {
+    /// As in the node's `Messenger`: any saved shard message may come, any number of times, and only the next one is
+    /// taken.
+    fn message_batch_steps(&self, model: &Calls, from: usize, to: usize, steps: &mut Vec<Step>) {
         let (sender, receiver) = (self.outgoing(model, from), &self.shards[to].live);
         let received = count(receiver, from, |channel| channel.received);
-        for letter in count(sender, to, |channel| channel.acknowledged)..count(sender, to, Channel::written) {
-            if letter == received || (letter < received && model.has(Defect::TakesLettersTwice)) {
-                steps.push(Step::Deliver { from, to, letter });
+        for shard_message in count(sender, to, |channel| channel.acknowledged)..count(sender, to, Channel::written) {
+            if shard_message == received || (shard_message < received && model.has(Defect::TakesShardMessagesTwice)) {
+                steps.push(Step::Deliver { from, to, shard_message });
             }
         }
         if self.acknowledgement(model, from, to).is_some() {
@@ -141,12 +146,17 @@ impl World {
         for (at, shard) in self.shards.iter().enumerate() {
             let has_something_to_lose = shard.unsaved() > 0 || self.attempts[at] > 0;
             steps.extend((self.left.failovers > 0 && has_something_to_lose).then_some(Step::Failover(at)));
-            for (job, moves) in [(ACTOR, self.left.actor_moves), (TASK, self.left.task_moves)] {
-                if moves > 0 && self.has_room(at) && shard.live.job(job).is_some() {
-                    steps.extend((0..model.shards).filter(|to| *to != at).map(|to| Step::Move { job, from: at, to }));
+            for (work_item, moves) in [(ACTOR, self.left.actor_moves), (TASK, self.left.task_moves)] {
+                if moves > 0 && self.has_room(at) && shard.live.work_item(work_item).is_some() {
+                    steps.extend((0..model.shards).filter(|to| *to != at).map(|to| Step::Move {
+                        work_item,
+                        from: at,
+                        to,
+                    }));
                 }
             }
-            let has_run = shard.live.job(ACTOR).is_some_and(|job| !program::restore(job).1.is_empty());
+            let has_run =
+                shard.live.work_item(ACTOR).is_some_and(|work_item| !program::restore(work_item).1.is_empty());
             steps.extend((self.left.checkpoints > 0 && self.has_room(at) && has_run).then_some(Step::Checkpoint(at)));
         }
     }
@@ -173,20 +183,21 @@ impl World {
             Step::DriverLeaves => {
                 let replies = (0..model.driver_calls).map(|number| program::driver_call_id(number).result(0));
                 let objects = replies.chain([ACTOR.actor().object()]).collect();
-                let by = By::Lease { caller: DRIVER, number: u64::MAX, driver: true, job: None };
+                let by = By::Lease { caller: DRIVER, number: u64::MAX, driver: true, work_item: None };
                 self.shards[0].commit(&Record::Release { by, objects })
             }
             Step::TaskRuns(at) => self.run_task(model, at),
             Step::ActorRuns(at) => {
-                let job = self.shards[at].live.job(ACTOR).expect("the actor is here");
-                let (step, mut state) = program::restore(job);
-                state.extend(&job.step(step.index).expect("it has a call").spec.args);
+                let work_item = self.shards[at].live.work_item(ACTOR).expect("the actor is here");
+                let (step, mut state) = program::restore(work_item);
+                state.extend(&work_item.step(step.index).expect("it has a call").spec.args);
                 self.shards[at].commit(&program::finish(step, Some(Value::inline(state))))
             }
-            Step::Deliver { from, to, letter } => {
-                let channel = self.outgoing(model, from).post().channel(id(to)).expect("the letter was written");
-                let envelope = channel.outbox[(letter - channel.acknowledged) as usize].clone();
-                self.shards[to].commit(&Record::Letter { from: id(from), envelope })
+            Step::Deliver { from, to, shard_message } => {
+                let channel =
+                    self.outgoing(model, from).shard_outbox().channel(id(to)).expect("the letter was written");
+                let envelope = channel.outbox[(shard_message - channel.acknowledged) as usize].clone();
+                self.shards[to].commit(&Record::ShardMessage { from: id(from), envelope })
             }
             Step::Acknowledge { by, to } => {
                 let record = self.acknowledgement(model, by, to).expect("one is due");
@@ -198,17 +209,17 @@ impl World {
                 self.shards[at].cut_tail();
                 Ok(())
             }
-            Step::Move { job, from, to } => {
-                if job == TASK {
+            Step::Move { work_item, from, to } => {
+                if work_item == TASK {
                     (self.left.task_moves, self.attempts[from]) = (self.left.task_moves - 1, 0);
                 } else {
                     self.left.actor_moves -= 1;
                 }
-                self.shards[from].commit(&Record::Move { job, to: id(to), reason: MoveReason::Rescue })
+                self.shards[from].commit(&Record::Move { work_item, to: id(to), reason: MoveReason::Rescue })
             }
             Step::Checkpoint(at) => {
                 self.left.checkpoints -= 1;
-                let (step, state) = program::restore(self.shards[at].live.job(ACTOR).expect("the actor is here"));
+                let (step, state) = program::restore(self.shards[at].live.work_item(ACTOR).expect("the actor is here"));
                 self.shards[at].commit(&Record::Checkpoint {
                     is_image: false,
                     step,
@@ -266,7 +277,7 @@ impl World {
         // A worker's ID differs with each failover, so a call that was lost never shares an ID with its replacement.
         let caller = CallerId { shard: id(at), epoch: Epoch(self.left.failovers.into()), serial: 1 };
         let spec = program::call(TaskId { caller, position: position.into() }, TASK_CALLS + position);
-        let slot = Some(Slot { branch: Branch::MAIN, question: Digest([position; 16]), site: None });
+        let slot = Some(Slot { input_stream: InputStream::MAIN, question: Digest([position; 16]), site: None });
         self.shards[at].commit(&Record::Submit { by: By::Step { step: TASK_STEP, slot }, spec: spec.into() })
     }
 
@@ -306,14 +317,14 @@ impl World {
     }
 
     fn outgoing(&self, model: &Calls, from: usize) -> &Tables {
-        if model.has(Defect::SendsUnsavedLetters) { &self.shards[from].live } else { &self.shards[from].saved }
+        if model.has(Defect::SendsUnsavedShardMessages) { &self.shards[from].live } else { &self.shards[from].saved }
     }
 
     fn acknowledgement(&self, model: &Calls, by: usize, to: usize) -> Option<Record> {
         let Shard { live, saved, .. } = &self.shards[by];
-        let receiver = if model.has(Defect::AcknowledgesUnsavedLetters) { live } else { saved };
+        let receiver = if model.has(Defect::AcknowledgesUnsavedShardMessages) { live } else { saved };
         let count = count(receiver, to, |channel| channel.received);
-        let channel = self.shards[to].live.post().channel(id(by))?;
+        let channel = self.shards[to].live.shard_outbox().channel(id(by))?;
         let is_news = (channel.acknowledged + 1..=channel.written()).contains(&count);
         is_news.then_some(Record::Acknowledged { by: id(by), count })
     }

@@ -1,20 +1,21 @@
-//! One council decides one version, by Raft or, once a voter has restarted, by the round of recovery.
+//! One Raft group decides one version, by Raft or, once a voter has restarted, by the round of recovery.
 //!
 //! This is a model of `coordinator::recovery`, kept in step with the code by hand. It leaves out:
 //!
-//! - Raft's messages. A majority of seats that lack the last proposal may replace it, each seat may log the latest, and
-//!   one that a majority has logged may be committed. That is all that Raft allows a leader with nothing uncommitted.
+//! - Raft's messages. A majority of voters that lack the last proposal may replace it, each voter may log the latest,
+//!   and one that a majority has logged may be committed. That is all that Raft allows a leader with nothing
+//!   uncommitted.
 //! - Answers in flight. A promise arrives at once or never. What a convener sends stays in flight for ever.
 //! - Conveners that gather promises at the same time. They take turns, with their ballots in either order.
 //! - Syncs. A promise or a delta is on disk at once, and a decision never is, so a restart forgets it.
-//! - Canvassing, which only holds a convener back, and which council a voter with an empty disk belongs to.
+//! - Canvassing, which only holds a convener back, and which Raft group a voter with an empty disk belongs to.
 
-mod council;
+mod raft_group;
 
 use stateright::{Model, Property};
 use upwell_coordinator::quorum::{Evidence, Turnout};
 
-use self::council::{Council, Rank, Step};
+use self::raft_group::{RaftGroup, Rank, Step};
 
 pub const ONE_DECISION: &str = "no two deltas are decided for one version";
 pub const DECIDES: &str = "once nothing more can happen, every voter that is left knows the decision";
@@ -54,7 +55,7 @@ pub enum Defect {
     IgnoresWhatIsInDoubt,
     SettlesForAMajority,
     DoesWithoutAnyOne,
-    KeepsItsSeatAfterPromising,
+    KeepsItsVoterSlotAfterPromising,
     ForgetsItsPromise,
     WaitsForEveryVoter,
 }
@@ -76,55 +77,55 @@ impl Recovery {
             Some(Defect::SettlesForAMajority) => present.len() >= self.majority(),
             Some(Defect::DoesWithoutAnyOne) => present.len() >= self.voters - 1,
             Some(Defect::WaitsForEveryVoter) => present.len() == self.voters,
-            _ => Turnout { seats: self.voters, present: &present, gone }.is_quorum(),
+            _ => Turnout { voter_slots: self.voters, present: &present, gone }.is_quorum(),
         }
     }
 
     /// Rounds only grow, and a round is given up only for a rival, so a run that never rests would be a search that
     /// never ends.
-    fn is_at_rest(&self, council: &Council) -> bool {
-        council.routine_steps(self).into_iter().all(|step| council.after(self, step) == *council)
+    fn is_at_rest(&self, raft_group: &RaftGroup) -> bool {
+        raft_group.routine_steps(self).into_iter().all(|step| raft_group.after(self, step) == *raft_group)
     }
 }
 
 impl Model for Recovery {
-    type State = Council;
+    type State = RaftGroup;
     type Action = Step;
 
     /// Incarnations are random, so of two ballots in one round either the earlier or the later may be the higher.
-    fn init_states(&self) -> Vec<Council> {
-        [1, -1].map(|convener| Council::new(self, convener)).into()
+    fn init_states(&self) -> Vec<RaftGroup> {
+        [1, -1].map(|convener| RaftGroup::new(self, convener)).into()
     }
 
-    fn actions(&self, council: &Council, steps: &mut Vec<Step>) {
-        steps.extend(council.routine_steps(self));
-        council.budgeted_steps(self, steps);
+    fn actions(&self, raft_group: &RaftGroup, steps: &mut Vec<Step>) {
+        steps.extend(raft_group.routine_steps(self));
+        raft_group.budgeted_steps(self, steps);
     }
 
-    fn next_state(&self, council: &Council, step: Step) -> Option<Council> {
-        Some(council.after(self, step)).filter(|next| next != council)
+    fn next_state(&self, raft_group: &RaftGroup, step: Step) -> Option<RaftGroup> {
+        Some(raft_group.after(self, step)).filter(|next| next != raft_group)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONE_DECISION, |_, council: &Council| council.decisions.len() <= 1),
-            Property::always(DECIDES, |model: &Recovery, council: &Council| {
-                council.voters.iter().all(|voter| voter.is_gone || voter.decision.is_some())
-                    || council.raft_can_act(model)
-                    || (council.awaits_an_operator() && !model.forgets)
-                    || !model.is_at_rest(council)
+            Property::always(ONE_DECISION, |_, raft_group: &RaftGroup| raft_group.decisions.len() <= 1),
+            Property::always(DECIDES, |model: &Recovery, raft_group: &RaftGroup| {
+                raft_group.voters.iter().all(|voter| voter.is_gone || voter.decision.is_some())
+                    || raft_group.raft_can_act(model)
+                    || (raft_group.awaits_an_operator() && !model.forgets)
+                    || !model.is_at_rest(raft_group)
             }),
-            Property::sometimes(RESEATS, |model: &Recovery, council: &Council| {
-                council.recovered(model).is_some_and(|(ballot, delta)| delta.0 == Rank::Ballot(ballot))
+            Property::sometimes(RESEATS, |model: &Recovery, raft_group: &RaftGroup| {
+                raft_group.recovered(model).is_some_and(|(ballot, delta)| delta.0 == Rank::Ballot(ballot))
             }),
-            Property::sometimes(DECIDES_AGAIN, |model: &Recovery, council: &Council| {
-                council.recovered(model).is_some_and(|(_, delta)| council.raft_has_committed(model, delta))
+            Property::sometimes(DECIDES_AGAIN, |model: &Recovery, raft_group: &RaftGroup| {
+                raft_group.recovered(model).is_some_and(|(_, delta)| raft_group.raft_has_committed(model, delta))
             }),
-            Property::sometimes(OUTLIVES_CONVENER, |model: &Recovery, council: &Council| {
-                let is_earlier = |(now, delta): (council::Ballot, council::Delta)| matches!(delta.0, Rank::Ballot(then) if then.convener != now.convener);
-                council.recovered(model).is_some_and(is_earlier)
+            Property::sometimes(OUTLIVES_CONVENER, |model: &Recovery, raft_group: &RaftGroup| {
+                let is_earlier = |(now, delta): (raft_group::Ballot, raft_group::Delta)| matches!(delta.0, Rank::Ballot(then) if then.convener != now.convener);
+                raft_group.recovered(model).is_some_and(is_earlier)
             }),
-            Property::sometimes(STARTS_OVER, |_, council: &Council| council.last_round > 1),
+            Property::sometimes(STARTS_OVER, |_, raft_group: &RaftGroup| raft_group.last_round > 1),
         ]
     }
 }

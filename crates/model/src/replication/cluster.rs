@@ -1,6 +1,6 @@
 //! The state of the whole model, and what each step does to it.
 
-use super::coordinator::{Coordinator, Offer, Part, Request};
+use super::coordinator::{Coordinator, Part, ReplicaReport, Request};
 use super::copy::{Role, ShardCopy};
 use super::log::{ATTACHING, Entry, Log, SEAL};
 use super::{Budget, Defect, HOME, NODES, Node, Replication};
@@ -32,7 +32,7 @@ pub enum Step {
     /// The node sees the present view. If that says it is dead, it starts again.
     Learn(Node),
     Join(Node),
-    /// The primary loses patience with a follower.
+    /// The primary gives up on a follower.
     GiveUp {
         primary: Node,
         on: Node,
@@ -46,7 +46,7 @@ pub enum Step {
     CallSlow(Node),
     Decide(Request),
     Pardon(Node),
-    Offer(Node),
+    ReplicaReport(Node),
 
     /// The coordinator declares the node dead. It may be running all the same.
     Bury(Node),
@@ -74,10 +74,10 @@ pub struct Cluster {
     pub left: Budget,
     /// The nodes that have lost some of the log with their power or their disks. Kept only with `memory` durability.
     tailless: [bool; NODES],
-    /// The longest log that any primary has called mirrored, but for what has been lost with an excuse.
-    pub mirrored: Log,
+    /// The longest log that any primary has called replicated, but for what has been lost with an excuse.
+    pub replicated: Log,
     pub has_lost_tail: bool,
-    /// No primary of this epoch or an earlier one can be held to what it calls mirrored.
+    /// No primary of this epoch or an earlier one can be held to what it calls replicated.
     excused_epoch: u8,
     /// The longest log that any primary has called saved.
     pub saved: Log,
@@ -116,7 +116,7 @@ impl Cluster {
             steps.extend(self.evicting[node].then_some(Step::Decide(Request::Evict(node))));
             steps.extend(self.demoting[node].then_some(Step::Decide(Request::Demote(node))));
             steps.extend((self.coordinator.barred[node] || self.coordinator.slow[node]).then_some(Step::Pardon(node)));
-            steps.extend(self.may_offer(node).then_some(Step::Offer(node)));
+            steps.extend(self.may_replica_report(node).then_some(Step::ReplicaReport(node)));
             steps.extend(copy.is_attachment_unsynced.then_some(Step::SyncAttachment(node)));
             let leads = matches!(copy.role, Role::Primary(_));
             steps.extend((leads || model.in_memory).then_some(Step::Sync(node)));
@@ -205,7 +205,7 @@ impl Cluster {
                 self.copies[node].configure(model, node, self.coordinator.config, full_strength);
             }
             Step::Join(node) => {
-                self.coordinator.set_living(node, Some(self.copies[node].life));
+                self.coordinator.set_living(node, Some(self.copies[node].incarnation));
                 self.copies[node].joined = true;
                 self.revise(model, None);
             }
@@ -242,10 +242,11 @@ impl Cluster {
                 (self.coordinator.barred[node], self.coordinator.slow[node]) = (false, false);
                 self.revise(model, None);
             }
-            Step::Offer(node) => {
+            Step::ReplicaReport(node) => {
                 let copy = &self.copies[node];
-                let is_sure = self.coordinator.config.last_proven[node] >= Some(copy.life - copy.forebears);
-                self.coordinator.offers[node] = Some(Offer { reach: copy.whole(model).tip(), is_sure });
+                let is_sure = self.coordinator.config.last_in_sync[node] >= Some(copy.incarnation - copy.forebears);
+                self.coordinator.replica_reports[node] =
+                    Some(ReplicaReport { reach: copy.whole(model).tip(), is_sure });
                 self.revise(model, None);
             }
             Step::Bury(node) => {
@@ -300,8 +301,8 @@ impl Cluster {
     /// A primary saves, and asks for proofs, as soon as it may.
     fn poll(&mut self, model: &Replication, node: Node) {
         let copy = &mut self.copies[node];
-        if let Some((saved, mirrored)) = copy.save(model) {
-            let binding = (copy.view.epoch > self.excused_epoch).then_some((&mut self.mirrored, mirrored));
+        if let Some((saved, replicated)) = copy.save(model) {
+            let binding = (copy.view.epoch > self.excused_epoch).then_some((&mut self.replicated, replicated));
             for (longest, log) in binding.into_iter().chain([(&mut self.saved, saved)]) {
                 match log.extends(*longest) {
                     true => *longest = log,
@@ -317,9 +318,13 @@ impl Cluster {
         if self.left.bad_disks == 0 {
             copy.replaced = Log::default();
         }
-        // Only a life that the coordinator still names can matter.
-        let named = [self.coordinator.config.last_proven[node], self.coordinator.living[node]];
-        if !named.into_iter().flatten().any(|life| (copy.life - copy.forebears..copy.life).contains(&life)) {
+        // Only an incarnation that the coordinator still names can matter.
+        let named = [self.coordinator.config.last_in_sync[node], self.coordinator.living[node]];
+        if !named
+            .into_iter()
+            .flatten()
+            .any(|incarnation| (copy.incarnation - copy.forebears..copy.incarnation).contains(&incarnation))
+        {
             copy.forebears = 0;
         }
     }
@@ -332,13 +337,13 @@ impl Cluster {
         }
     }
 
-    /// What is only mirrored may go once a shard has no copies but those that have lost their tails.
+    /// What is only replicated may go once a shard has no copies but those that have lost their tails.
     fn excuse_lost_tail(&mut self, model: &Replication) {
         let config = self.coordinator.config;
-        let mut copies = (0..NODES).filter(|node| config.last_proven[*node].is_some());
+        let mut copies = (0..NODES).filter(|node| config.last_in_sync[*node].is_some());
         if model.in_memory && config.primary().is_none() && copies.all(|node| self.tailless[node]) {
-            self.has_lost_tail |= self.mirrored != self.saved;
-            (self.mirrored, self.excused_epoch) = (self.saved, config.epoch);
+            self.has_lost_tail |= self.replicated != self.saved;
+            (self.replicated, self.excused_epoch) = (self.saved, config.epoch);
         }
     }
 
@@ -347,30 +352,30 @@ impl Cluster {
         let (leader, copy) = (&self.copies[primary], &self.copies[follower]);
         let Role::Primary(primary) = &leader.role else { return false };
         let follows = matches!(copy.role, Role::Follower { enrolment } if enrolment <= leader.view.version);
-        primary.links[follower].is_some_and(|link| link.life == copy.life)
+        primary.links[follower].is_some_and(|link| link.incarnation == copy.incarnation)
             && ((follows && copy.view.epoch == leader.view.epoch)
                 || (model.has(Defect::NoFence) && copy.view.epoch > leader.view.epoch))
     }
 
     fn may_be_fed(&self, model: &Replication, primary: Node, follower: Node) -> bool {
         let has_attachment = self.copies[follower].has_attachment && !self.copies[follower].is_attachment_unsynced;
-        self.copies[primary].view.last_proven[follower].is_none()
+        self.copies[primary].view.last_in_sync[follower].is_none()
             || !(self.copies[follower].lacks_blob || (self.copies[primary].has_attachment && !has_attachment))
             || model.has(Defect::FeedsTheLogBeforeTheBlob)
     }
 
     pub fn is_member(&self, node: Node) -> bool {
-        self.coordinator.living[node] == Some(self.copies[node].life)
+        self.coordinator.living[node] == Some(self.copies[node].incarnation)
     }
 
     fn is_starting(&self, node: Node) -> bool {
         !self.copies[node].joined
     }
 
-    fn may_offer(&self, node: Node) -> bool {
+    fn may_replica_report(&self, node: Node) -> bool {
         let config = &self.coordinator.config;
         config.primary().is_none()
-            && config.last_proven[node].is_some()
+            && config.last_in_sync[node].is_some()
             && self.is_member(node)
             && self.copies[node].view == *config
     }

@@ -3,7 +3,7 @@
 use super::{Defect, HOME, NODES, Node, Replication, log::Position};
 
 /// Counts a node's starts, from 1.
-pub type Life = u8;
+pub type Incarnation = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Part {
@@ -16,8 +16,8 @@ pub enum Part {
 pub struct Config {
     pub epoch: u8,
     pub version: u8,
-    pub parts: [Option<(Part, Life)>; NODES],
-    pub last_proven: [Option<Life>; NODES],
+    pub parts: [Option<(Part, Incarnation)>; NODES],
+    pub last_in_sync: [Option<Incarnation>; NODES],
     pub lost: bool,
 }
 
@@ -48,7 +48,7 @@ pub enum Request {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Offer {
+pub struct ReplicaReport {
     pub reach: Position,
     pub is_sure: bool,
 }
@@ -56,16 +56,16 @@ pub struct Offer {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Coordinator {
     pub config: Config,
-    /// The life of each node that is not known to be dead.
-    pub living: [Option<Life>; NODES],
+    /// The incarnation of each node that is not known to be dead.
+    pub living: [Option<Incarnation>; NODES],
     pub barred: [bool; NODES],
     pub slow: [bool; NODES],
-    pub offers: [Option<Offer>; NODES],
+    pub replica_reports: [Option<ReplicaReport>; NODES],
 }
 
 impl Coordinator {
-    pub fn set_living(&mut self, node: Node, life: Option<Life>) {
-        (self.living[node], self.barred[node], self.offers[node]) = (life, false, None);
+    pub fn set_living(&mut self, node: Node, incarnation: Option<Incarnation>) {
+        (self.living[node], self.barred[node], self.replica_reports[node]) = (incarnation, false, None);
         self.slow[node] = false;
     }
 
@@ -77,11 +77,11 @@ impl Coordinator {
             *part = Part::Backup;
         }
         if self.config.backups() > 0 {
-            let proven = |(part, life)| (part != Part::Learner).then_some(life);
-            self.config.last_proven = self.config.parts.map(|part| part.and_then(proven));
+            let in_sync = |(part, incarnation)| (part != Part::Learner).then_some(incarnation);
+            self.config.last_in_sync = self.config.parts.map(|part| part.and_then(in_sync));
         }
         for (part, living) in self.config.parts.iter_mut().zip(self.living) {
-            part.take_if(|(_, life)| Some(*life) != living);
+            part.take_if(|(_, incarnation)| Some(*incarnation) != living);
         }
         match request {
             Some(Request::Evict(node)) => self.evict(node),
@@ -91,8 +91,8 @@ impl Coordinator {
             _ => {}
         }
         let primary = self.config.primary().or_else(|| self.find_primary(model));
-        let is_superseded = |(part, living): (Option<(Part, Life)>, Option<Life>)| {
-            part.zip(living).is_some_and(|((part, life), living)| part != Part::Learner && life != living)
+        let is_superseded = |(part, living): (Option<(Part, Incarnation)>, Option<Incarnation>)| {
+            part.zip(living).is_some_and(|((part, incarnation), living)| part != Part::Learner && incarnation != living)
         };
         if old.parts.into_iter().zip(self.living).any(is_superseded) {
             self.config.all(Part::Backup).for_each(|node| self.config.parts[node] = None);
@@ -102,18 +102,18 @@ impl Coordinator {
             None => self.config.parts = [None; NODES],
         }
         if self.config.backups() > 0 {
-            self.config.last_proven = [None; NODES];
+            self.config.last_in_sync = [None; NODES];
         }
         if self.config != old {
             let is_new = self.config.primary().is_some_and(|node| self.config.parts[node] != old.parts[node]);
             self.config.epoch += u8::from(is_new);
             self.config.version += 1;
-            self.offers = [None; NODES];
+            self.replica_reports = [None; NODES];
         }
     }
 
     fn give(&mut self, node: Node, part: Part) {
-        self.config.parts[node] = self.living[node].map(|life| (part, life));
+        self.config.parts[node] = self.living[node].map(|incarnation| (part, incarnation));
     }
 
     fn evict(&mut self, node: Node) {
@@ -128,26 +128,26 @@ impl Coordinator {
         let learner = self.config.all(Part::Learner).next().filter(|_| model.has(Defect::PromotesLearners));
         let primary = match self.config.all(Part::Backup).next().or(learner) {
             Some(backup) => backup,
-            None if self.config.last_proven == [None; NODES] => self.living.iter().position(Option::is_some)?,
-            None => self.furthest_offer(model)?,
+            None if self.config.last_in_sync == [None; NODES] => self.living.iter().position(Option::is_some)?,
+            None => self.furthest_replica_report(model)?,
         };
         self.config.lost = false;
         self.give(primary, Part::Primary);
         Some(primary)
     }
 
-    fn furthest_offer(&mut self, model: &Replication) -> Option<Node> {
-        let all_offered =
-            self.offers.map(|offer| offer.is_some()) == self.config.last_proven.map(|life| life.is_some());
-        let offers = (0..NODES).filter_map(|node| Some((node, self.offers[node]?)));
-        let usable = offers.filter(|(_, offer)| offer.reach > Position::default());
-        let furthest = usable.clone().max_by_key(|&(node, offer)| (offer.reach, node == HOME));
+    fn furthest_replica_report(&mut self, model: &Replication) -> Option<Node> {
+        let all_offered = self.replica_reports.map(|replica_report| replica_report.is_some())
+            == self.config.last_in_sync.map(|incarnation| incarnation.is_some());
+        let replica_reports = (0..NODES).filter_map(|node| Some((node, self.replica_reports[node]?)));
+        let usable = replica_reports.filter(|(_, replica_report)| replica_report.reach > Position::default());
+        let furthest = usable.clone().max_by_key(|&(node, replica_report)| (replica_report.reach, node == HOME));
         if all_offered {
             self.config.lost = furthest.is_none();
         }
-        let is_enough = usable.clone().any(|(_, offer)| offer.is_sure)
-            || (model.has(Defect::TakesAnyTwoOffers) && usable.count() >= 2);
-        let is_complete = all_offered || is_enough || model.has(Defect::TakesTheFirstOffer);
+        let is_enough = usable.clone().any(|(_, replica_report)| replica_report.is_sure)
+            || (model.has(Defect::TakesAnyTwoReplicaReports) && usable.count() >= 2);
+        let is_complete = all_offered || is_enough || model.has(Defect::TakesTheFirstReplicaReport);
         furthest.filter(|_| is_complete).map(|(node, _)| node)
     }
 

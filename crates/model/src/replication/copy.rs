@@ -1,16 +1,16 @@
 //! One node's copy of the shard, after `copies::copy`, `copies::follower` and `copies::primary`.
 
-use super::coordinator::{Config, Life, Part};
+use super::coordinator::{Config, Incarnation, Part};
 use super::log::{ATTACHING, Entry, Log, Position, SEAL};
 use super::{Defect, NODES, Node, Replication};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ShardCopy {
-    pub life: Life,
-    /// How many of the lives just before this one it knows to have had nothing that it lacks.
+    pub incarnation: Incarnation,
+    /// How many of the incarnations just before this one it knows to have had nothing that it lacks.
     pub forebears: u8,
     pub joined: bool,
-    /// The last configuration that this life has seen.
+    /// The last configuration that this incarnation has seen.
     pub view: Config,
     pub role: Role,
     pub log: Log,
@@ -21,7 +21,7 @@ pub struct ShardCopy {
     /// It is on the disk, or with the kernel.
     pub has_attachment: bool,
     pub is_attachment_unsynced: bool,
-    /// It has been, in this life.
+    /// It has been, in this incarnation.
     pub had_attachment: bool,
 }
 
@@ -40,17 +40,17 @@ pub struct Primary {
     opening: Position,
     pub saved: Position,
     /// The same as `saved`, but with `memory` durability.
-    mirrored: Position,
+    replicated: Position,
     pub links: [Option<Link>; NODES],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Link {
-    pub life: Life,
+    pub incarnation: Incarnation,
     standing: Standing,
     /// These six are as the follower last reported them.
     enrolment: u8,
-    mirrored: Position,
+    replicated: Position,
     durable: Position,
     version: u8,
     lacks_blob: bool,
@@ -62,18 +62,25 @@ pub struct Link {
 enum Standing {
     Learning,
     Closing,
-    Proven,
+    InSync,
 }
 
 impl ShardCopy {
     pub fn first(lacks_blob: bool) -> Self {
-        ShardCopy { life: 1, joined: true, lacks_blob, ..ShardCopy::default() }
+        ShardCopy { incarnation: 1, joined: true, lacks_blob, ..ShardCopy::default() }
     }
 
     pub fn crash(&mut self, model: &Replication) {
-        let ShardCopy { life, disk, replaced, lacks_blob, .. } = *self;
+        let ShardCopy { incarnation, disk, replaced, lacks_blob, .. } = *self;
         let has_attachment = self.has_attachment && !self.is_attachment_unsynced;
-        *self = ShardCopy { life: life + 1, disk, replaced, lacks_blob, has_attachment, ..ShardCopy::default() };
+        *self = ShardCopy {
+            incarnation: incarnation + 1,
+            disk,
+            replaced,
+            lacks_blob,
+            has_attachment,
+            ..ShardCopy::default()
+        };
         self.read_disk(model);
     }
 
@@ -109,9 +116,10 @@ impl ShardCopy {
         if let Role::Primary(primary) = self.role { self.log.through(primary.saved.index) } else { Log::default() }
     }
 
-    /// Ends a life but not its machine. With `memory` durability the kernel has the log, and the next life syncs it.
+    /// Ends an incarnation but not its machine. With `memory` durability the kernel has the log, and the next
+    /// incarnation syncs it.
     pub fn end_process(&mut self, model: &Replication) {
-        if model.in_memory && !model.has(Defect::MirrorsInTheProcess) {
+        if model.in_memory && !model.has(Defect::ReplicatesInTheProcess) {
             self.sync();
             self.is_attachment_unsynced = false;
         }
@@ -120,7 +128,7 @@ impl ShardCopy {
         self.forebears = forebears;
     }
 
-    fn mirrored(&self, model: &Replication) -> Position {
+    fn replicated(&self, model: &Replication) -> Position {
         self.counted(model, if model.in_memory { self.log } else { self.disk })
     }
 
@@ -134,7 +142,7 @@ impl ShardCopy {
 
     fn on_disk(&self, model: &Replication) -> Position {
         let is_held_back =
-            self.is_attachment_unsynced && !self.log.has(SEAL) && !model.has(Defect::SavesAMirroredAttachment);
+            self.is_attachment_unsynced && !self.log.has(SEAL) && !model.has(Defect::SavesAReplicatedAttachment);
         let durable = self.counted(model, self.disk);
         if is_held_back && self.log.has(ATTACHING) { durable.min(self.log.before(ATTACHING).tip()) } else { durable }
     }
@@ -159,7 +167,7 @@ impl ShardCopy {
                 self.keep_only_whole(model);
                 self.log.push(Entry { epoch: config.epoch, record: 0 });
                 let (opening, saved) = (self.log.tip(), Position::default());
-                self.role = Role::Primary(Primary { opening, saved, mirrored: saved, links: [None; NODES] });
+                self.role = Role::Primary(Primary { opening, saved, replicated: saved, links: [None; NODES] });
             }
             (Some(_), Role::Follower { .. }) if same_epoch => {}
             (Some(_), _) => self.role = Role::Follower { enrolment: config.version },
@@ -186,23 +194,23 @@ impl ShardCopy {
         }
     }
 
-    /// Returns the log as far as it is saved and as far as it is mirrored, if either is further than before.
+    /// Returns the log as far as it is saved and as far as it is replicated, if either is further than before.
     pub fn save(&mut self, model: &Replication) -> Option<(Log, Log)> {
-        let (durable, mirrored) = (self.on_disk(model), self.mirrored(model));
+        let (durable, replicated) = (self.on_disk(model), self.replicated(model));
         let Role::Primary(primary) = &mut self.role else { return None };
         let holds_up_saves = |link: &&Link| match link.standing {
             Standing::Learning => false,
             Standing::Closing => !model.has(Defect::SavesWithoutClosingLearners),
-            Standing::Proven => !model.has(Defect::SavesWithoutBackups),
+            Standing::InSync => !model.has(Defect::SavesWithoutBackups),
         };
         let copies = || primary.links.iter().flatten().filter(holds_up_saves);
         let saved = copies().map(|link| link.durable).fold(durable, Position::min);
-        let mirrored = copies().map(|link| link.mirrored).fold(mirrored, Position::min);
+        let replicated = copies().map(|link| link.replicated).fold(replicated, Position::min);
         let has_company = self.view.backups() > 0 || model.has(Defect::SavesAlone);
-        let is_news = saved > primary.saved || mirrored > primary.mirrored;
+        let is_news = saved > primary.saved || replicated > primary.replicated;
         (has_company && saved >= primary.opening && is_news).then(|| {
-            (primary.saved, primary.mirrored) = (primary.saved.max(saved), primary.mirrored.max(mirrored));
-            (self.log.through(primary.saved.index), self.log.through(primary.mirrored.index))
+            (primary.saved, primary.replicated) = (primary.saved.max(saved), primary.replicated.max(replicated));
+            (self.log.through(primary.saved.index), self.log.through(primary.replicated.index))
         })
     }
 }
@@ -210,25 +218,25 @@ impl ShardCopy {
 impl Primary {
     fn link_followers(&mut self, config: &Config) {
         for (link, part) in self.links.iter_mut().zip(config.parts) {
-            *link = part.filter(|(part, _)| *part != Part::Primary).map(|(part, life)| {
+            *link = part.filter(|(part, _)| *part != Part::Primary).map(|(part, incarnation)| {
                 let (standing, durable) = (Standing::Learning, Position::default());
                 let fresh = Link {
-                    life,
+                    incarnation,
                     standing,
                     enrolment: 0,
-                    mirrored: durable,
+                    replicated: durable,
                     durable,
                     version: 0,
                     lacks_blob: false,
                     has_attachment: false,
                     evicting: false,
                 };
-                let old = link.filter(|link| link.life == life);
+                let old = link.filter(|link| link.incarnation == incarnation);
                 match part {
                     Part::Backup => {
-                        Link { standing: Standing::Proven, version: 0, evicting: false, ..old.unwrap_or(fresh) }
+                        Link { standing: Standing::InSync, version: 0, evicting: false, ..old.unwrap_or(fresh) }
                     }
-                    _ => old.filter(|link| link.standing != Standing::Proven && !link.evicting).unwrap_or(fresh),
+                    _ => old.filter(|link| link.standing != Standing::InSync && !link.evicting).unwrap_or(fresh),
                 }
             });
         }
@@ -239,14 +247,14 @@ impl Primary {
         let (enrolment, durable, version) = (follower.enrolment(), follower.durable(model), follower.view.version);
         let Some(link) = &mut self.links[from] else { return };
         if link.enrolment < enrolment {
-            (link.enrolment, link.mirrored, link.durable) = (enrolment, Position::default(), Position::default());
+            (link.enrolment, link.replicated, link.durable) = (enrolment, Position::default(), Position::default());
             if link.standing == Standing::Closing {
                 link.standing = Standing::Learning;
             }
         }
         (link.durable, link.lacks_blob) = (link.durable.max(durable), follower.lacks_blob);
         link.has_attachment = follower.has_attachment && !follower.is_attachment_unsynced;
-        link.mirrored = link.mirrored.max(follower.mirrored(model)).max(durable);
+        link.replicated = link.replicated.max(follower.replicated(model)).max(durable);
         if link.standing == Standing::Learning && link.durable >= self.opening {
             link.standing = Standing::Closing;
         }
@@ -257,7 +265,7 @@ impl Primary {
     pub fn would_prove(&self, model: &Replication, learner: Node, version: u8, needs_attachment: bool) -> bool {
         self.links[learner].is_some_and(|link| {
             let kept_its_copy = link.version == version || model.has(Defect::ProvesOnOldReceipts);
-            let has_tail = link.mirrored >= self.mirrored || model.has(Defect::ProvesWithoutWhatIsMirrored);
+            let has_tail = link.replicated >= self.replicated || model.has(Defect::ProvesWithoutWhatIsReplicated);
             link.standing == Standing::Closing
                 && kept_its_copy
                 && link.durable >= self.saved

@@ -29,7 +29,7 @@ const HOME: Node = 0;
 type Node = usize;
 
 pub const NEVER_LOST: &str = "every new primary has all that was saved";
-pub const MIRRORED_IS_KEPT: &str = "every primary and backup has all that was mirrored, unless all copies lost power";
+pub const REPLICATED_IS_KEPT: &str = "every primary and backup has all that was mirrored, unless all copies lost power";
 pub const NEVER_FORKED: &str = "no two primaries save different entries at one position";
 pub const BACKUPS_ARE_COMPLETE: &str = "every backup has all that was saved";
 pub const BLOB_IS_KEPT: &str = "every primary and backup has the blob";
@@ -40,7 +40,7 @@ pub const TWO_PRIMARIES: &str = "two nodes both act as primary";
 pub const DIVERGED: &str = "a follower has an entry where its primary has another";
 pub const SAVED_AWAY: &str = "a stand-in has saved a record";
 pub const HANDED_BACK: &str = "the home node saves again after a stand-in";
-pub const AWAITS_OFFERS: &str = "a shard with no primary has been offered an incomplete log";
+pub const AWAITS_REPLICA_REPORTS: &str = "a shard with no primary has been offered an incomplete log";
 pub const GOES_ON_WITHOUT: &str = "a copy that has restarted leads again, though no other has joined";
 pub const BETWEEN_MARKS: &str = "a record is mirrored and not saved";
 pub const TAIL_LOST: &str = "the shard is whole again, after every copy lost power between the two marks";
@@ -52,7 +52,7 @@ pub const EVICTED: &str = "a copy has been evicted";
 pub struct Replication {
     /// 2 or 3. With 2, there is a spare node, and copies are deleted.
     pub copies: usize,
-    /// Whether to start before the first backup is proven, rather than at full strength.
+    /// Whether to start before the first backup is in sync, rather than at full strength.
     pub from_founding: bool,
     /// `memory` durability, rather than `disk`.
     pub in_memory: bool,
@@ -90,15 +90,15 @@ pub enum Defect {
     NoFence,
     PromotesLearners,
     ProvesOnOldReceipts,
-    TakesTheFirstOffer,
-    TakesAnyTwoOffers,
+    TakesTheFirstReplicaReport,
+    TakesAnyTwoReplicaReports,
     FeedsTheLogBeforeTheBlob,
-    MirrorsInTheProcess,
-    ProvesWithoutWhatIsMirrored,
+    ReplicatesInTheProcess,
+    ProvesWithoutWhatIsReplicated,
     CountsAnEntryWithoutItsAttachment,
     KeepsAnEntryWithoutItsAttachment,
     DropsAnAttachmentBeforeItsSeal,
-    SavesAMirroredAttachment,
+    SavesAReplicatedAttachment,
 }
 
 impl Replication {
@@ -131,9 +131,9 @@ impl Model for Replication {
                 !cluster.coordinator.config.lost
                     && holders(cluster, Part::Primary).all(|copy| copy.log.extends(cluster.saved))
             }),
-            Property::always(MIRRORED_IS_KEPT, |_, cluster: &Cluster| {
-                let mut proven = holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup));
-                proven.all(|copy| copy.log.extends(cluster.mirrored))
+            Property::always(REPLICATED_IS_KEPT, |_, cluster: &Cluster| {
+                let mut in_sync = holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup));
+                in_sync.all(|copy| copy.log.extends(cluster.replicated))
             }),
             Property::always(NEVER_FORKED, |_, cluster: &Cluster| !cluster.forked),
             Property::always(BACKUPS_ARE_COMPLETE, |_, cluster: &Cluster| {
@@ -145,10 +145,10 @@ impl Model for Replication {
             Property::always(ATTACHMENT_IS_KEPT, |model: &Replication, cluster: &Cluster| {
                 let is_named = |copy: &copy::ShardCopy| {
                     let leads = matches!(copy.role, Role::Primary(_)) && copy.view == cluster.coordinator.config;
-                    cluster.mirrored.has(log::ATTACHING) || (leads && copy.log.has(log::ATTACHING))
+                    cluster.replicated.has(log::ATTACHING) || (leads && copy.log.has(log::ATTACHING))
                 };
-                let mut proven = holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup));
-                !model.attaches || cluster.may_lack_attachment || proven.all(|it| it.has_attachment || !is_named(it))
+                let mut in_sync = holders(cluster, Part::Primary).chain(holders(cluster, Part::Backup));
+                !model.attaches || cluster.may_lack_attachment || in_sync.all(|it| it.has_attachment || !is_named(it))
             }),
             Property::always(HEALS, |model, cluster| is_whole(model, cluster) || can_go_on(model, cluster)),
             Property::sometimes(TWO_PRIMARIES, |_, cluster: &Cluster| {
@@ -168,14 +168,19 @@ impl Model for Replication {
             Property::sometimes(HANDED_BACK, |model, cluster: &Cluster| {
                 cluster.coordinator.config.epoch > 2 && is_whole(model, cluster)
             }),
-            Property::sometimes(AWAITS_OFFERS, |_, cluster: &Cluster| {
-                cluster.coordinator.offers.iter().flatten().any(|offer| offer.reach < cluster.saved.tip())
+            Property::sometimes(AWAITS_REPLICA_REPORTS, |_, cluster: &Cluster| {
+                cluster
+                    .coordinator
+                    .replica_reports
+                    .iter()
+                    .flatten()
+                    .any(|replica_report| replica_report.reach < cluster.saved.tip())
             }),
             Property::sometimes(GOES_ON_WITHOUT, |_, cluster: &Cluster| {
                 let is_alone = cluster.coordinator.living.iter().flatten().count() == 1;
-                is_alone && holders(cluster, Part::Primary).any(|copy| copy.life > 1)
+                is_alone && holders(cluster, Part::Primary).any(|copy| copy.incarnation > 1)
             }),
-            Property::sometimes(BETWEEN_MARKS, |_, cluster: &Cluster| !cluster.saved.extends(cluster.mirrored)),
+            Property::sometimes(BETWEEN_MARKS, |_, cluster: &Cluster| !cluster.saved.extends(cluster.replicated)),
             Property::sometimes(TAIL_LOST, |model, cluster: &Cluster| {
                 cluster.has_lost_tail && is_whole(model, cluster)
             }),

@@ -8,7 +8,7 @@ use crate::transfer::Stock;
 #[derive(Default)]
 pub(super) struct Entry {
     pub present: Option<Stock>,
-    pub is_mirrored: bool,
+    pub is_replicated: bool,
     pub persisted: bool,
     /// A copy of the blob's shard needs it, so it must be persisted and must stay.
     pub kept: bool,

@@ -1,7 +1,7 @@
 //! Which blobs are on this node, and getting those that are not.
 //!
-//! A node has four parts to play for a blob. It may be `seeking` it, `serving` it to other readers, `pushing` it to them
-//! unasked, or keeping one of its `replicas`. The bytes themselves move by [`crate::transfer`].
+//! A node has four parts to play for a blob. It may be `seeking` it, `serving` it to other readers, `pushing` it to
+//! them unasked, or keeping one of its `replicas`. The bytes themselves move by [`crate::transfer`].
 
 mod entry;
 mod messages;
@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::watch::{Congestion, Transfers};
 use upwell_protocol::{
-    BlobId, Duration, Edition, Failure, Map, PartialBlob, Peer, Piece, SlowPart, Slowness, Time, View, earliest,
+    BlobId, Duration, Failure, Generation, Map, PartialBlob, Peer, Piece, SlowPart, Slowness, Time, View, earliest,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -45,7 +45,7 @@ pub(crate) struct Blobs {
     repair_writes: RepairWrites,
     trackers: Trackers,
     push_credits: PushCredits,
-    last_edition: Edition,
+    last_generation: Generation,
     checkpoint_bytes_per_s: Option<u64>,
 }
 
@@ -54,7 +54,7 @@ pub(crate) enum BlobEvent {
     /// The bytes are here, or never will be.
     Settled(BlobId),
     /// A blob that is to be kept would outlast this process, though not yet a power cut.
-    Mirrored(BlobId),
+    Replicated(BlobId),
     /// The blob is as safe here as the cluster's durability asks.
     Kept(BlobId),
     /// The blob is wanted, and it belongs to a shard of which this node is the primary.
@@ -67,7 +67,8 @@ impl Blobs {
     /// Blobs found on disk are kept until the copies of their shards say otherwise.
     pub fn new(me: Peer, on_disk: &[BlobId]) -> Self {
         let (entries, pulls, suspects, events, checkpoint_bytes_per_s) = Default::default();
-        let (downloads, uploads, last_edition) = (Downloads::new(me), Uploads::new(me), Edition(me.incarnation.0));
+        let (downloads, uploads, last_generation) =
+            (Downloads::new(me), Uploads::new(me), Generation(me.incarnation.0));
         let mut blobs = Blobs {
             entries,
             pulls,
@@ -78,19 +79,19 @@ impl Blobs {
             repair_writes: RepairWrites::default(),
             trackers: Trackers::default(),
             push_credits: PushCredits::default(),
-            last_edition,
+            last_generation,
             checkpoint_bytes_per_s,
         };
         for blob in on_disk {
-            let present = Some(Stock::whole(blobs.new_edition(), MIN_PIECE_BYTES));
+            let present = Some(Stock::whole(blobs.new_generation(), MIN_PIECE_BYTES));
             blobs.entries.insert(*blob, Entry { present, persisted: true, kept: true, ..Entry::default() });
         }
         blobs
     }
 
-    fn new_edition(&mut self) -> Edition {
-        self.last_edition = Edition(xxh3_64_with_seed(b"edition", self.last_edition.0));
-        self.last_edition
+    fn new_generation(&mut self) -> Generation {
+        self.last_generation = Generation(xxh3_64_with_seed(b"edition", self.last_generation.0));
+        self.last_generation
     }
 
     pub fn congestion(&self, now: Time) -> Congestion {
@@ -143,7 +144,7 @@ impl Blobs {
     pub fn handle_stored(&mut self, now: Time, blob: BlobId, size_bytes: u64, view: Option<&View>, out: &mut Outbox) {
         self.downloads.cancel(now, blob, out);
         self.entries.entry(blob).and_modify(|entry| entry.freed = false);
-        let stock = Stock::whole(self.new_edition(), size_bytes);
+        let stock = Stock::whole(self.new_generation(), size_bytes);
         self.store(now, blob, stock, view, out);
     }
 
@@ -161,7 +162,7 @@ impl Blobs {
             askers.into_iter().for_each(|asker| self.offer(blob, asker, view, out));
         }
         self.events.push_back(BlobEvent::Settled(blob));
-        let durability = view.map(|view| view.charter.durability).unwrap_or_default();
+        let durability = view.map(|view| view.cluster_config.durability).unwrap_or_default();
         if kept { self.persist(blob, durability, out) } else { self.suspects.add(now, blob) }
     }
 

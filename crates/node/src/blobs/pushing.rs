@@ -8,7 +8,7 @@ use crate::Output;
 use crate::context::Outbox;
 use crate::transfer::{Path, Stock};
 
-/// A node that asks for a blob is pushed the next so many that letters to it mention. That bounds the waste.
+/// A node that asks for a blob is pushed the next so many that shard messages to it mention. That bounds the waste.
 const CREDIT_BLOBS: u8 = 16;
 /// It has its credit renewed whenever it has read so many of them.
 const READS_PER_RENEWAL: u8 = CREDIT_BLOBS / 2;
@@ -42,7 +42,7 @@ impl PushCredits {
 }
 
 impl Blobs {
-    /// A letter that names one of its shard's blobs is about to leave for this node, which may then ask for it.
+    /// A shard message that names one of its shard's blobs is about to leave for this node, which may then ask for it.
     pub fn handle_mentioned(&mut self, now: Time, blob: BlobId, reader: Peer, view: &View, out: &mut Outbox) {
         let is_replica = view.shards.get(&blob.owner()).is_some_and(|config| config.holders().any(|it| *it == reader));
         let is_first = self.entries.get(&blob).is_some_and(|entry| !entry.has_reader);
@@ -83,6 +83,6 @@ impl Blobs {
         let entry = self.entries.entry(blob).or_default();
         (entry.purpose, entry.expected_until) =
             (piece.purpose, (!self.pulls.contains(blob)).then_some(now + FIRST_RETRY));
-        self.store(now, blob, Stock::whole(piece.of.edition, piece.size_bytes), view, out);
+        self.store(now, blob, Stock::whole(piece.of.generation, piece.size_bytes), view, out);
     }
 }

@@ -30,7 +30,7 @@ impl Blobs {
 
     /// Whether this node's own replica is far enough for the log's first mark.
     pub fn is_written(&self, blob: BlobId) -> bool {
-        self.entries.get(&blob).is_some_and(|entry| entry.is_mirrored || entry.persisted)
+        self.entries.get(&blob).is_some_and(|entry| entry.is_replicated || entry.persisted)
     }
 
     /// Of the narrowest link to any of the shard's backups.
@@ -81,7 +81,7 @@ impl Blobs {
             // Otherwise nothing waits for the disk, and so nothing would bound the queue.
             Some(stock) if purpose == Purpose::Repair => self.repair_writes.add(blob, stock.available_bytes),
             Some(stock) if durability == Durability::Memory && may_be_attached(purpose, stock) => {
-                out.push(Output::MirrorBlob(blob))
+                out.push(Output::ReplicateBlob(blob))
             }
             Some(_) => out.push(Output::PersistBlob { blob, purpose }),
             None => {}
@@ -95,10 +95,10 @@ impl Blobs {
         self.entries.entry(blob).and_modify(|entry| entry.kept = false);
     }
 
-    pub fn handle_mirrored(&mut self, blob: BlobId) {
+    pub fn handle_replicated(&mut self, blob: BlobId) {
         if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some()) {
-            entry.is_mirrored = true;
-            self.events.extend(entry.kept.then_some(BlobEvent::Mirrored(blob)));
+            entry.is_replicated = true;
+            self.events.extend(entry.kept.then_some(BlobEvent::Replicated(blob)));
         }
     }
 
@@ -112,7 +112,7 @@ impl Blobs {
 
     pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
         if let Some(entry) = self.entries.get_mut(&blob) {
-            (entry.present, entry.is_mirrored, entry.persisted) = (None, false, false);
+            (entry.present, entry.is_replicated, entry.persisted) = (None, false, false);
             self.repair_writes.end(blob);
             self.want(now, blob);
         }
@@ -124,15 +124,15 @@ impl Blobs {
             return false;
         };
         // Until a copy that is down has been replaced, it may return with the bytes.
-        let is_whole =
-            config.backups.len() + 1 >= view.charter.copies.into() || view.members.values().all(|member| member.alive);
+        let is_whole = config.backups.len() + 1 >= view.cluster_config.copies.into()
+            || view.members.values().all(|member| member.alive);
         let all_lack_it =
             config.followers().copied().chain(returned(config, view)).all(|copy| entry.lacking.contains(&copy));
-        entry.present.is_none() && (view.charter.durability == Durability::None || (is_whole && all_lack_it))
+        entry.present.is_none() && (view.cluster_config.durability == Durability::None || (is_whole && all_lack_it))
     }
 }
 
-/// Nothing is gained by mirroring any other blob, since its record waits until it is on every disk.
+/// Nothing is gained by replicating any other blob, since its record waits until it is on every disk.
 fn may_be_attached(purpose: Purpose, stock: Stock) -> bool {
     purpose == Purpose::Awaited && stock.available_bytes <= MAX_PUSH_BYTES
 }

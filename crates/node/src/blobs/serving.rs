@@ -137,7 +137,7 @@ impl Blobs {
         if let Some(entry) = self.entries.get_mut(&read.blob) {
             entry.lingers_until = entry.lingers_until.map(|_| now + LINGER);
             // A first read is made before its reader has heard what the blob is copied for.
-            if read.edition.is_none() && read.purpose != Purpose::Awaited {
+            if read.generation.is_none() && read.purpose != Purpose::Awaited {
                 read.purpose = entry.purpose;
             }
         }
@@ -147,13 +147,13 @@ impl Blobs {
     /// Does nothing if none of the blob is here.
     pub(super) fn offer(&self, blob: BlobId, reader: Peer, view: &View, out: &mut Outbox) {
         let entry = &self.entries[&blob];
-        let Some(Stock { edition, available_bytes, partial }) = entry.present.or_else(|| self.downloads.stock(blob))
+        let Some(Stock { generation, available_bytes, partial }) = entry.present.or_else(|| self.downloads.stock(blob))
         else {
             return;
         };
         let window_bytes = self.uploads.window_bytes(Path::new(out.me, reader, view));
         let (is_whole, purpose) = (partial.is_none(), entry.purpose);
-        let offer = Offer { blob, edition, available_bytes, is_whole, purpose, window_bytes };
+        let offer = Offer { blob, generation, available_bytes, is_whole, purpose, window_bytes };
         out.send(reader.address, Message::Blob(BlobMessage::Offer(offer)));
     }
 }

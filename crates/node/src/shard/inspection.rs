@@ -1,18 +1,18 @@
-//! Says how a shard's jobs stand, for a watcher. It can only read.
+//! Says how a shard's work items stand, for a watcher. It can only read.
 
 use std::ops::Range;
 
-use upwell_protocol::watch::{Account, Backlog, JobReport, Origin, Outcome, Query, State, Vitals};
+use upwell_protocol::watch::{Account, Backlog, Origin, Outcome, Query, State, Vitals, WorkItemReport};
 use upwell_protocol::{Body, CallerId, Map, ObjectId, Spec, TaskId, Time};
-use upwell_store::tables::{Job, Progress, Step};
+use upwell_store::tables::{Progress, Step, WorkItem};
 
 use super::execution::Executor;
-use super::log::Ledger;
+use super::log::ShardLog;
 use super::placement::suspension::Suspension;
 use super::sessions::Reads;
 use crate::blobs::Blobs;
 
-/// The node's loop waits for an answer to be made, so it lists no more jobs than this...
+/// The node's loop waits for an answer to be made, so it lists no more work items than this...
 const MAX_LISTED: usize = 2_000;
 /// ...and looks no further down an actor's log for a call.
 const MAX_SEARCHED_STEPS: usize = 50_000;
@@ -23,7 +23,7 @@ const MAX_SAMPLED_TASKS: usize = 512;
 
 pub(super) struct Inspection<'a> {
     pub now: Time,
-    pub ledger: &'a Ledger,
+    pub shard_log: &'a ShardLog,
     pub executor: &'a Executor,
     pub reads: &'a Reads,
     pub blobs: &'a Blobs,
@@ -32,16 +32,16 @@ pub(super) struct Inspection<'a> {
 
 impl Inspection<'_> {
     pub fn answer(&self, query: &Query, account: &mut Account) {
-        let (tables, executor) = (self.ledger.tables(), self.executor);
-        account.free.add(&executor.staffing.local.load().free);
-        account.queued += executor.staffing.local.load().queued;
+        let (tables, executor) = (self.shard_log.tables(), self.executor);
+        account.free.add(&executor.worker_pool.local.load().free);
+        account.queued += executor.worker_pool.local.load().queued;
         account.running += executor.attempts.len() as u32;
-        account.actor_count += executor.hosts.len() as u32;
+        account.actor_count += executor.instances.len() as u32;
 
-        let is_detached = |id| tables.job(id).is_some_and(|job| job.is_detached);
+        let is_detached = |id| tables.work_item(id).is_some_and(|work_item| work_item.is_detached);
         let is_wanted = |spec: &Spec| query.driver.is_none_or(|driver| spec.driver == driver && !is_detached(spec.id));
-        let running = executor.attempts.keys().filter(|id| !executor.hosts.contains_key(id));
-        let waiting = tables.open_jobs().filter(|job| job.actor.is_none()).map(Job::spec);
+        let running = executor.attempts.keys().filter(|id| !executor.instances.contains_key(id));
+        let waiting = tables.open_work_items().filter(|work_item| work_item.actor.is_none()).map(WorkItem::spec);
         let waiting = waiting
             .chain(tables.unsent_calls())
             .filter(|spec| is_wanted(spec) && !executor.attempts.contains_key(&spec.id));
@@ -50,39 +50,44 @@ impl Inspection<'_> {
         let first: Vec<_> = waiting.by_ref().take(limit / 2).collect();
         let running = running.filter_map(|id| self.find(*id));
         let running = running
-            .filter(|job| query.driver.is_none_or(|driver| job.driver == driver && !is_detached(job.id.task)))
+            .filter(|work_item| {
+                query.driver.is_none_or(|driver| work_item.driver == driver && !is_detached(work_item.id.task))
+            })
             .take(limit - first.len());
-        let shelved = query.driver.into_iter().flat_map(|driver| tables.shelved_jobs_of(driver));
-        let shelved = shelved.filter(|job| !job.is_detached).map(|job| self.report(job.spec()));
-        account.jobs.extend(running.chain(first).chain(waiting).chain(shelved).take(limit));
-        let actors = tables
-            .open_jobs()
-            .filter(|job| job.actor.as_ref().is_some_and(|actor| is_wanted(&actor.spec)) && job.group().is_none());
-        account.jobs.extend(actors.take(MAX_LISTED.min(query.actors as usize)).map(|job| self.report_actor(job)));
+        let encoded = query.driver.into_iter().flat_map(|driver| tables.encoded_work_items_of(driver));
+        let encoded = encoded.filter(|work_item| !work_item.is_detached).map(|work_item| self.report(work_item.spec()));
+        account.work_items.extend(running.chain(first).chain(waiting).chain(encoded).take(limit));
+        let actors = tables.open_work_items().filter(|work_item| {
+            work_item.actor.as_ref().is_some_and(|actor| is_wanted(&actor.spec)) && work_item.group().is_none()
+        });
+        account
+            .work_items
+            .extend(actors.take(MAX_LISTED.min(query.actors as usize)).map(|work_item| self.report_actor(work_item)));
 
         if query.programs > 0 {
             account.backlog.extend(self.backlog());
         }
         if let Some(id) = query.about {
-            account.jobs.extend(self.find(id.task));
-            if id.owner() == self.ledger.shard {
+            account.work_items.extend(self.find(id.task));
+            if id.owner() == self.shard_log.shard {
                 account.outcome = Some(self.outcome(id));
             }
         }
     }
 
     fn backlog(&self) -> Vec<Backlog> {
-        let tables = self.ledger.tables();
-        let sample: Vec<_> = tables.sample_shelved_jobs(MAX_SAMPLED_TASKS).collect();
-        let jobs = tables
-            .open_jobs()
-            .filter(|job| job.group().is_none() && job.actor.as_ref().is_none_or(|it| it.death.is_none()));
-        let steps = jobs.flat_map(|job| job.indices().rev().map_while(|index| job.step(index).filter(is_open)));
+        let tables = self.shard_log.tables();
+        let sample: Vec<_> = tables.sample_encoded_work_items(MAX_SAMPLED_TASKS).collect();
+        let work_items = tables.open_work_items().filter(|work_item| {
+            work_item.group().is_none() && work_item.actor.as_ref().is_none_or(|it| it.death.is_none())
+        });
+        let steps = work_items
+            .flat_map(|work_item| work_item.indices().rev().map_while(|index| work_item.step(index).filter(is_open)));
         let specs = steps.map(|step| &*step.spec).chain(tables.unsent_calls()).take(MAX_SEARCHED_STEPS);
 
         let mut counts = Map::<(CallerId, &str), (f64, u64)>::default();
         for (spec, weight) in
-            specs.map(|spec| (spec, 1.0)).chain(sample.iter().map(|(job, weight)| (job.spec(), *weight)))
+            specs.map(|spec| (spec, 1.0)).chain(sample.iter().map(|(work_item, weight)| (work_item.spec(), *weight)))
         {
             let (unfinished, running) = counts.entry((spec.driver, &spec.label)).or_default();
             *unfinished += weight;
@@ -98,7 +103,7 @@ impl Inspection<'_> {
     }
 
     fn outcome(&self, id: ObjectId) -> Outcome {
-        let objects = self.ledger.tables().objects();
+        let objects = self.shard_log.tables().objects();
         match objects.value(id).map(|(value, _)| &value.body) {
             Some(Body::Failure(failure)) => Outcome::Failed(failure.to_string()),
             Some(_) if objects.is_error(id) => {
@@ -110,30 +115,39 @@ impl Inspection<'_> {
         }
     }
 
-    fn find(&self, id: TaskId) -> Option<JobReport> {
-        let tables = self.ledger.tables();
-        if let Some(job) = tables.job_or_tombstone(id) {
-            return Some(if job.actor.is_some() { self.report_actor(job) } else { self.report(job.spec()) });
+    fn find(&self, id: TaskId) -> Option<WorkItemReport> {
+        let tables = self.shard_log.tables();
+        if let Some(work_item) = tables.work_item_or_tombstone(id) {
+            return Some(if work_item.actor.is_some() {
+                self.report_actor(work_item)
+            } else {
+                self.report(work_item.spec())
+            });
         }
         if let Some(step) = self.executor.attempts.get(&id).and_then(|attempt| tables.step(attempt.step)) {
             return Some(self.report(&step.spec));
         }
-        let actors = tables.open_jobs().filter(|job| job.actor.is_some());
-        let logged = actors.flat_map(|job| job.indices().rev().map_while(|index| job.step(index).filter(is_open)));
+        let actors = tables.open_work_items().filter(|work_item| work_item.actor.is_some());
+        let logged = actors
+            .flat_map(|work_item| work_item.indices().rev().map_while(|index| work_item.step(index).filter(is_open)));
         let mut calls = logged.map(|step| &*step.spec).chain(tables.unsent_calls()).take(MAX_SEARCHED_STEPS);
         calls.find(|spec| spec.id == id).map(|spec| self.report(spec))
     }
 
-    fn report(&self, spec: &Spec) -> JobReport {
-        JobReport {
+    fn report(&self, spec: &Spec) -> WorkItemReport {
+        WorkItemReport {
             id: spec.id.result(0),
             label: spec.label.clone(),
             driver: spec.driver,
             callee: spec.callee(),
             demand: spec.demand().cloned(),
             state: self.state_of(spec),
-            crashes: self.ledger.tables().job(spec.id).map_or(0, Job::crashes),
-            has_savepoint: self.ledger.tables().job(spec.id).is_some_and(|job| job.savepoint().is_some()),
+            crashes: self.shard_log.tables().work_item(spec.id).map_or(0, WorkItem::crashes),
+            has_savepoint: self
+                .shard_log
+                .tables()
+                .work_item(spec.id)
+                .is_some_and(|work_item| work_item.savepoint().is_some()),
             worker: self.executor.worker_of(spec.id),
             pid: None,
             vitals: None,
@@ -141,28 +155,28 @@ impl Inspection<'_> {
     }
 
     fn state_of(&self, spec: &Spec) -> State {
-        let host = spec.callee().and_then(|actor| self.executor.hosts.get(&actor.task));
-        let ahead = host.and_then(|host| self.ledger.tables().step(*host.in_flight.front()?));
+        let instance = spec.callee().and_then(|actor| self.executor.instances.get(&actor.task));
+        let ahead = instance.and_then(|instance| self.shard_log.tables().step(*instance.in_flight.front()?));
         let ahead = ahead.map(|step| step.spec.id).filter(|id| *id != spec.id);
-        let overlaps = host.is_some_and(|host| host.allows_overlap());
+        let overlaps = instance.is_some_and(|instance| instance.allows_overlap());
         if let Some(attempt) = self.executor.attempts.get(&spec.id).filter(|_| ahead.is_none() || overlaps) {
             let for_us = (self.now - attempt.started_at).as_micros() as u64;
-            let awaited = self.reads.awaited_by(self.ledger, attempt.session, spec.id);
+            let awaited = self.reads.awaited_by(self.shard_log, attempt.session, spec.id);
             return awaited.map_or(State::Running { for_us }, |on| State::Blocked { on, for_us });
         }
-        let dormant = self.reads.dormant_in(spec.id);
-        if let Some(on) = dormant.and_then(|read| self.reads.awaited_by(self.ledger, read.session, spec.id)) {
+        let evicted = self.reads.evicted_in(spec.id);
+        if let Some(on) = evicted.and_then(|read| self.reads.awaited_by(self.shard_log, read.session, spec.id)) {
             return State::Blocked { on, for_us: 0 };
         }
-        let objects = self.ledger.tables().objects();
+        let objects = self.shard_log.tables().objects();
         let is_being_fetched = |id: &&ObjectId| {
             let blob = objects.value(**id).and_then(|(value, _)| value.blob());
-            blob.is_some_and(|it| !self.blobs.is_present(it.id) && self.ledger.is_waited_for(it.id.object()))
+            blob.is_some_and(|it| !self.blobs.is_present(it.id) && self.shard_log.is_waited_for(it.id.object()))
         };
         match spec.needs.iter().find(|id| objects.is_pending(**id)) {
             Some(argument) => State::AwaitingArgument(*argument),
             None if spec.callee().is_some() => State::Behind(ahead),
-            None if self.executor.staffing.has_started(spec.id) => State::AwaitingWorker,
+            None if self.executor.worker_pool.has_started(spec.id) => State::AwaitingWorker,
             None => match spec.needs.iter().find(is_being_fetched) {
                 Some(argument) => State::FetchingArgument(*argument),
                 None => State::Queued,
@@ -170,8 +184,8 @@ impl Inspection<'_> {
         }
     }
 
-    fn kept_bytes(&self, job: &Job) -> u64 {
-        let objects = self.ledger.tables().objects();
+    fn kept_bytes(&self, work_item: &WorkItem) -> u64 {
+        let objects = self.shard_log.tables().objects();
         let size_of = |id: ObjectId| {
             objects.value(id).map_or(0, |(it, _)| it.blob().map_or(it.inline_bytes() as u64, |blob| blob.size_bytes))
         };
@@ -180,40 +194,40 @@ impl Inspection<'_> {
             let own = step.spec.args.len() + step.inputs.len() + size_of_val(&step.history[..]);
             own as u64 + estimate(needs.len(), |at| size_of(needs[at])) + estimate(held.len(), |at| size_of(held[at]))
         };
-        let Range { start, end } = job.indices();
-        estimate((end - start) as usize, |at| job.step(start + at as u64).map_or(0, of_step))
+        let Range { start, end } = work_item.indices();
+        estimate((end - start) as usize, |at| work_item.step(start + at as u64).map_or(0, of_step))
     }
 
-    fn report_actor(&self, job: &Job) -> JobReport {
-        let (actor, tables) = (job.actor.as_ref().expect("it is an actor"), self.ledger.tables());
-        let (id, steps) = (actor.spec.id, job.indices());
-        let mut report = self.report(job.step(0).map_or(&actor.spec, |constructor| &constructor.spec));
+    fn report_actor(&self, work_item: &WorkItem) -> WorkItemReport {
+        let (actor, tables) = (work_item.actor.as_ref().expect("it is an actor"), self.shard_log.tables());
+        let (id, steps) = (actor.spec.id, work_item.indices());
+        let mut report = self.report(work_item.step(0).map_or(&actor.spec, |constructor| &constructor.spec));
         let name = actor.options().name.as_ref().map(|name| name.key.clone());
-        let (first, restores_from) = match (job.savepoint(), &actor.checkpoint) {
+        let (first, restores_from) = match (work_item.savepoint(), &actor.checkpoint) {
             (Some((index, _)), _) => (index, Origin::Savepoint),
             (None, Some(_)) => (steps.start, if actor.is_image { Origin::Snapshot } else { Origin::Pickle }),
             (None, None) => (steps.start, Origin::Constructor),
         };
-        let (restarts, replay_steps, kept_bytes) = (actor.restarts, steps.end - first, self.kept_bytes(job));
+        let (restarts, replay_steps, kept_bytes) = (actor.restarts, steps.end - first, self.kept_bytes(work_item));
         let mut vitals = Vitals { name, restarts, replay_steps, kept_bytes, restores_from, ..Vitals::default() };
         if let Some(death) = &actor.death {
             report.state = State::Dead(death.to_string());
         } else if self.suspension.is_suspended(id) {
             report.state = State::Suspended;
-        } else if let Some(host) = self.executor.hosts.get(&id) {
-            let running = host.in_flight.front().and_then(|step| tables.step(*step));
+        } else if let Some(instance) = self.executor.instances.get(&id) {
+            let running = instance.in_flight.front().and_then(|step| tables.step(*step));
             let attempt = running.and_then(|step| self.executor.attempts.get(&step.spec.id));
-            host.vitals.describe(self.now, attempt.map(|attempt| attempt.started_at), &mut vitals);
+            instance.vitals.describe(self.now, attempt.map(|attempt| attempt.started_at), &mut vitals);
             report.state = match running {
                 Some(step) if step.progress != Progress::Open => {
-                    State::Replaying { left: host.vitals.left_to_replay() }
+                    State::Replaying { left: instance.vitals.left_to_replay() }
                 }
                 Some(step) if step.spec.id == id => report.state,
                 Some(step) => State::Serving(step.spec.id),
                 None => State::Idle,
             };
         }
-        JobReport { id: id.actor().object(), vitals: Some(vitals), ..report }
+        WorkItemReport { id: id.actor().object(), vitals: Some(vitals), ..report }
     }
 }
 

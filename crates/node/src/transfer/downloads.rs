@@ -6,8 +6,8 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use upwell_protocol::watch::Direction;
 use upwell_protocol::{
-    BlobId, BlobMessage, Duration, Edition, Map, Message, Offer, PartialBlob, Peer, Piece, Purpose, Read, Time, View,
-    earliest,
+    BlobId, BlobMessage, Duration, Generation, Map, Message, Offer, PartialBlob, Peer, Piece, Purpose, Read, Time,
+    View, earliest,
 };
 
 use super::flow::{FlowControl, Lane};
@@ -33,7 +33,7 @@ pub struct Downloads {
 struct Download {
     number: u64,
     purpose: Purpose,
-    edition: Option<Edition>,
+    generation: Option<Generation>,
     /// Known from the first piece.
     size_bytes: Option<u64>,
     source: Option<Source>,
@@ -86,7 +86,7 @@ impl Downloads {
         let download = self.downloads.get(&blob)?;
         let partial = download.partial(blob)?;
         Some(Stock {
-            edition: partial.edition,
+            generation: partial.generation,
             available_bytes: download.received.get(&0)?.end,
             partial: Some(partial),
         })
@@ -95,9 +95,9 @@ impl Downloads {
     fn start(&mut self, blob: BlobId, purpose: Purpose) -> &mut Download {
         self.downloads.entry(blob).or_insert_with(|| {
             self.next_number += 1;
-            let (edition, size_bytes, source, received, asked, reads, advanced_at, place) = Default::default();
+            let (generation, size_bytes, source, received, asked, reads, advanced_at, place) = Default::default();
             let number = self.next_number;
-            Download { number, purpose, edition, size_bytes, source, received, asked, reads, advanced_at, place }
+            Download { number, purpose, generation, size_bytes, source, received, asked, reads, advanced_at, place }
         })
     }
 
@@ -105,7 +105,7 @@ impl Downloads {
     pub fn first_read(&mut self, now: Time, blob: BlobId, path: Path, purpose: Purpose) -> Option<Read> {
         let lane = Lane { path, purpose };
         let is_outranked = self.queues.keys().any(|waiting| waiting.purpose <= lane.purpose);
-        let is_begun = self.downloads.get(&blob).is_some_and(|it| it.edition.is_some() || !it.reads.is_empty());
+        let is_begun = self.downloads.get(&blob).is_some_and(|it| it.generation.is_some() || !it.reads.is_empty());
         if is_outranked || is_begun || !self.flow.admits(lane) {
             return None;
         }
@@ -119,7 +119,7 @@ impl Downloads {
         self.inquire_at.get_or_insert(now + INQUIRY_GAP);
         download.reads.insert(number, range.clone());
         download.asked.insert(range.clone());
-        Read { number, download: download.number, blob, edition: download.edition, range, purpose: lane.purpose }
+        Read { number, download: download.number, blob, generation: download.generation, range, purpose: lane.purpose }
     }
 
     pub fn handle_offer(&mut self, now: Time, path: Path, offer: Offer, purpose: Purpose, out: &mut Outbox) {
@@ -128,11 +128,11 @@ impl Downloads {
         if download.source.as_ref().is_some_and(|source| source.path != path && !source.is_doubted) {
             return;
         }
-        if download.edition.is_some_and(|edition| edition != offer.edition) {
+        if download.generation.is_some_and(|generation| generation != offer.generation) {
             self.repeated_bytes += self.cancel(now, blob, out);
         }
         let download = self.start(blob, purpose);
-        (download.edition, download.purpose) = (Some(offer.edition), purpose);
+        (download.generation, download.purpose) = (Some(offer.generation), purpose);
         download.source = Some(Source { path, offer, is_doubted: false });
         let reads: Vec<_> = download.reads.keys().copied().collect();
         for read in reads {
@@ -177,17 +177,18 @@ impl Downloads {
         if ready.as_ref().map_or(0, |ready| ready.end) >= piece.size_bytes {
             self.remove(now, blob);
             out.push(Output::CompleteBlob(piece.of));
-            return Arrival::Completed(Stock::whole(piece.of.edition, piece.size_bytes));
+            return Arrival::Completed(Stock::whole(piece.of.generation, piece.size_bytes));
         }
         self.requeue(blob);
         if ready == ready_before { Arrival::Nothing } else { Arrival::Advanced }
     }
 
-    /// Returns the download that the partial blob belongs to. If that is over, or is of another edition, it is dropped.
+    /// Returns the download that the partial blob belongs to. If that is over, or is of another generation, it is
+    /// dropped.
     fn adopt(&mut self, partial: PartialBlob, out: &mut Outbox) -> Option<&mut Download> {
         let download = self.downloads.get_mut(&partial.blob).filter(|download| download.number == partial.download);
-        let download =
-            download.and_then(|it| (*it.edition.get_or_insert(partial.edition) == partial.edition).then_some(it));
+        let download = download
+            .and_then(|it| (*it.generation.get_or_insert(partial.generation) == partial.generation).then_some(it));
         if download.is_none() {
             out.push(Output::DropPartial(partial));
         }
@@ -206,8 +207,8 @@ impl Downloads {
         }
     }
 
-    /// Nothing more is read from that source until it offers again, or a broken connection would be tried without pause.
-    /// Returns the blob, if it has lost its source.
+    /// Nothing more is read from that source until it offers again, or a broken connection would be tried without
+    /// pause. Returns the blob, if it has lost its source.
     pub fn handle_declined(&mut self, now: Time, from: Peer, read: u64) -> Option<BlobId> {
         let blob = self.flow.flight(read).filter(|flight| flight.lane.path.peer == from)?.cargo;
         self.abandon(now, read);
@@ -216,10 +217,11 @@ impl Downloads {
         source.map(|_| blob)
     }
 
-    /// Whether the download has got anywhere within `patience`, or only waits its turn. If not, any other source will do.
-    pub fn review(&mut self, now: Time, blob: BlobId, patience: Duration) -> bool {
+    /// Whether the download has got anywhere within `max_wait`, or only waits its turn. If not, any other source will
+    /// do.
+    pub fn review(&mut self, now: Time, blob: BlobId, max_wait: Duration) -> bool {
         let Some(download) = self.downloads.get_mut(&blob) else { return false };
-        let is_recent = |at: Option<Time>| at.is_some_and(|at| now - at < patience);
+        let is_recent = |at: Option<Time>| at.is_some_and(|at| now - at < max_wait);
         let is_flowing = |lane: Lane| !self.flow.is_overdue(lane) || is_recent(self.flow.last_landing(lane.path));
         let is_queued = download.place.is_some_and(|(lane, _)| is_flowing(lane));
         let Some(source) = &mut download.source else { return false };
@@ -314,7 +316,7 @@ impl Downloads {
 
 impl Download {
     fn partial(&self, blob: BlobId) -> Option<PartialBlob> {
-        Some(PartialBlob { download: self.number, blob, edition: self.edition? })
+        Some(PartialBlob { download: self.number, blob, generation: self.generation? })
     }
 
     /// The first bytes that the source has, and that nobody has been asked for.

@@ -1,4 +1,5 @@
-//! Decides which piece may leave next, in one direction. It keeps the windows, and shares them between purposes and peers.
+//! Decides which piece may leave next, in one direction. It keeps the windows, and shares them between purposes and
+//! peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,8 @@ const PRICES: [u64; 3] = [1, 8, 8];
 /// The background need not have its share during a burst of awaited bytes, if it had the link to itself before. A burst
 /// may be this many windows, which take about a second.
 const BURST_WINDOWS: u64 = 100;
-/// A piece that is out for this many times as long as is usual gives up its room, so that one stuck peer stops no other.
+/// A piece that is out for this many times as long as is usual gives up its room, so that one stuck peer stops no
+/// other.
 const OVERDUE_RATIO: u32 = 4;
 const MIN_OVERDUE: Duration = Duration::from_millis(50);
 
@@ -130,7 +132,8 @@ impl<T> FlowControl<T> {
         (link.window.has_room() || jumps_the_queue) && !self.is_overdue(lane)
     }
 
-    /// Within a purpose, the peer with the least in flight goes first, so that slow ones cannot gather the whole window.
+    /// Within a purpose, the peer with the least in flight goes first, so that slow ones cannot gather the whole
+    /// window.
     pub fn choose(&self, waiting: impl Iterator<Item = Lane>) -> Option<Lane> {
         waiting.filter(|lane| self.admits(*lane)).min_by_key(|lane| {
             let link = self.link(lane.path);

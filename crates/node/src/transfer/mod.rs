@@ -4,8 +4,8 @@
 //! many readers of one node nor many sources for one node can fill a link's queue, which messages must share.
 //! Bytes are asked for again only once the source has said that they are not coming, or has been given up.
 //!
-//! Asking costs round trips. So a blob that fits in the source's window is *pushed* whole to those who are sure or likely
-//! to ask for it, if that takes nobody's turn.
+//! Asking costs round trips. So a blob that fits in the source's window is *pushed* whole to those who are sure or
+//! likely to ask for it, if that takes nobody's turn.
 
 mod downloads;
 mod flow;

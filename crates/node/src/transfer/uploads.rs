@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use upwell_protocol::watch::Direction;
 use upwell_protocol::{
-    BlobId, BlobMessage, Duration, Edition, Message, PartialBlob, Peer, Piece, Purpose, Read, Set, Time, View,
+    BlobId, BlobMessage, Duration, Generation, Message, PartialBlob, Peer, Piece, Purpose, Read, Set, Time, View,
 };
 
 use super::flow::{FlowControl, Lane};
@@ -19,7 +19,7 @@ pub const MAX_PUSH_BYTES: u64 = 2 * MAX_PIECE_BYTES;
 /// What a node has of a blob.
 #[derive(Clone, Copy)]
 pub struct Stock {
-    pub edition: Edition,
+    pub generation: Generation,
     /// As in an offer.
     pub available_bytes: u64,
     /// Where they are, if the rest have yet to come.
@@ -64,7 +64,7 @@ impl Uploads {
         }
         let (read, to) = (0, path.peer.address);
         let ticket = self.flow.launch(now, lane, stock.available_bytes, read);
-        let (of, range) = (PartialBlob::pushed(ticket, blob, stock.edition), 0..stock.available_bytes);
+        let (of, range) = (PartialBlob::pushed(ticket, blob, stock.generation), 0..stock.available_bytes);
         let piece = Piece { read, of, range, size_bytes: 0, purpose: lane.purpose, held: Duration::ZERO, window_bytes };
         out.send(to, Message::Blob(BlobMessage::Pushing { blob }));
         out.push(Output::SendPiece { to, ticket, from: None, piece: piece.into() });
@@ -123,7 +123,7 @@ impl Uploads {
             let range = read.range.start..end.min(read.range.start.saturating_add(2 * piece_bytes(window_bytes)));
             let likely_bytes = range.end.min(stock.available_bytes).checked_sub(range.start).filter(|bytes| *bytes > 0);
             let ticket = self.flow.launch(now, lane, likely_bytes.unwrap_or(range.end - range.start), read.number);
-            let of = PartialBlob { download: read.download, blob: read.blob, edition: stock.edition };
+            let of = PartialBlob { download: read.download, blob: read.blob, generation: stock.generation };
             let piece = Piece {
                 read: read.number,
                 of,
@@ -154,13 +154,14 @@ impl Uploads {
 
 impl Stock {
     /// Even an empty blob takes one read.
-    pub fn whole(edition: Edition, size_bytes: u64) -> Self {
-        Stock { edition, available_bytes: size_bytes.max(1), partial: None }
+    pub fn whole(generation: Generation, size_bytes: u64) -> Self {
+        Stock { generation, available_bytes: size_bytes.max(1), partial: None }
     }
 
     /// Where the piece for this read may end, if any of it can be served.
     fn end_of(&self, read: &Read) -> Option<u64> {
         let end = if self.partial.is_some() { read.range.end.min(self.available_bytes) } else { read.range.end };
-        (read.range.start < end && read.edition.is_none_or(|edition| edition == self.edition)).then_some(end)
+        (read.range.start < end && read.generation.is_none_or(|generation| generation == self.generation))
+            .then_some(end)
     }
 }

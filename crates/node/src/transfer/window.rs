@@ -10,8 +10,8 @@ use upwell_protocol::{Duration, Purpose, Time};
 const AWAITED_DELAY: Duration = Duration::from_millis(10);
 /// Less, so that a node with only background bytes yields to a neighbour whose bytes are awaited.
 const BACKGROUND_DELAY: Duration = Duration::from_millis(5);
-/// On a long path a piece may take this many times the quickest. That is not added to the above, since a node that begins
-/// behind its neighbours' queue takes it for the length of the path, until the link is next idle.
+/// On a long path a piece may take this many times the quickest. That is not added to the above, since a node that
+/// begins behind its neighbours' queue takes it for the length of the path, until the link is next idle.
 const DELAY_PER_BASE: f64 = 1.25;
 /// It may take longer by this many times the jitter too, which a smaller window would not cure. A queue changes little
 /// from one piece to the next, so it does not pass for jitter. But on a slow link the turns of other peers do, so

@@ -68,7 +68,8 @@ pub struct Account {
     pub incidents: Vec<Incident>,
     pub errors: Vec<ErrorGroup>,
     pub prints: Vec<Print>,
-    pub jobs: Vec<JobReport>,
+    #[serde(rename = "jobs")]
+    pub work_items: Vec<WorkItemReport>,
     pub programs: Vec<ProgramReport>,
     pub backlog: Vec<Backlog>,
     /// What the owner of the query's subject knows of it, if that shard is here.
@@ -194,7 +195,8 @@ pub struct Incident {
 pub enum Subject {
     Node(NodeId, Incarnation),
     Shard(ShardId),
-    Job(TaskId, String),
+    #[serde(rename = "Job")]
+    WorkItem(TaskId, String),
     Blob(ObjectId),
 }
 
@@ -205,7 +207,8 @@ pub enum What {
     Left,
     /// Its tables were rebuilt on this node.
     TakenOver {
-        jobs: u64,
+        #[serde(rename = "jobs")]
+        work_items: u64,
         took_us: u64,
     },
     Panicked(String),
@@ -249,7 +252,7 @@ pub struct Print {
 
 /// A task, a call or an actor that has not ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct JobReport {
+pub struct WorkItemReport {
     pub id: ObjectId,
     pub label: String,
     pub driver: CallerId,

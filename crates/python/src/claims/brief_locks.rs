@@ -9,7 +9,7 @@ use std::{arch::naked_asm, process, ptr};
 
 use super::detours::{divert, path_of, programs_syscall};
 use super::{CLAIMANT_PID, with_locked};
-use crate::noise::writes;
+use crate::nondeterminism::writes;
 
 const MAX_NOTED: usize = 64;
 

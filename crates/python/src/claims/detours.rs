@@ -36,7 +36,7 @@ fn find(name: &CStr) -> Option<ptr::NonNull<libc::c_void>> {
         libc::dlsym(ptr::NonNull::new(library)?.as_ptr(), name.as_ptr())
     };
     #[cfg(target_env = "gnu")]
-    let found = crate::noise::past_stub(found);
+    let found = crate::nondeterminism::past_stub(found);
     ptr::NonNull::new(found)
 }
 
@@ -55,13 +55,13 @@ pub fn install() {
 
 /// A near jump covers no instruction that a thread could return to from the kernel.
 pub fn divert(name: &CStr, handler: *const ()) -> Option<()> {
-    const BRANCH_TARGET: [u8; 4] = [0xf3, 0x0f, 0x1e, 0xfa];
+    const INPUT_STREAM_TARGET: [u8; 4] = [0xf3, 0x0f, 0x1e, 0xfa];
     const JUMP: u8 = 0xe9;
     const JUMP_BYTES: usize = 5;
     let function = find(name)?;
     // SAFETY: a function's code can be read.
     let start =
-        unsafe { function.addr().get() + if function.cast::<[u8; 4]>().read() == BRANCH_TARGET { 4 } else { 0 } };
+        unsafe { function.addr().get() + if function.cast::<[u8; 4]>().read() == INPUT_STREAM_TARGET { 4 } else { 0 } };
     let distance = handler.addr().wrapping_sub(start + JUMP_BYTES).cast_signed();
     let jump = [&[JUMP][..], &i32::try_from(distance).ok()?.to_le_bytes()].concat();
     let memory = open("/proc/self/mem", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;

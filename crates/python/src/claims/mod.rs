@@ -1,8 +1,8 @@
 //! Tells this process's changes to a locked file from those of any other, so that a restore undoes only its own.
 //!
 //! A lock dies with its holder, and the file does not say who wrote last. So each change that this process makes is
-//! noted in a *claim* on the file, as it is made. A claim has a *tenure*, which ends when anything else is found to
-//! have changed the file. An image may put the file back only within the tenure in which it was taken.
+//! noted in a *claim* on the file, as it is made. A claim has a period of *ownership*, which ends when anything else is
+//! found to have changed the file. An image may put the file back only within the ownership in which it was taken.
 
 #[cfg(target_arch = "x86_64")]
 mod brief_locks;
@@ -46,7 +46,7 @@ fn with_locked<S, T>(state: &Mutex<S>, act: impl FnOnce(&mut S) -> T) -> T {
     unsafe {
         let (mut all, mut before) = mem::zeroed();
         libc::sigfillset(&mut all);
-        libc::sigdelset(&mut all, libc::SIGSYS); // To block it would lift the filter that dormancy needs.
+        libc::sigdelset(&mut all, libc::SIGSYS); // To block it would lift the filter that eviction needs.
         libc::pthread_sigmask(libc::SIG_BLOCK, &all, &mut before);
         let outcome = act(&mut state.lock().unwrap_or_else(PoisonError::into_inner));
         libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());
@@ -62,22 +62,22 @@ pub fn resume() {
 }
 
 #[pyfunction]
-#[pyo3(signature = (path, *, is_mapped = false, tenure = None))]
-pub fn claim_file(path: PathBuf, is_mapped: bool, tenure: Option<i64>) -> i64 {
-    let tenure = with_locked(&CLAIMS, |claims| {
+#[pyo3(signature = (path, *, is_mapped = false, ownership = None))]
+pub fn claim_file(path: PathBuf, is_mapped: bool, ownership: Option<i64>) -> i64 {
+    let ownership = with_locked(&CLAIMS, |claims| {
         let place = claims.iter().position(|claim| claim.path() == path).unwrap_or_else(|| {
             claims.push(Claim::new(&path));
             claims.len() - 1
         });
-        claims[place].renew(is_mapped, tenure)
+        claims[place].renew(is_mapped, ownership)
     });
     static DETOURS: Once = Once::new();
     CLAIMANT_PID.store(process::id(), Relaxed);
-    crate::files::suspend_logging(); // An undo would erase what a tape says is done.
+    crate::files::suspend_logging(); // An undo would erase what an input log says is done.
     if !upwell_interpose::is_up() {
         DETOURS.call_once(detours::install);
     }
-    tenure
+    ownership
 }
 
 #[pyfunction]
@@ -94,6 +94,6 @@ pub fn keep_claims(paths: Vec<PathBuf>) {
 }
 
 #[pyfunction]
-pub fn has_only_changes_of(path: PathBuf, tenure: i64) -> bool {
-    Claim::new(&path).has_only_changes_of(tenure)
+pub fn has_only_changes_of(path: PathBuf, ownership: i64) -> bool {
+    Claim::new(&path).has_only_changes_of(ownership)
 }

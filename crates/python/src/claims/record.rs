@@ -29,7 +29,7 @@ struct Stamp {
 
 #[derive(Default)]
 struct Record {
-    tenure: i64,
+    ownership: i64,
     /// Writes through a map are not seen. Its own reads leave no date, so another process is known by having read it.
     is_mapped: bool,
     made_ns: i64,
@@ -51,7 +51,7 @@ impl Record {
 
     fn encode(&self) -> [u8; RECORD_BYTES] {
         let stamps = self.stamps.iter().flat_map(|it| [it.bytes, it.written_ns, it.read_ns, it.coming_bytes]);
-        let words = [self.tenure, self.is_mapped.into(), self.made_ns].into_iter().chain(stamps);
+        let words = [self.ownership, self.is_mapped.into(), self.made_ns].into_iter().chain(stamps);
         let mut bytes = [0; RECORD_BYTES];
         bytes.as_chunks_mut().0.iter_mut().zip(words).for_each(|(place, word)| *place = word.to_le_bytes());
         bytes
@@ -64,7 +64,7 @@ impl Record {
                 std::array::from_fn(|place| word(HEADER_WORDS + part * STAMP_WORDS + place));
             Stamp { bytes, written_ns, read_ns, coming_bytes }
         });
-        Record { tenure: word(0), is_mapped: word(1) != 0, made_ns: word(2), stamps }
+        Record { ownership: word(0), is_mapped: word(1) != 0, made_ns: word(2), stamps }
     }
 }
 
@@ -81,7 +81,7 @@ impl Claim {
             let name = [prefix.as_ref(), path.file_name().unwrap_or_default(), suffix.as_ref()];
             path.with_file_name(OsString::from_iter(name))
         };
-        let record = Record { tenure: now_ns(), ..Record::default() };
+        let record = Record { ownership: now_ns(), ..Record::default() };
         Claim { parts: SUFFIXES.map(|suffix| named("", suffix)), beside: named(".", ".upwell-claim"), record }
     }
 
@@ -89,12 +89,12 @@ impl Claim {
         &self.parts[0]
     }
 
-    /// Returns its tenure, which goes on unless another is given or the file has been changed by something else.
-    pub fn renew(&mut self, is_mapped: bool, tenure: Option<i64>) -> i64 {
+    /// Returns its ownership, which goes on unless another is given or the file has been changed by something else.
+    pub fn renew(&mut self, is_mapped: bool, ownership: Option<i64>) -> i64 {
         self.look();
-        (self.record.is_mapped, self.record.tenure) = (is_mapped, tenure.unwrap_or(self.record.tenure));
+        (self.record.is_mapped, self.record.ownership) = (is_mapped, ownership.unwrap_or(self.record.ownership));
         self.store();
-        self.record.tenure
+        self.record.ownership
     }
 
     /// For each part, whether any of the paths leads to it.
@@ -123,21 +123,21 @@ impl Claim {
     pub fn end_change(&mut self) {
         let found = self.stamps();
         if self.record.stamps.iter().zip(&found).any(|(noted, it)| it.bytes > noted.bytes.max(noted.coming_bytes)) {
-            self.record.tenure = now_ns();
+            self.record.ownership = now_ns();
         }
         self.record.stamps = found;
         self.store();
     }
 
-    pub fn has_only_changes_of(&self, tenure: i64) -> bool {
-        let record = self.load().filter(|record| record.tenure == tenure);
+    pub fn has_only_changes_of(&self, ownership: i64) -> bool {
+        let record = self.load().filter(|record| record.ownership == ownership);
         record.unwrap_or_default().accounts_for(&self.stamps())
     }
 
     fn look(&mut self) {
         let found = self.stamps();
         if !self.record.accounts_for(&found) {
-            self.record.tenure = now_ns();
+            self.record.ownership = now_ns();
         }
         self.record.stamps = found;
     }

@@ -1,5 +1,5 @@
-//! A cut copies the job's own files first, and stops the process afterwards. The two must agree, so the other threads
-//! change no file in between.
+//! A cut copies the work item's own files first, and stops the process afterwards. The two must agree, so the other
+//! threads change no file in between.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::thread;
@@ -9,10 +9,10 @@ use super::{cutting, lending};
 
 /// A thread that is held up may have something that the cut needs. It then goes on, and spoils the cut. This is doubled
 /// each time, so that large files are copied in the end.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 10;
 
-/// The job has begun a cut.
+/// The work item has begun a cut.
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 /// The thread that is taking one, or 0.
 static CLOSED_BY: AtomicU64 = AtomicU64::new(0);
@@ -25,9 +25,9 @@ fn this_thread() -> u64 {
     unsafe { libc::pthread_self() }
 }
 
-/// Returns false if the patience has run out. Ticks are counted, so that a pause of the whole process uses up nothing.
+/// Returns false if the timeout has run out. Ticks are counted, so that a pause of the whole process uses up nothing.
 fn wait_until(is_over: impl Fn() -> bool) -> bool {
-    let ticks = (PATIENCE.div_duration_f32(cutting::TICK) as usize) << BREACHES.load(SeqCst).min(MAX_DOUBLINGS);
+    let ticks = (TIMEOUT.div_duration_f32(cutting::TICK) as usize) << BREACHES.load(SeqCst).min(MAX_DOUBLINGS);
     let wait = || {
         let (_borrower, mut watch) = (lending::Borrower::begin(), lending::watch());
         (0..ticks).any(|_| (thread::sleep(cutting::TICK), watch(), is_over() || IS_BREACHED.load(SeqCst)).2)

@@ -104,7 +104,7 @@ pub fn only_looks(call: &Syscall) -> bool {
 }
 
 /// The flags of a question about a path.
-pub fn manner_of(call: &Syscall) -> c_int {
+pub fn write_mode_of(call: &Syscall) -> c_int {
     let place = match call.number {
         SYS_access => 1,
         SYS_faccessat | SYS_faccessat2 | SYS_statx => 2,

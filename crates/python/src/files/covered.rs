@@ -1,4 +1,5 @@
-//! A change to a file that no tape has is *covered*: a cut is saved ahead of it, so nothing before it is run again.
+//! A change to a file that no input log has is *covered*: a cut is saved ahead of it, so nothing before it is run
+//! again.
 //!
 //! That goes for a library's own thread, a file that is mapped too, and a descriptor from an earlier step. A process
 //! that is restored from the cut stands in the call, which is the one change in doubt. It is made again if it has a
@@ -17,9 +18,9 @@ use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor, ByPath};
 use super::cutting::{self, Outcome};
-use super::repeats::{self, Manner};
-use super::tape::Tape;
-use super::{barrier, deferred, held, native, opened, reservations, sessions, untaped};
+use super::input_log::InputLog;
+use super::repeats::{self, WriteMode};
+use super::{barrier, deferred, held, native, opened, reservations, sessions, unlogged};
 
 enum Change {
     /// It does the same if it is made twice.
@@ -43,7 +44,8 @@ impl Change {
             ByPath::Remove | ByPath::Move => arguments.first(),
             // A link that rests on no draw is left to be made again, since programs mark their first attempt by one.
             ByPath::Make
-                if [SYS_mkdir, SYS_mkdirat].contains(&call.number) || crate::noise::output_gate::has_drawn() =>
+                if [SYS_mkdir, SYS_mkdirat].contains(&call.number)
+                    || crate::nondeterminism::output_gate::has_drawn() =>
             {
                 arguments.last()
             }
@@ -52,7 +54,7 @@ impl Change {
         let is_in_vain = |path: &PathBuf| {
             kind == ByPath::Make && (path.symlink_metadata().is_ok() || !path.parent().is_some_and(|it| it.is_dir()))
         };
-        argument?.absolute(call).filter(|path| native::is_for_tape(path) && !is_in_vain(path)).map(Change::Naming)
+        argument?.absolute(call).filter(|path| native::is_for_input_log(path) && !is_in_vain(path)).map(Change::Naming)
     }
 
     /// It allocates only for a file, since the C library may write elsewhere with the allocator's lock held.
@@ -60,7 +62,7 @@ impl Change {
         let descriptor = call.arguments[0] as RawFd;
         let is_release = match calls::by_descriptor(call) {
             ByDescriptor::Write | ByDescriptor::Change => false,
-            ByDescriptor::Close if untaped::take_author(descriptor) => return Some(Change::Release(descriptor)),
+            ByDescriptor::Close if unlogged::take_author(descriptor) => return Some(Change::Release(descriptor)),
             ByDescriptor::Close | ByDescriptor::Lock { .. } if reservations::is_last_release(descriptor) => {
                 return Some(Change::Release(descriptor));
             }
@@ -76,15 +78,17 @@ impl Change {
         if is_release {
             return held::take_change(status.st_ino).then_some(Change::Release(descriptor));
         }
-        native::is_for_tape(&fs::read_link(opened::link_to(descriptor)).ok()?).then_some(())?;
+        native::is_for_input_log(&fs::read_link(opened::link_to(descriptor)).ok()?).then_some(())?;
         let appends = rustix::fs::fcntl_getfl(file).ok()?.contains(rustix::fs::OFlags::APPEND);
         let is_append = appends && calls::by_descriptor(call) == ByDescriptor::Write;
         Some(if is_append { Change::Append(descriptor) } else { Change::Placed(descriptor) })
     }
 
-    /// Waits for a cut, and returns what makes the change. None if the job is left to its history.
+    /// Waits for a cut, and returns what makes the change. None if the work item is left to its history.
     fn cover<'a>(&'a self, call: &'a Syscall) -> Option<impl Fn() -> i64 + use<'a>> {
-        if matches!(self, Change::Naming(_)) && (crate::noise::output_gate::has_drawn() || untaped::has_read()) {
+        if matches!(self, Change::Naming(_))
+            && (crate::nondeterminism::output_gate::has_drawn() || unlogged::has_read())
+        {
             held::note_changes(); // A replay would come to another name, or to other contents.
         }
         let unsaved = self.note(call);
@@ -115,14 +119,14 @@ impl Change {
     }
 
     /// For a replay that would come to it again. A restore puts a claimed file back, and a log has a count of its own.
-    fn note(&self, call: &Syscall) -> Vec<Tape> {
+    fn note(&self, call: &Syscall) -> Vec<InputLog> {
         match (self, calls::by_path(call)) {
             _ if crate::claims::is_claimed(call) => Vec::new(),
             (Change::Placed(descriptor) | Change::Append(descriptor), _) if !opened::is_log(*descriptor) => {
                 let path = fs::read_link(opened::link_to(*descriptor));
-                path.map(|path| repeats::note_change(&path, Manner::InPlace)).unwrap_or_default()
+                path.map(|path| repeats::note_change(&path, WriteMode::InPlace)).unwrap_or_default()
             }
-            (Change::Naming(source), Some((ByPath::Move, _))) => repeats::note_change(source, Manner::Afresh),
+            (Change::Naming(source), Some((ByPath::Move, _))) => repeats::note_change(source, WriteMode::Afresh),
             _ => Vec::new(),
         }
     }
@@ -153,7 +157,7 @@ impl Change {
     }
 }
 
-/// For changes that have been made, and that the tape no longer answers for.
+/// For changes that have been made, and that the input log no longer answers for.
 pub fn cover_past() {
     if !upwell_interpose::is_claimed() && cutting::is_possible() {
         held::note_changes();
@@ -179,7 +183,7 @@ pub fn cover_release(descriptor: Option<RawFd>) {
     });
 }
 
-/// For a call that no stand-in and no tape has. The result, unless it is to be made as any other is.
+/// For a call that no stand-in and no input log has. The result, unless it is to be made as any other is.
 pub fn handle(call: &Syscall) -> Option<i64> {
     let change = Change::of(call).filter(|_| !upwell_interpose::is_in_handler() && !cutting::is_unrecorded())?;
     if let Change::Append(descriptor) = change {
@@ -207,14 +211,15 @@ pub fn make_behind_barrier(call: &Syscall) -> Option<i64> {
     (barrier::is_in_use() && !upwell_interpose::is_in_handler()).then_some(())?;
     let is_write = matches!(calls::by_descriptor(call), ByDescriptor::Write | ByDescriptor::Change);
     let is_afresh = match calls::by_path(call) {
-        Some((ByPath::Open { flags }, [name])) if flags & (O_TRUNC | O_EXCL) == O_TRUNC && call.is_claimed => {
-            name.absolute(call).is_some_and(|path| native::is_for_tape(&path) && (path.is_file() || !path.exists()))
-        }
+        Some((ByPath::Open { flags }, [name])) if flags & (O_TRUNC | O_EXCL) == O_TRUNC && call.is_claimed => name
+            .absolute(call)
+            .is_some_and(|path| native::is_for_input_log(&path) && (path.is_file() || !path.exists())),
         Some(_) => false,
         None => is_write.then(|| upwell_interpose::is_rewritten(call.arguments[0] as RawFd))?,
     };
     if is_afresh {
-        (!call.is_claimed).then(|| crate::noise::output_gate::hold(call, upwell_interpose::Output::Repeatable));
+        (!call.is_claimed)
+            .then(|| crate::nondeterminism::output_gate::hold(call, upwell_interpose::Output::Repeatable));
         let make = || calls::perform(call);
         return Some(barrier::pass(|| if is_write { held::marked(call.arguments[0] as RawFd, make) } else { make() }));
     }

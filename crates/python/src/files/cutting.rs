@@ -13,10 +13,10 @@ use upwell_client::{Error, Gate, Host, Recorder};
 
 pub const TICK: Duration = Duration::from_micros(200);
 /// It is halved each time that it runs out, since a library that has once kept the interpreter will again.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HALVINGS: u32 = 8;
 
-/// Begins cuts, and returns whether the job may have any. It returns `None` between two tasks.
+/// Begins cuts, and returns whether the work item may have any. It returns `None` between two tasks.
 pub static BEGIN: OnceLock<Py<PyAny>> = OnceLock::new();
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static IS_FORBIDDEN: AtomicBool = AtomicBool::new(false);
@@ -29,9 +29,9 @@ static TIMEOUTS: AtomicU32 = AtomicU32::new(0);
 pub enum Outcome {
     /// A cut with the thread just here has been saved. This process may have been restored from it.
     Taken,
-    /// The job is left to its history.
+    /// The work item is left to its history.
     Refused,
-    /// This attempt is no longer the job's, and must change nothing.
+    /// This attempt is no longer the work item's, and must change nothing.
     Superseded,
 }
 
@@ -73,7 +73,7 @@ pub fn has_begun() -> bool {
     HAS_BEGUN.load(SeqCst) && is_possible()
 }
 
-/// Returns whether the job's outputs now wait for cuts. Call it [`without_interpreter`].
+/// Returns whether the work item's outputs now wait for cuts. Call it [`without_interpreter`].
 pub fn begin() -> bool {
     HAS_BEGUN.load(SeqCst) || (reach_interpreter() && HAS_BEGUN.load(SeqCst))
 }
@@ -121,15 +121,15 @@ fn is_interpreter_free() -> bool {
         return (AWAITS_INTERPRETER.store(false, SeqCst), false).1;
     }
     // Ticks are counted, so that a pause of the whole process uses up nothing.
-    let ticks = patience().div_duration_f32(TICK) as usize;
+    let ticks = max_wait().div_duration_f32(TICK) as usize;
     let mut watch = super::lending::watch();
     let is_reached = (0..ticks).any(|_| (thread::sleep(TICK), watch(), !AWAITS_INTERPRETER.load(SeqCst)).2);
     TIMEOUTS.fetch_add((!is_reached).into(), SeqCst);
     is_reached
 }
 
-fn patience() -> Duration {
-    PATIENCE / (1 << TIMEOUTS.load(SeqCst).min(MAX_HALVINGS))
+fn max_wait() -> Duration {
+    TIMEOUT / (1 << TIMEOUTS.load(SeqCst).min(MAX_HALVINGS))
 }
 
 /// The host of a thread that waits for a save, which a gate may hold for a cut.

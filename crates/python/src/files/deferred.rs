@@ -1,5 +1,6 @@
-//! Appends to a log that no tape has are *deferred*, so that many share one cut. Their bytes stay in the process, and a
-//! thread of the engine's makes them as one covered change. So they are in the cut, and are written once that is saved.
+//! Appends to a log that no input log has are *deferred*, so that many share one cut. Their bytes stay in the process,
+//! and a thread of the engine's makes them as one covered change. So they are in the cut, and are written once that is
+//! saved.
 //!
 //! Whatever could show that they are missing waits for them: an output, a request of the outside, or a system call.
 
@@ -18,7 +19,7 @@ use rustix::fs::{SeekFrom, Stat};
 use upwell_interpose::{Effect, Syscall};
 
 use super::calls::{self, ByDescriptor, ByPath};
-use super::{covered, cutting, held, opened, tape};
+use super::{covered, cutting, held, input_log, opened};
 
 const MAX_PENDING_BYTES: u64 = 1 << 20;
 const MAX_BATCHES: usize = 16;
@@ -184,6 +185,6 @@ fn answer(call: &Syscall, descriptor: RawFd, output: Option<(usize, usize)>) -> 
     let field = if call.number == SYS_statx { offset_of!(statx, stx_size) } else { offset_of!(stat, st_size) };
     let result = calls::perform(call);
     // SAFETY: the kernel has just written a status there.
-    (result == 0).then(|| unsafe { tape::fill(call.arguments[place] + field, &size_bytes.to_ne_bytes()) });
+    (result == 0).then(|| unsafe { input_log::fill(call.arguments[place] + field, &size_bytes.to_ne_bytes()) });
     Some(result)
 }

@@ -1,4 +1,4 @@
-//! The paths that lead to other files for this job, since another's are there: see `_worker/replay/owned.py`.
+//! The paths that lead to other files for this work item, since another's are there: see `_worker/replay/owned.py`.
 
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
 
@@ -36,10 +36,10 @@ pub fn take_new() -> Vec<(PathBuf, PathBuf)> {
     if has_any() { std::mem::take(&mut paths().new) } else { Vec::new() }
 }
 
-/// Gives the job an empty file of its own. `job` is the same in every attempt.
-pub fn add(path: &Path, job: u64) -> Option<()> {
+/// Gives the work item an empty file of its own. `work_item` is the same in every attempt.
+pub fn add(path: &Path, work_item: u64) -> Option<()> {
     let place = super::place_of(path)?;
-    let name = OsString::from_iter([".".as_ref(), place.file_name()?, format!(".upwell-{job:x}").as_ref()]);
+    let name = OsString::from_iter([".".as_ref(), place.file_name()?, format!(".upwell-{work_item:x}").as_ref()]);
     let hidden = place.with_file_name(name);
     _ = std::fs::remove_file(&hidden);
     File::create_new(&hidden).ok()?;

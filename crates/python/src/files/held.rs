@@ -1,4 +1,5 @@
-//! What the threads that change files and the thread that takes cuts tell each other: see `checkpoint/image/held_files.py`.
+//! What the threads that change files and the thread that takes cuts tell each other: see
+//! `checkpoint/image/held_files.py`.
 //!
 //! A lock dies with its holder, so a restore must know whether another has written since. Each covered change leaves a
 //! *mark* on its file, which says that this process made it.
@@ -18,7 +19,7 @@ use upwell_files::entries::Stamp;
 
 use super::cutting::{self, Outcome};
 use super::lending::Borrower;
-use super::{barrier, mutexes, opened, untaped};
+use super::{barrier, mutexes, opened, unlogged};
 
 const MARK: &str = "user.upwell.covered";
 /// A file is dated as a write begins. This allows for a busy processor.
@@ -119,10 +120,11 @@ pub fn await_locks() {
     }
 }
 
-/// As [`cutting::take`], for a cut whose files are listed from now on. It does not count on the lock that is `released`.
+/// As [`cutting::take`], for a cut whose files are listed from now on. It does not count on the lock that is
+/// `released`.
 pub fn take_cut(released: Option<RawFd>) -> Outcome {
     RELEASED.store(released.unwrap_or(-1), SeqCst);
-    let (listings, has_read) = (LISTINGS.load(SeqCst), has_changes() && untaped::take_read());
+    let (listings, has_read) = (LISTINGS.load(SeqCst), has_changes() && unlogged::take_read());
     let outcome = loop {
         let outcome = cutting::take();
         if !matches!(outcome, Outcome::Taken) || LISTINGS.load(SeqCst) != listings {
@@ -131,7 +133,7 @@ pub fn take_cut(released: Option<RawFd>) -> Outcome {
     };
     await_locks();
     RELEASED.store(-1, SeqCst);
-    (has_read && !matches!(outcome, Outcome::Taken)).then(untaped::note_read);
+    (has_read && !matches!(outcome, Outcome::Taken)).then(unlogged::note_read);
     WAS_COVERED.store(matches!(outcome, Outcome::Taken), SeqCst);
     outcome
 }
@@ -139,7 +141,7 @@ pub fn take_cut(released: Option<RawFd>) -> Outcome {
 /// Ahead of a change that may show what no replay would draw again. Returns whether a cut has been saved.
 pub fn cover_draw() -> bool {
     // A task has been promised that its next attempt reads its secrets afresh, so that is tried first.
-    cover(!crate::noise::Noise::may_have_secrets())
+    cover(!crate::nondeterminism::Nondeterminism::may_have_secrets())
 }
 
 /// The same ahead of an answer to a client.
@@ -181,7 +183,7 @@ pub fn note_changes() {
     HAS_CHANGES.store(true, SeqCst);
 }
 
-/// Whether the job has made any that a replay would repeat, but for appends to logs.
+/// Whether the work item has made any that a replay would repeat, but for appends to logs.
 pub fn has_changes() -> bool {
     HAS_CHANGES.load(SeqCst)
 }
@@ -255,19 +257,19 @@ impl CoveredChanges {
     }
 
     #[staticmethod]
-    fn note_untaped_read() {
-        untaped::note_read();
+    fn note_unlogged_read() {
+        unlogged::note_read();
     }
 
     #[staticmethod]
-    fn has_untaped_reads() -> bool {
-        untaped::has_read() && cutting::is_possible()
+    fn has_unlogged_reads() -> bool {
+        unlogged::has_read() && cutting::is_possible()
     }
 
     #[staticmethod]
     fn begin_cut() -> (u64, RawFd) {
         barrier::close();
-        super::reservations::reserve_for_job();
+        super::reservations::reserve_for_work_item();
         CUT_BY.store(this_process(), SeqCst);
         LISTINGS.fetch_add(1, SeqCst);
         (

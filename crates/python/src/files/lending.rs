@@ -1,5 +1,5 @@
-//! A cut needs the interpreter, which a library may keep while it waits for the very thread that is about to write. That
-//! waiting thread is then made to *lend* the interpreter out, as if the library had released it for the wait.
+//! A cut needs the interpreter, which a library may keep while it waits for the very thread that is about to write.
+//! That waiting thread is then made to *lend* the interpreter out, as if the library had released it for the wait.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::thread;
@@ -10,15 +10,15 @@ use upwell_interpose::Syscall;
 
 use super::cutting;
 
-/// The value of one of the C library's locks while it is waited for. That may be the allocator's, with the interpreter in
-/// the middle of anything. But the allocator's is never held for long.
+/// The value of one of the C library's locks while it is waited for. That may be the allocator's, with the interpreter
+/// in the middle of anything. But the allocator's is never held for long.
 const CONTENDED: u32 = 2;
 const USUAL_TICKS: usize = 500;
 const ALLOCATORS_TICKS: usize = 5000;
 
 /// Threads that are waiting for a cut.
 static BORROWERS: AtomicU32 = AtomicU32::new(0);
-/// This job has kept the interpreter from one for a while.
+/// This work item has kept the interpreter from one for a while.
 static IS_KEPT: AtomicBool = AtomicBool::new(false);
 /// The lock for which a thread has waited so long with the interpreter.
 static LONG_LOCK: AtomicUsize = AtomicUsize::new(0);

@@ -40,7 +40,7 @@ pub fn is_taking(call: &Syscall) -> bool {
     matches!(calls::by_descriptor(call), ByDescriptor::Lock { .. }) && !is_unlocking(calls::request_of(call))
 }
 
-/// For a call that has been given a lock. Returns its result, once no other job has that reserved.
+/// For a call that has been given a lock. Returns its result, once no other work item has that reserved.
 ///
 /// The `session` is 0 if native code has none, and `None` for a stand-in or the engine.
 pub fn handle_taken(call: &Syscall, session: Option<u64>) -> i64 {

@@ -88,8 +88,8 @@ impl ProtectedMaps {
     }
 
     #[staticmethod]
-    fn begin_taped(address: usize, site: u64, has_views: bool, is_enough: bool) {
-        protected::begin_taped(address, Site(site), has_views, is_enough)
+    fn begin_logged(address: usize, site: u64, has_views: bool, is_enough: bool) {
+        protected::begin_logged(address, Site(site), has_views, is_enough)
     }
 
     #[staticmethod]

@@ -1,4 +1,4 @@
-//! The files that this worker's job has made, by Python or by native code: see the `files` crate.
+//! The files that this worker's work item has made, by Python or by native code: see the `files` crate.
 
 mod barrier;
 #[cfg(target_arch = "x86_64")]
@@ -13,6 +13,8 @@ pub mod cutting;
 mod deferred;
 mod displaced;
 mod held;
+#[cfg(target_arch = "x86_64")]
+mod input_log;
 mod lending;
 #[cfg(target_arch = "x86_64")]
 mod locks;
@@ -35,9 +37,7 @@ mod sessions;
 #[cfg(target_arch = "x86_64")]
 pub mod shared_mutexes;
 #[cfg(target_arch = "x86_64")]
-mod tape;
-#[cfg(target_arch = "x86_64")]
-mod untaped;
+mod unlogged;
 pub mod watched;
 
 /// No other processor has the net.
@@ -56,13 +56,13 @@ mod repeats {
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod reservations {
-    pub use super::native::{end_task as reserve_for_job, end_task as reserve_for_step};
+    pub use super::native::{end_task as reserve_for_work_item, end_task as reserve_for_step};
     pub fn being_released() -> Option<i32> {
         None
     }
 }
 #[cfg(not(target_arch = "x86_64"))]
-mod untaped {
+mod unlogged {
     pub use super::native::{end_task as cover_reads, end_task as note_read};
     pub use super::native::{is_logging as has_read, is_logging as take_read};
 }
@@ -81,20 +81,20 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use upwell_files::{Disks, Ledger, Tracker, changes};
+use upwell_files::{Disks, OwnedFiles, Tracker, changes};
 
 pub use self::child_changes::ChildChanges;
 pub use self::held::{CoveredChanges, cover_answer, cover_draw, cover_soon};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
-pub use self::untaped::cover_reads;
+pub use self::unlogged::cover_reads;
 
 /// What is there can be made again, or is no file.
 const PASSED_OVER: [&[u8]; 2] = [b"/.cache/", b"/__pycache__"];
 const KERNELS_FOLDERS: [&str; 3] = ["/dev", "/proc", "/sys"];
 
-struct Job {
-    ledger: Ledger,
+struct WorkItem {
+    owned_files: OwnedFiles,
     disks: Option<Disks>,
     /// What native code has opened for writing since that was last asked, whoever made it.
     written: BTreeSet<PathBuf>,
@@ -102,37 +102,38 @@ struct Job {
     tracker: Option<Tracker>,
 }
 
-const NO_JOB: Job = Job { ledger: Ledger::new(), disks: None, written: BTreeSet::new(), tracker: None };
+const NO_WORK_ITEM: WorkItem =
+    WorkItem { owned_files: OwnedFiles::new(), disks: None, written: BTreeSet::new(), tracker: None };
 
 /// Its lock is never held while the interpreter's is waited for.
-static JOB: Mutex<Job> = Mutex::new(NO_JOB);
+static WORK_ITEM: Mutex<WorkItem> = Mutex::new(NO_WORK_ITEM);
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
 /// With all that native code has done so far.
-fn job() -> MutexGuard<'static, Job> {
-    let mut job = JOB.lock();
+fn work_item() -> MutexGuard<'static, WorkItem> {
+    let mut work_item = WORK_ITEM.lock();
     IS_IN_USE.store(true, Relaxed);
     let mut notes = notes::take().into_iter();
     while let Some((act, path)) = notes.next() {
         let target = if act == Act::Move { notes.next().map(|(_, target)| target) } else { None };
         match (place_of(&path), target.as_deref().and_then(place_of)) {
             (Some(source), Some(target)) => {
-                job.ledger.follow_move(&source, &target);
-                job.written.extend([source, target]);
+                work_item.owned_files.follow_move(&source, &target);
+                work_item.written.extend([source, target]);
             }
             (Some(place), None) if act != Act::Move => {
                 if act == Act::Make {
-                    job.ledger.add(place.clone(), false);
+                    work_item.owned_files.add(place.clone(), false);
                 }
-                job.written.insert(place);
+                work_item.written.insert(place);
             }
             _ => {}
         }
     }
-    job
+    work_item
 }
 
-/// How the ledger knows a path: by the folder that it really lies in. None if it is not for the ledger.
+/// How the owned files knows a path: by the folder that it really lies in. None if it is not for the owned files.
 fn place_of(path: &Path) -> Option<PathBuf> {
     let mut folders = path.ancestors().skip(1);
     let place = folders.find_map(|folder| Some(folder.canonicalize().ok()?.join(path.strip_prefix(folder).ok()?)))?;
@@ -144,14 +145,14 @@ fn is_users(path: &Path) -> bool {
     !is_kernels && !PASSED_OVER.iter().any(|part| memchr::memmem::find(path.as_os_str().as_bytes(), part).is_some())
 }
 
-/// Whether it lies in one of the job's temporary folders.
+/// Whether it lies in one of the work item's temporary folders.
 #[cfg(target_arch = "x86_64")]
 fn is_in_temporary(place: &Path) -> bool {
-    job().ledger.is_in_tree(place)
+    work_item().owned_files.is_in_tree(place)
 }
 
 fn is_own(path: &Path) -> bool {
-    place_of(path).is_some_and(|place| job().ledger.has(&place))
+    place_of(path).is_some_and(|place| work_item().owned_files.has(&place))
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -159,7 +160,7 @@ fn note_own(path: &Path) {
     OwnFiles::add(path.into(), false);
 }
 
-/// For the template.
+/// For the fork server.
 pub fn observe() {
     #[cfg(target_arch = "x86_64")]
     upwell_interpose::set_observer(&observer::Files);
@@ -173,11 +174,11 @@ pub fn await_appends() {
     }
 }
 
-/// Ahead of an ordinary image. Unless that `is_awaited`, it may come to nothing after the job has gone on.
+/// Ahead of an ordinary image. Unless that `is_awaited`, it may come to nothing after the work item has gone on.
 pub fn handle_image(is_awaited: bool) {
     repeats::handle_image();
-    reservations::reserve_for_job();
-    is_awaited.then(untaped::take_read);
+    reservations::reserve_for_work_item();
+    is_awaited.then(unlogged::take_read);
 }
 
 fn claim_thread() {
@@ -211,13 +212,13 @@ impl OwnFiles {
     #[pyo3(signature = (path, *, is_tree = false))]
     fn add(path: PathBuf, is_tree: bool) {
         if let Some(place) = place_of(&path) {
-            job().ledger.add(place, is_tree);
+            work_item().owned_files.add(place, is_tree);
         }
     }
 
     #[staticmethod]
     fn remove(path: PathBuf) {
-        place_of(&path).inspect(|place| job().ledger.remove(place));
+        place_of(&path).inspect(|place| work_item().owned_files.remove(place));
     }
 
     #[staticmethod]
@@ -227,17 +228,19 @@ impl OwnFiles {
 
     #[staticmethod]
     fn follow_move(source: PathBuf, target: PathBuf) {
-        place_of(&source).zip(place_of(&target)).inspect(|(source, target)| job().ledger.follow_move(source, target));
+        place_of(&source)
+            .zip(place_of(&target))
+            .inspect(|(source, target)| work_item().owned_files.follow_move(source, target));
     }
 
     #[staticmethod]
     fn paths() -> Vec<(OsString, bool)> {
-        job().ledger.paths().map(|(path, is_tree)| (path.into(), is_tree)).collect()
+        work_item().owned_files.paths().map(|(path, is_tree)| (path.into(), is_tree)).collect()
     }
 
     #[staticmethod]
     fn is_empty() -> bool {
-        job().ledger.is_empty()
+        work_item().owned_files.is_empty()
     }
 
     #[staticmethod]
@@ -246,7 +249,7 @@ impl OwnFiles {
         notes::take();
         native::end_task();
         cutting::end_task();
-        crate::noise::output_gate::take_draw();
+        crate::nondeterminism::output_gate::take_draw();
         held::end_task();
         mapped::forget_unrecorded();
         if displaced::has_any() {
@@ -254,7 +257,7 @@ impl OwnFiles {
         }
         if IS_IN_USE.load(Relaxed) {
             IS_IN_USE.store(false, Relaxed);
-            *JOB.lock() = NO_JOB;
+            *WORK_ITEM.lock() = NO_WORK_ITEM;
         }
     }
 
@@ -280,7 +283,7 @@ impl OwnFiles {
 
     #[staticmethod]
     fn take_written() -> Vec<OsString> {
-        std::mem::take(&mut job().written).into_iter().map(PathBuf::into).collect()
+        std::mem::take(&mut work_item().written).into_iter().map(PathBuf::into).collect()
     }
 
     #[staticmethod]
@@ -292,34 +295,34 @@ impl OwnFiles {
     fn look(mounts: BTreeMap<PathBuf, bool>, temporary: Vec<PathBuf>) -> io::Result<()> {
         protected::close_for_copy();
         children::note_copy();
-        let Job { ledger, disks, tracker, .. } = &mut *job();
-        tracker.get_or_insert_default().look(ledger, disks.insert(Disks { mounts, temporary }))
+        let WorkItem { owned_files, disks, tracker, .. } = &mut *work_item();
+        tracker.get_or_insert_default().look(owned_files, disks.insert(Disks { mounts, temporary }))
     }
 
     #[staticmethod]
     fn next_link(py: Python, max_bytes: usize) -> io::Result<Bound<PyBytes>> {
-        let link = job().tracker.get_or_insert_default().next_link(max_bytes, claim_thread)?;
+        let link = work_item().tracker.get_or_insert_default().next_link(max_bytes, claim_thread)?;
         Ok(PyBytes::new(py, &link))
     }
 
     #[staticmethod]
     fn begin_chain() {
-        job().tracker = None;
+        work_item().tracker = None;
     }
 
     #[staticmethod]
     fn whole_bytes() -> usize {
-        job().tracker.as_ref().map_or(0, Tracker::whole_bytes)
+        work_item().tracker.as_ref().map_or(0, Tracker::whole_bytes)
     }
 
     #[staticmethod]
     fn listed_bytes() -> u64 {
-        job().tracker.as_ref().map_or(0, Tracker::listed_bytes)
+        work_item().tracker.as_ref().map_or(0, Tracker::listed_bytes)
     }
 
     #[staticmethod]
     fn carried() -> Vec<OsString> {
-        job().tracker.iter().flat_map(Tracker::paths).map(OsString::from).collect()
+        work_item().tracker.iter().flat_map(Tracker::paths).map(OsString::from).collect()
     }
 
     #[staticmethod]

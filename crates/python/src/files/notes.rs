@@ -1,4 +1,4 @@
-//! What native code is about to do to files, kept until the ledger is next looked at.
+//! What native code is about to do to files, kept until the owned files is next looked at.
 //!
 //! The caller's thread may hold any lock, so this uses neither the allocator nor thread-local variables.
 

@@ -5,7 +5,7 @@ use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
 use super::{
-    covered, deferred, displaced, held, lending, locks, mapped, native, opened, protected, reservations, untaped,
+    covered, deferred, displaced, held, lending, locks, mapped, native, opened, protected, reservations, unlogged,
 };
 
 pub struct Files;
@@ -20,7 +20,7 @@ impl Observer for Files {
         let unnamed = by_path
             .filter(|(kind, _)| matches!(kind, ByPath::Remove | ByPath::Move) && !upwell_interpose::is_in_handler());
         let _doomed = unnamed.and_then(|(_, arguments)| arguments.last()?.absolute(call)).map(held::Doomed::begin);
-        (!is_stand_ins).then(|| untaped::handle_question(call));
+        (!is_stand_ins).then(|| unlogged::handle_question(call));
         let result = match by_path {
             None => handle_descriptor(call, is_stand_ins),
             Some(_) if is_stand_ins => handle_unlogged(call),
@@ -68,7 +68,7 @@ fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
     let released = locks::begin_release(call);
     let is_logged = !released.is_empty() && native::token_of(call.arguments[0] as i32) != 0;
     let result = refusal.or_else(|| native::handle_descriptor(call, is_stand_ins));
-    calls::source_of(call).filter(|_| result.is_none() && !is_stand_ins).map(untaped::handle_read);
+    calls::source_of(call).filter(|_| result.is_none() && !is_stand_ins).map(unlogged::handle_read);
     if kind == ByDescriptor::Close && !released.is_empty() {
         return Some(locks::close(call, &released, is_logged));
     }
@@ -77,19 +77,19 @@ fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
     if released.is_empty() { result } else { Some(reservations::end_release(&released, give_up)) }
 }
 
-/// A writable one is saved as it is stored to, and the job's own is in its checkpoints.
+/// A writable one is saved as it is stored to, and the work item's own is in its checkpoints.
 fn note_map(call: &Syscall) -> Option<()> {
     let descriptor = call.arguments[4] as i32;
     let is_read = call.number == libc::SYS_mmap && !call.is_claimed && call.effect() == Effect::Input;
     (is_read && upwell_interpose::is_unknown(descriptor)).then_some(())?;
     let path = std::fs::read_link(opened::link_to(descriptor)).ok()?;
-    (native::is_for_tape(&path) && path.is_file() && !super::is_own(&path)).then(|| mapped::note_unrecorded(path))
+    (native::is_for_input_log(&path) && path.is_file() && !super::is_own(&path)).then(|| mapped::note_unrecorded(path))
 }
 
 fn handle_unlogged(call: &Syscall) -> Option<i64> {
     let under_claim = || {
         if !call.is_claimed {
-            crate::noise::output_gate::hold(call, upwell_interpose::Output::Lasting);
+            crate::nondeterminism::output_gate::hold(call, upwell_interpose::Output::Lasting);
             upwell_interpose::note(call);
         }
         calls::perform(call)
@@ -98,7 +98,8 @@ fn handle_unlogged(call: &Syscall) -> Option<i64> {
     covered.or_else(|| crate::claims::is_claimed(call).then(under_claim))
 }
 
-/// The C library opens such files with its allocator's lock held, so nothing that allocates or locks may come before this.
+/// The C library opens such files with its allocator's lock held, so nothing that allocates or locks may come before
+/// this.
 fn is_machines(call: &Syscall, argument: PathArgument) -> bool {
     let mut buffer = [0; libc::PATH_MAX as usize];
     argument.read(call, &mut buffer).is_some_and(|path| {
@@ -114,9 +115,9 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
         native::spare_anothers(given, arguments[0]);
     }
     if matches!(kind, ByPath::Open { flags } if flags & !libc::O_CLOEXEC == libc::O_RDWR | libc::O_CREAT | libc::O_EXCL)
-        && arguments[0].absolute(given).is_some_and(|path| native::is_for_tape(&path))
+        && arguments[0].absolute(given).is_some_and(|path| native::is_for_input_log(&path))
     {
-        crate::noise::output_gate::note_draw(); // `mkstemp` makes its name of an address.
+        crate::nondeterminism::output_gate::note_draw(); // `mkstemp` makes its name of an address.
     }
     if displaced::has_any() {
         for (argument, place) in arguments.iter().zip(&mut places) {
@@ -132,10 +133,10 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
         .or_else(|| handle_unlogged(&call))
         .or_else(|| match kind {
             ByPath::Open { flags } if !arguments[0].is_installed(&call) => {
-                untaped::open(&call, &arguments[0].absolute(&call)?, flags)
+                unlogged::open(&call, &arguments[0].absolute(&call)?, flags)
             }
             ByPath::Ask { .. } if !arguments[0].is_installed(&call) => {
-                untaped::handle_status(&arguments[0].absolute(&call)?)
+                unlogged::handle_status(&arguments[0].absolute(&call)?)
             }
             _ => None,
         })

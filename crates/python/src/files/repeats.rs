@@ -1,8 +1,8 @@
-//! Notices that a replay is about to make a change again which no tape has. That takes a job that could have no cut ahead
-//! of it, or whose last cut was of no use.
+//! Notices that a replay is about to make a change again which no input log has. That takes a work item that could have
+//! no cut ahead of it, or whose last cut was of no use.
 //!
-//! A step's tape names each file that has had such a change. A later attempt fails before it changes one of those by what is in it
-//! now. So does one whose logged changes rested on a file that it can no longer read as it was.
+//! A step's input log names each file that has had such a change. A later attempt fails before it changes one of those
+//! by what is in it now. So does one whose logged changes rested on a file that it can no longer read as it was.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -12,13 +12,13 @@ use upwell_client::Site;
 use upwell_files::entries::{Entry, Place, Stamp};
 use upwell_protocol::TaskId;
 
-use super::tape::Tape;
+use super::input_log::InputLog;
 use super::{held, sessions};
 
-/// The branch, and the site, of the entries that name those files.
+/// The input stream, and the site, of the entries that name those files.
 const CHANGED: u64 = 0x6368_616e_6765_6421;
 
-/// So many files that a step reads are known by their dates, since a tape moves between nodes in one piece.
+/// So many files that a step reads are known by their dates, since an input log moves between nodes in one piece.
 const MAX_STAMPED: usize = 50_000;
 
 /// A file's inode and birth.
@@ -26,7 +26,7 @@ type Identity = (u64, u64);
 
 #[derive(Default)]
 struct Files {
-    /// The process that has read the tape. One that is restored from an image must read on.
+    /// The process that has read the input log. One that is restored from an image must read on.
     reader: u64,
     by_earlier_attempts: BTreeSet<Identity>,
     /// Since the last image.
@@ -44,21 +44,21 @@ fn steps() -> MutexGuard<'static, BTreeMap<TaskId, Files>> {
 }
 
 /// A library's thread may be working for any of them.
-fn running_tapes() -> Vec<Tape> {
-    let tapes = Tape::of_running_steps();
-    steps().retain(|step, _| tapes.iter().any(|tape| tape.step == *step));
-    for tape in &tapes {
-        let reader = std::mem::replace(&mut steps().entry(tape.step).or_default().reader, held::this_process());
+fn running_input_logs() -> Vec<InputLog> {
+    let input_logs = InputLog::of_running_steps();
+    steps().retain(|step, _| input_logs.iter().any(|input_log| input_log.step == *step));
+    for input_log in &input_logs {
+        let reader = std::mem::replace(&mut steps().entry(input_log.step).or_default().reader, held::this_process());
         if reader != held::this_process() {
-            let recall = || match tape.recall(Site(CHANGED))? {
+            let recall = || match input_log.recall(Site(CHANGED))? {
                 Entry::Opened { place, .. } => Some(place.file),
                 _ => None,
             };
-            let past = tape.as_branch(CHANGED, || Vec::from_iter(std::iter::from_fn(recall)));
-            steps().entry(tape.step).or_default().by_earlier_attempts.extend(past.unwrap_or_default());
+            let past = input_log.as_input_stream(CHANGED, || Vec::from_iter(std::iter::from_fn(recall)));
+            steps().entry(input_log.step).or_default().by_earlier_attempts.extend(past.unwrap_or_default());
         }
     }
-    tapes
+    input_logs
 }
 
 /// A replay from an image is given only the entries that follow it.
@@ -66,67 +66,72 @@ pub fn handle_image() {
     steps().values_mut().for_each(|files| (files.by_this_attempt, files.read) = Default::default());
 }
 
-/// For a file that is about to be read with nothing to record that. The tape is given its size and its date, unless it
-/// `is_writable`: a library that finds its own change there may well leave it at that.
+/// For a file that is about to be read with nothing to record that. The input log is given its size and its date,
+/// unless it `is_writable`: a library that finds its own change there may well leave it at that.
 pub fn note_read(path: &Path, stamp: Stamp, is_writable: bool) {
     let site = Site::of(&(CHANGED, path.as_os_str()));
-    for tape in running_tapes() {
+    for input_log in running_input_logs() {
         let mut steps = steps();
-        let files = steps.entry(tape.step).or_default();
+        let files = steps.entry(input_log.step).or_default();
         let has_earlier = !files.by_earlier_attempts.is_empty();
         files.has_read_ahead |= has_earlier && files.by_earlier_attempts.contains(&sessions::place_of(path).file);
         let is_first = !is_writable && files.read.len() < MAX_STAMPED && files.read.insert(site.0);
         drop(steps);
-        is_first.then(|| tape.as_branch(CHANGED, || compare(tape, site, path, stamp)));
+        is_first.then(|| input_log.as_input_stream(CHANGED, || compare(input_log, site, path, stamp)));
     }
 }
 
 /// A task whose calls all come out the same might as well have read the later file. That is not so for its changes,
-/// which are not compared. The job's own file may have been made again, with a new date.
-fn compare(tape: Tape, site: Site, path: &Path, stamp: Stamp) {
-    let (has_changes_ahead, is_in_place) = (!tape.is_past_changes(), |place| sessions::is_in_place(place, path));
-    match tape.recall(site) {
+/// which are not compared. The work item's own file may have been made again, with a new date.
+fn compare(input_log: InputLog, site: Site, path: &Path, stamp: Stamp) {
+    let (has_changes_ahead, is_in_place) = (!input_log.is_past_changes(), |place| sessions::is_in_place(place, path));
+    match input_log.recall(site) {
         Some(Entry::Opened { stamp: first, .. }) if first == stamp => {}
         Some(Entry::Opened { place, .. }) if has_changes_ahead && is_in_place(place) && !super::is_own(path) => {
-            tape.give_up(format!("the file {} is not what it was when it was first read", path.display()));
+            input_log.give_up(format!("the file {} is not what it was when it was first read", path.display()));
         }
-        Some(_) => tape.report_read_afresh(),
-        None => tape.record(site, &Entry::Opened { token: 0, is_new: false, stamp, place: sessions::place_of(path) }),
+        Some(_) => input_log.report_read_afresh(),
+        None => {
+            input_log.record(site, &Entry::Opened { token: 0, is_new: false, stamp, place: sessions::place_of(path) })
+        }
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Manner {
+pub enum WriteMode {
     /// It builds on what is in the file.
     InPlace,
     /// It leaves nothing of what was there, so it may as well be made twice, unless it rests on that.
     Afresh,
 }
 
-/// Ahead of a change to the file at this path. Returns the tapes that must be saved, if no cut is.
-pub fn note_change(path: &Path, manner: Manner) -> Vec<Tape> {
+/// Ahead of a change to the file at this path. Returns the input logs that must be saved, if no cut is.
+pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
     let place @ Place { file, .. } = sessions::place_of(path);
-    let is_news = |tape: &Tape| {
+    let is_news = |input_log: &InputLog| {
         let mut steps = steps();
-        let files = steps.entry(tape.step).or_default();
+        let files = steps.entry(input_log.step).or_default();
         let was_changed = files.by_earlier_attempts.remove(&file);
-        let is_repeat = if manner == Manner::Afresh { std::mem::take(&mut files.has_read_ahead) } else { was_changed };
+        let is_repeat =
+            if write_mode == WriteMode::Afresh { std::mem::take(&mut files.has_read_ahead) } else { was_changed };
         let is_news = file != Identity::default() && files.by_this_attempt.insert(file);
         drop(steps);
-        tape.as_branch(CHANGED, || {
+        input_log.as_input_stream(CHANGED, || {
             let reason = || format!("it came to changes to {} that it had made before, with no cut", path.display());
-            is_repeat.then(|| tape.give_up(reason()));
+            is_repeat.then(|| input_log.give_up(reason()));
             if is_news {
-                tape.record(Site(CHANGED), &Entry::Opened { token: 0, is_new: false, stamp: (0, 0), place });
-                tape.send();
+                input_log.record(Site(CHANGED), &Entry::Opened { token: 0, is_new: false, stamp: (0, 0), place });
+                input_log.send();
             }
         });
         is_news
     };
-    running_tapes().into_iter().filter(is_news).collect()
+    running_input_logs().into_iter().filter(is_news).collect()
 }
 
 /// Returns whether they are saved. If not, this attempt must change nothing.
-pub fn save(tapes: &[Tape]) -> bool {
-    tapes.iter().all(|tape| tape.as_branch(CHANGED, || tape.save_without_cut()).unwrap_or(true))
+pub fn save(input_logs: &[InputLog]) -> bool {
+    input_logs
+        .iter()
+        .all(|input_log| input_log.as_input_stream(CHANGED, || input_log.save_without_cut()).unwrap_or(true))
 }

@@ -1,8 +1,8 @@
-//! A lock dies with its holder, but a recovery needs the file as that left it. So once the log or a checkpoint counts on
-//! an exclusive lock of native code's, an attribute of the file *reserves* that for the job.
+//! A lock dies with its holder, but a recovery needs the file as that left it. So once the log or a checkpoint counts
+//! on an exclusive lock of native code's, an attribute of the file *reserves* that for the work item.
 //!
-//! A worker that is given a lock which another job has reserved knows that its holder has died. It lets go again, until
-//! that job is back or has ended for good.
+//! A worker that is given a lock which another work item has reserved knows that its holder has died. It lets go again,
+//! until that work item is back or has ended for good.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -17,7 +17,7 @@ use rustix::fs::{XattrFlags, fgetxattr, flistxattr, flistxattr_query, fremovexat
 use upwell_client::{Plain, Recorder, Worker};
 use upwell_protocol::ObjectId;
 
-use super::tape::Tape;
+use super::input_log::InputLog;
 use super::{cutting, held, opened, sessions};
 
 const PREFIX: &str = "user.upwell.lock.";
@@ -27,7 +27,7 @@ const QUIET_WAIT: Duration = Duration::from_millis(200);
 
 const ROUND: Duration = Duration::from_secs(1);
 /// For a file on one machine's own disk, whose holder may have gone on elsewhere with a copy.
-const LOCAL_PATIENCE: Duration = Duration::from_secs(300);
+const LOCAL_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What a lock covers.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,10 +71,10 @@ impl Scope {
 
 #[derive(Clone, Copy, PartialEq)]
 struct Reservation {
-    job: ObjectId,
+    work_item: ObjectId,
     /// It is void once this actor has died, or this result is there.
     until: ObjectId,
-    /// The token of the session whose lock it is, if that is on a tape.
+    /// The token of the session whose lock it is, if that is in an input log.
     session: u64,
 }
 
@@ -82,22 +82,30 @@ impl Reservation {
     fn read(descriptor: RawFd, scope: Scope) -> Option<Self> {
         let mut bytes = [0; 2 * (ObjectId::BYTES + size_of::<u64>())];
         (fgetxattr(opened::borrow(descriptor), scope.name(), &mut bytes).ok()? == bytes.len()).then_some(())?;
-        let (&[job, until], rest) = bytes.as_chunks() else { return None };
+        let (&[work_item, until], rest) = bytes.as_chunks() else { return None };
         let (&[session, inode], _) = rest.as_chunks() else { return None };
-        let [job, until] = [job, until].map(ObjectId::from_bytes);
-        (inode == inode_of(descriptor)).then_some(Reservation { job, until, session: u64::from_le_bytes(session) })
+        let [work_item, until] = [work_item, until].map(ObjectId::from_bytes);
+        (inode == inode_of(descriptor)).then_some(Reservation {
+            work_item,
+            until,
+            session: u64::from_le_bytes(session),
+        })
     }
 
     fn write(self, descriptor: RawFd, scope: Scope) {
-        let bytes =
-            [&self.job.to_bytes()[..], &self.until.to_bytes(), &self.session.to_le_bytes(), &inode_of(descriptor)]
-                .concat();
+        let bytes = [
+            &self.work_item.to_bytes()[..],
+            &self.until.to_bytes(),
+            &self.session.to_le_bytes(),
+            &inode_of(descriptor),
+        ]
+        .concat();
         _ = fsetxattr(opened::borrow(descriptor), scope.name(), &bytes, XattrFlags::empty());
     }
 
     /// Unless another has taken its place.
     fn remove(self, descriptor: RawFd, scope: Scope) {
-        if Reservation::read(descriptor, scope).is_some_and(|it| it.job == self.job) {
+        if Reservation::read(descriptor, scope).is_some_and(|it| it.work_item == self.work_item) {
             _ = fremovexattr(opened::borrow(descriptor), scope.name());
         }
     }
@@ -151,8 +159,8 @@ fn own_actor() -> Option<ObjectId> {
     Worker(crate::inputs::session()?).own_actor()
 }
 
-fn own_job() -> Option<ObjectId> {
-    own_actor().or_else(|| Some(Tape::of_running_steps().first()?.step.result(0)))
+fn own_work_item() -> Option<ObjectId> {
+    own_actor().or_else(|| Some(InputLog::of_running_steps().first()?.step.result(0)))
 }
 
 pub fn add(descriptor: RawFd, scope: Scope, session: u64) {
@@ -171,26 +179,29 @@ pub fn add(descriptor: RawFd, scope: Scope, session: u64) {
     }
     HAS_LOCKS.store(true, SeqCst);
     drop(locks);
-    held::is_cut_under_way().then(reserve_for_job);
+    held::is_cut_under_way().then(reserve_for_work_item);
 }
 
-/// Ahead of a save of the calling thread's tape. An actor's call may never be run again, so these end with that.
+/// Ahead of a save of the calling thread's input log. An actor's call may never be run again, so these end with that.
 pub fn reserve_for_step() {
-    if let Some(tape) = has_locks().then(Tape::of_this_thread).flatten() {
-        let until = own_actor().filter(|actor| actor.task == tape.step).unwrap_or(tape.step.result(0));
+    if let Some(input_log) = has_locks().then(InputLog::of_this_thread).flatten() {
+        let until = own_actor().filter(|actor| actor.task == input_log.step).unwrap_or(input_log.step.result(0));
         reserve(until, |lock| lock.session != 0 && !lock.is_reserved());
     }
 }
 
 /// Ahead of a cut or an image.
-pub fn reserve_for_job() {
-    has_locks().then(own_job).flatten().inspect(|job| reserve(*job, |lock| (lock.is_captured = true, true).1));
+pub fn reserve_for_work_item() {
+    has_locks()
+        .then(own_work_item)
+        .flatten()
+        .inspect(|work_item| reserve(*work_item, |lock| (lock.is_captured = true, true).1));
 }
 
 fn reserve(until: ObjectId, is_due: impl Fn(&mut Lock) -> bool) {
-    let Some(job) = own_job() else { return };
+    let Some(work_item) = own_work_item() else { return };
     for lock in locks().iter_mut().filter(|it| !it.is_being_released) {
-        let reservation = Reservation { job, until, session: lock.session };
+        let reservation = Reservation { work_item, until, session: lock.session };
         if is_due(lock) && lock.reservation.replace(reservation) != Some(reservation) {
             reservation.write(lock.descriptor, lock.scope);
         }
@@ -263,12 +274,14 @@ pub enum Finding {
     },
 }
 
-/// Call it once a lock has been taken. The engine takes those of a job that it restores, and so `may_be_own`.
+/// Call it once a lock has been taken. The engine takes those of a work item that it restores, and so `may_be_own`.
 pub fn look(descriptor: RawFd, scope: Scope, may_be_own: bool, let_go: impl FnOnce()) -> Finding {
     let mut finding = Finding::Free;
     for (scope, found) in Reservation::all_on(descriptor).into_iter().filter(|(it, _)| it.overlaps(scope)) {
-        let is_own = Some(found.job) == own_job();
-        if locks().iter().any(|it| it.reservation.is_some_and(|it| it.job == found.job) && it.scope == scope)
+        let is_own = Some(found.work_item) == own_work_item();
+        if locks()
+            .iter()
+            .any(|it| it.reservation.is_some_and(|it| it.work_item == found.work_item) && it.scope == scope)
             || (is_own && may_be_own)
         {
             continue;
@@ -284,7 +297,8 @@ pub fn look(descriptor: RawFd, scope: Scope, may_be_own: bool, let_go: impl FnOn
     finding
 }
 
-/// How long this process has waited for each reservation that still stood afterwards, or `None` if its job has ended.
+/// How long this process has waited for each reservation that still stood afterwards, or `None` if its work item has
+/// ended.
 static WAITS: Mutex<BTreeMap<ObjectId, Option<Duration>>> = Mutex::new(BTreeMap::new());
 
 fn waits() -> MutexGuard<'static, BTreeMap<ObjectId, Option<Duration>>> {
@@ -292,11 +306,11 @@ fn waits() -> MutexGuard<'static, BTreeMap<ObjectId, Option<Duration>>> {
 }
 
 fn is_void(descriptor: RawFd, reservation: Reservation) -> bool {
-    let is_left = |waited| waited > LOCAL_PATIENCE && !sessions::is_served(&opened::link_to(descriptor));
+    let is_left = |waited| waited > LOCAL_TIMEOUT && !sessions::is_served(&opened::link_to(descriptor));
     waits().get(&reservation.until).is_some_and(|waited| waited.is_none_or(is_left))
 }
 
-/// It returns after a while in any case, since the job may be back by now, and hold the lock for good.
+/// It returns after a while in any case, since the work item may be back by now, and hold the lock for good.
 fn await_holder(descriptor: RawFd, scope: Scope, reservation: Reservation) {
     let (began, is_gone) = (Instant::now(), || Reservation::read(descriptor, scope) != Some(reservation));
     let _covering = held::Covering::begin();

@@ -1,7 +1,7 @@
 //! A *session* is native code's use of one descriptor, from its opening to its closing.
 //!
-//! Each call is on the tape with its outcome, and each change is saved as begun before it is made. A replay is given the
-//! outcomes and changes nothing. Where the entries end, it goes on with the file, if that is as they left it.
+//! Each call is in the input log with its outcome, and each change is saved as begun before it is made. A replay is
+//! given the outcomes and changes nothing. Where the entries end, it goes on with the file, if that is as they left it.
 
 use std::collections::VecDeque;
 use std::fs::{self, File, Metadata};
@@ -19,8 +19,8 @@ use upwell_files::entries::{Entry, Outcome, Place, Request, Stamp};
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor};
+use super::input_log::{InputLog, fill};
 use super::opened::{borrow, link_to, stamp_at};
-use super::tape::{Tape, fill};
 use super::{barrier, cutting, held, locks, reservations};
 
 /// Has the file's stamp after a session's latest change, whose outcome is saved only with the next.
@@ -32,7 +32,7 @@ const SERVED: [i64; 8] =
 pub const FAILED: i64 = -libc::EIO as i64;
 
 pub struct Session {
-    pub tape: Tape,
+    pub input_log: InputLog,
     pub path: PathBuf,
     token: u64,
     flags: i32,
@@ -47,7 +47,7 @@ pub struct Session {
     has_diverged: bool,
 }
 
-/// What a replay makes of a session that is on its tape.
+/// What a replay makes of a session that is in its input log.
 pub enum Past {
     Session(Session),
     /// It must use the file itself.
@@ -61,7 +61,7 @@ pub enum Step {
     Answer(i64),
     /// It is made as any other is.
     Pass,
-    /// It has been made, with this result, or has yet to be. Either way the tape has no room for it.
+    /// It has been made, with this result, or has yet to be. Either way the input log has no room for it.
     Unlogged(Option<i64>),
 }
 
@@ -100,10 +100,10 @@ pub fn is_in_place(first: Place, path: &Path) -> bool {
 
 impl Session {
     /// For a descriptor that has just been opened.
-    pub fn new(tape: Tape, path: PathBuf, token: u64, flags: i32, descriptor: RawFd) -> Self {
+    pub fn new(input_log: InputLog, path: PathBuf, token: u64, flags: i32, descriptor: RawFd) -> Self {
         let (past, reader) = (VecDeque::new(), process::id());
         Session {
-            tape,
+            input_log,
             path,
             token,
             flags,
@@ -117,14 +117,14 @@ impl Session {
     }
 
     /// `stamp` is the file's at the first opening.
-    pub fn recall(tape: Tape, path: PathBuf, token: u64, flags: i32, stamp: Stamp, is_in_place: bool) -> Past {
-        let mut session = Session::new(tape, path, token, flags, -1);
+    pub fn recall(input_log: InputLog, path: PathBuf, token: u64, flags: i32, stamp: Stamp, is_in_place: bool) -> Past {
+        let mut session = Session::new(input_log, path, token, flags, -1);
         session.read_past();
         if session.past.iter().any(|entry| matches!(entry, Entry::Abandoned)) {
             return Past::Abandoned;
         }
         let is_kept = |entry: &Entry| match entry {
-            Entry::Done(_, outcome) => tape.fetch(&outcome.output).is_some(),
+            Entry::Done(_, outcome) => input_log.fetch(&outcome.output).is_some(),
             entry => !matches!(entry, Entry::Unlogged),
         };
         if !session.past.iter().all(is_kept) {
@@ -145,7 +145,7 @@ impl Session {
             false => is_in_place.then(|| session.open_as_left(stamp)).flatten(),
         };
         let Some(opened) = opened else {
-            tape.record(Site(token), &Entry::Abandoned);
+            input_log.record(Site(token), &Entry::Abandoned);
             return Past::Abandoned;
         };
         session.descriptor = opened.into_raw_fd();
@@ -159,12 +159,12 @@ impl Session {
     }
 
     fn read_past(&mut self) {
-        self.past.extend(std::iter::from_fn(|| self.tape.recall(Site(self.token))));
+        self.past.extend(std::iter::from_fn(|| self.input_log.recall(Site(self.token))));
         self.reader = process::id();
     }
 
-    /// The file, with the locks that the session held, unless another has changed it since. Those died with their holder,
-    /// and the library's memory will describe the file as it was.
+    /// The file, with the locks that the session held, unless another has changed it since. Those died with their
+    /// holder, and the library's memory will describe the file as it was.
     fn open_as_left(&self, first: Stamp) -> Option<OwnedFd> {
         let flags = OFlags::from_bits_retain(self.flags as u32) - OFlags::CREATE - OFlags::EXCL;
         let file = rustix::fs::open(&self.path, flags, Mode::empty()).ok()?;
@@ -233,7 +233,9 @@ impl Session {
 
     /// From now on it is a descriptor like any other, of the file itself.
     pub fn end_logging(self) {
-        self.tape.as_branch(self.tape.branch.id, || self.tape.record(Site(self.token), &Entry::Unlogged));
+        self.input_log.as_input_stream(self.input_log.input_stream.id, || {
+            self.input_log.record(Site(self.token), &Entry::Unlogged)
+        });
         let flags = OFlags::from_bits_retain(self.flags as u32) - OFlags::CREATE - OFlags::EXCL - OFlags::TRUNC;
         if let Some(file) = self.is_over.then(|| rustix::fs::open(&self.path, flags, Mode::empty()).ok()).flatten() {
             _ = rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(self.position()));
@@ -246,8 +248,8 @@ impl Session {
         rustix::fs::tell(borrow(self.descriptor)).unwrap_or(0)
     }
 
-    /// `is_tape_large` has even a small read go to the store.
-    pub fn handle(&mut self, call: &Syscall, is_tape_large: bool) -> Step {
+    /// `is_input_log_large` has even a small read go to the store.
+    pub fn handle(&mut self, call: &Syscall, is_input_log_large: bool) -> Step {
         let (kind, request) = (calls::by_descriptor(call), calls::request_of(call));
         if self.reader != process::id() {
             self.read_past();
@@ -255,7 +257,8 @@ impl Session {
         if self.is_author() && kind == ByDescriptor::Close {
             self.is_over |= !self.past.is_empty();
             self.has_changed = !self.is_over;
-            _ = (self.has_changed && self.tape.is_durable()).then(|| rustix::fs::fdatasync(borrow(self.descriptor)));
+            _ = (self.has_changed && self.input_log.is_durable())
+                .then(|| rustix::fs::fdatasync(borrow(self.descriptor)));
         }
         match kind {
             ByDescriptor::Harmless => return Step::Pass,
@@ -267,7 +270,7 @@ impl Session {
         }
         match self.replay(call, kind, request) {
             Some(step) => step,
-            None => self.perform(call, kind, request, is_tape_large),
+            None => self.perform(call, kind, request, is_input_log_large),
         }
     }
 
@@ -287,7 +290,7 @@ impl Session {
         match self.past.front()? {
             Entry::Done(logged, outcome) if matches(logged) => {
                 let result = if *logged == request { outcome.result } else { whole() };
-                let output = self.tape.fetch(&outcome.output)?;
+                let output = self.input_log.fetch(&outcome.output)?;
                 // SAFETY: the same request has had these bytes written there.
                 output_of(call, kind).inspect(|address| unsafe { fill(*address, &output) });
                 _ = rustix::fs::seek(borrow(self.descriptor), rustix::fs::SeekFrom::Start(outcome.position));
@@ -318,13 +321,13 @@ impl Session {
         is_append && before.is_some_and(|(size_bytes, _)| has_from(self.descriptor, size_bytes, call))
     }
 
-    fn perform(&mut self, call: &Syscall, kind: ByDescriptor, request: Request, is_tape_large: bool) -> Step {
+    fn perform(&mut self, call: &Syscall, kind: ByDescriptor, request: Request, is_input_log_large: bool) -> Step {
         let (file, site) = (borrow(self.descriptor), Site(self.token));
         match kind {
             ByDescriptor::Write | ByDescriptor::Change => {
                 let (stamp, restores) = (stamp_at(self.descriptor), held::restores());
-                self.tape.record(site, &Entry::Begun(request, stamp));
-                if !self.tape.save() {
+                self.input_log.record(site, &Entry::Begun(request, stamp));
+                if !self.input_log.save() {
                     return Step::Answer(FAILED);
                 }
                 let is_made = || held::restores() != restores && self.has_appended(call, stamp);
@@ -335,15 +338,15 @@ impl Session {
                     _ = fsetxattr(file, LAST_CHANGE, &self.mark_of(stamp), XattrFlags::empty());
                 }
                 // The log must not say that a change was made while a power cut could still undo it.
-                _ = self.tape.is_durable().then(|| rustix::fs::fdatasync(file));
+                _ = self.input_log.is_durable().then(|| rustix::fs::fdatasync(file));
                 self.has_changed = true;
                 self.log(request, Outcome { result, ..Outcome::default() });
                 Step::Answer(result)
             }
             ByDescriptor::Close => {
-                self.tape.record(site, &Entry::Done(request, Outcome::default()));
+                self.input_log.record(site, &Entry::Done(request, Outcome::default()));
                 let must_save = self.has_changed || reservations::is_releasing(self.descriptor);
-                if must_save && self.tape.save() && self.has_changed && !self.only_appends() && !self.is_author() {
+                if must_save && self.input_log.save() && self.has_changed && !self.only_appends() && !self.is_author() {
                     _ = fremovexattr(file, LAST_CHANGE);
                 }
                 Step::Pass
@@ -354,7 +357,7 @@ impl Session {
                 self.log(request, Outcome::default());
                 // Others may come in as soon as it has been given up.
                 let must_save = self.has_changed || reservations::is_releasing(self.descriptor);
-                Step::Answer(if must_save && !self.tape.save() { FAILED } else { calls::perform(call) })
+                Step::Answer(if must_save && !self.input_log.save() { FAILED } else { calls::perform(call) })
             }
             ByDescriptor::Lock { waits: true } => {
                 self.log(request, Outcome::default());
@@ -371,7 +374,7 @@ impl Session {
                     _ => 0,
                 };
                 let bytes = output_of(call, kind).map(|address| calls::copy_from(address, length)).unwrap_or_default();
-                let Some(output) = self.tape.output_of(bytes, is_tape_large) else {
+                let Some(output) = self.input_log.output_of(bytes, is_input_log_large) else {
                     return Step::Unlogged(Some(result));
                 };
                 self.log(request, Outcome { result, position: 0, output });
@@ -381,7 +384,8 @@ impl Session {
     }
 
     fn log(&self, request: Request, outcome: Outcome) {
-        self.tape.record(Site(self.token), &Entry::Done(request, Outcome { position: self.position(), ..outcome }));
+        self.input_log
+            .record(Site(self.token), &Entry::Done(request, Outcome { position: self.position(), ..outcome }));
     }
 }
 

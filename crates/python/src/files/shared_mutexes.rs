@@ -1,7 +1,7 @@
 //! Follows the robust mutexes in a table of locks, such as LMDB's, for the sake of their [`reservations`].
 //!
-//! No system call shows that one is taken or given up, so the C library's functions are rebound. Any other kind of mutex
-//! costs a test and a jump.
+//! No system call shows that one is taken or given up, so the C library's functions are rebound. Any other kind of
+//! mutex costs a test and a jump.
 
 use std::arch::naked_asm;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,5 @@
-//! A job that watches a folder by `inotify` would see a write of its own there being made again. So each has a cut ahead of it, which names the file.
+//! A work item that watches a folder by `inotify` would see a write of its own there being made again. So each has a
+//! cut ahead of it, which names the file.
 
 use std::collections::BTreeMap;
 use std::path::Path;

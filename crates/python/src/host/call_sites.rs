@@ -12,7 +12,10 @@ type Pin = (&'static str, &'static str, i64);
 
 /// By the name that each module has now. Nothing is ever added.
 const PINS: &[(&str, &[Pin])] = &[
-    ("upwell._remote.method", &[("remote", "admit", 110), ("remote", "", 58), ("remote_many", "", 62), ("admit", "", 95)]),
+    (
+        "upwell._remote.method",
+        &[("remote", "admit", 110), ("remote", "", 58), ("remote_many", "", 62), ("admit", "", 95)],
+    ),
     ("upwell.remote_function", &[("remote", "", 51), ("remote_many", "", 55)]),
     ("upwell.actor", &[("remote", "", 74), ("_create", "", 127), ("_end_if_named", "", 277)]),
     ("upwell._core.submission", &[("_remote", "", 125), ("submit_many", "", 136), ("<listcomp>", "", 136)]),

@@ -84,7 +84,7 @@ impl ClockReader {
         }
     }
 
-    /// For a stand-in that has found the site itself.
+    /// For a shim that has found the site itself.
     fn at<'py>(&self, py: Python<'py>, site: u64) -> PyResult<Bound<'py, PyAny>> {
         self.in_units(py, recorder().map_or_else(|| self.clock.real_ns(), |it| it.read_clock(Site(site), self.clock)))
     }

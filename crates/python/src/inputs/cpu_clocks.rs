@@ -1,6 +1,7 @@
 //! Has the clocks of processor time go on in a restored process from where they stood in its image.
 //!
-//! The kernel starts them again from zero, so a loop that waits for one would spin for as long as the process had lived.
+//! The kernel starts them again from zero, so a loop that waits for one would spin for as long as the process had
+//! lived.
 
 use pyo3::prelude::*;
 use upwell_client::Clock;

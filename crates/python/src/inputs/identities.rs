@@ -1,4 +1,5 @@
-//! Hashes plain objects, functions and classes by a number that a replay repeats, so that it walks a set of them in the same order.
+//! Hashes plain objects, functions and classes by a number that a replay repeats, so that it walks a set of them in the
+//! same order.
 //!
 //! Python hashes them by their address. The numbers are kept beside the objects, until their memory is freed.
 
@@ -29,12 +30,13 @@ struct Originals {
     hash_by_address: ffi::hashfunc,
     free_block: Free,
     set_class: ffi::setter,
-    /// The addresses of the functions and classes that there were. They are never freed, so no newer one has such an address.
+    /// The addresses of the functions and classes that there were. They are never freed, so no newer one has such an
+    /// address.
     older: Set<usize>,
 }
 
-/// For the classes and functions that are made from now on, and for those classes' instances. `older` has all the others,
-/// which may be in sets already.
+/// For the classes and functions that are made from now on, and for those classes' instances. `older` has all the
+/// others, which may be in sets already.
 #[pyfunction]
 pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()> {
     let own = |class: Bound<PyAny>, name| Ok::<_, PyErr>(class.getattr("__dict__")?.get_item(name)?.as_ptr());
@@ -43,8 +45,8 @@ pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()
     let of_objects = own(object.clone(), "__hash__")?.cast::<ffi::PyWrapperDescrObject>();
     let of_methods = own(method.clone(), "__hash__")?.cast::<ffi::PyWrapperDescrObject>();
     let class_field = own(object, "__class__")?.cast::<ffi::PyGetSetDescrObject>();
-    // SAFETY: those are two slots' wrappers and a field's descriptor, and the interpreter's lock is held. The allocator and
-    // the field's setter are only wrapped, and whatever exists now keeps its hash.
+    // SAFETY: those are two slots' wrappers and a field's descriptor, and the interpreter's lock is held. The allocator
+    // and the field's setter are only wrapped, and whatever exists now keeps its hash.
     unsafe {
         let mut allocator = std::mem::zeroed();
         ffi::PyMem_GetAllocator(domain, &mut allocator);

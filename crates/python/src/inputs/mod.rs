@@ -4,21 +4,21 @@ mod clock;
 mod cpu_clocks;
 mod identities;
 mod reprs;
-mod stand_in;
+mod shim;
 
 use std::sync::{Arc, OnceLock};
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use upwell_client::{self as client, Clock, OwnTape, Site};
+use upwell_client::{self as client, Clock, OwnInputLog, Site};
 use upwell_interpose::Reading;
 use upwell_protocol::TaskId;
-use upwell_protocol::session::{Branch, PutKind};
+use upwell_protocol::session::{InputStream, PutKind};
 
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::identities::{hash_none_by_constant, number_plain_objects};
-pub use self::stand_in::{GeneratorGuard, StandIn, reclaim_generators};
+pub use self::shim::{GeneratorGuard, Shim, reclaim_generators};
 use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;
 
@@ -40,14 +40,14 @@ pub fn session() -> Option<&'static client::Session> {
 /// None in a driver.
 pub fn recorder() -> Option<client::Recorder<'static>> {
     let session = session();
-    (session.is_some() || OwnTape::is_mounted()).then_some(client::Recorder(session))
+    (session.is_some() || OwnInputLog::is_mounted()).then_some(client::Recorder(session))
 }
 
-#[pyclass(frozen, module = "upwell._native", name = "Branch")]
-pub struct StepBranch(TaskId, Branch);
+#[pyclass(frozen, module = "upwell._native", name = "InputStream")]
+pub struct StepInputStream(TaskId, InputStream);
 
 #[pymethods]
-impl StepBranch {
+impl StepInputStream {
     #[getter]
     fn id(&self) -> u64 {
         self.1.id
@@ -59,19 +59,19 @@ impl StepBranch {
     }
 
     fn sibling(&self, id: u64) -> Self {
-        StepBranch(self.0, Branch { id, shares_work: false })
+        StepInputStream(self.0, InputStream { id, shares_work: false })
     }
 }
 
 #[pyclass(frozen, module = "upwell._native")]
-pub struct Tape(OwnTape);
+pub struct InputLog(OwnInputLog);
 
 #[pymethods]
-impl Tape {
+impl InputLog {
     #[new]
     #[pyo3(signature = (past=&[][..]))]
     fn new(past: &[u8]) -> Self {
-        Tape(OwnTape::new(past))
+        InputLog(OwnInputLog::new(past))
     }
 
     fn take(&self) -> Vec<u8> {
@@ -177,7 +177,7 @@ impl Recorder {
     #[pyo3(signature = (*, waits=true, has_marker=false, follows_up=false))]
     fn save(py: Python, waits: bool, has_marker: bool, follows_up: bool) -> PyResult<()> {
         (waits && !follows_up).then(crate::files::cover_reads);
-        (!follows_up).then(crate::noise::output_gate::prepare_logged_change);
+        (!follows_up).then(crate::nondeterminism::output_gate::prepare_logged_change);
         recorder()
             .map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker, follows_up))
             .or_raise()
@@ -185,7 +185,7 @@ impl Recorder {
 
     #[staticmethod]
     fn send(py: Python) -> PyResult<()> {
-        recorder().map_or(Ok(()), |it| it.save_tape(&Interpreter::new(py), false, false)).or_raise()
+        recorder().map_or(Ok(()), |it| it.save_input_log(&Interpreter::new(py), false, false)).or_raise()
     }
 
     #[staticmethod]
@@ -222,23 +222,30 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn branch() -> Option<StepBranch> {
-        recorder()?.reader().filter(|_| !OwnTape::is_mounted()).map(|(step, branch)| StepBranch(step, branch))
+    fn input_stream() -> Option<StepInputStream> {
+        recorder()?
+            .reader()
+            .filter(|_| !OwnInputLog::is_mounted())
+            .map(|(step, input_stream)| StepInputStream(step, input_stream))
     }
 
     #[staticmethod]
-    fn start_branch(site: u64, shares_work: bool) -> Option<StepBranch> {
-        recorder()?.start_branch(Site(site), shares_work).map(|(step, branch)| StepBranch(step, branch))
+    fn start_input_stream(site: u64, shares_work: bool) -> Option<StepInputStream> {
+        recorder()?
+            .start_input_stream(Site(site), shares_work)
+            .map(|(step, input_stream)| StepInputStream(step, input_stream))
     }
 
     #[staticmethod]
-    fn enter(branch: Option<&StepBranch>) -> Option<StepBranch> {
-        recorder()?.enter(branch.map(|it| (it.0, it.1))).map(|(step, branch)| StepBranch(step, branch))
+    fn enter(input_stream: Option<&StepInputStream>) -> Option<StepInputStream> {
+        recorder()?
+            .enter(input_stream.map(|it| (it.0, it.1)))
+            .map(|(step, input_stream)| StepInputStream(step, input_stream))
     }
 
     #[staticmethod]
-    fn mount(tape: Option<&Tape>) -> Option<Tape> {
-        OwnTape::mount(tape.map(|tape| tape.0.clone())).map(Tape)
+    fn mount(input_log: Option<&InputLog>) -> Option<InputLog> {
+        OwnInputLog::mount(input_log.map(|input_log| input_log.0.clone())).map(InputLog)
     }
 
     #[staticmethod]

@@ -79,8 +79,9 @@ unsafe fn repr(object: *mut ffi::PyObject, original: &OnceLock<ffi::reprfunc>) -
 }
 
 fn address_to_show(py: Python, own: usize, block: usize, class: &CStr) -> usize {
-    let tape = recorder().filter(|it| it.is_recording()).and_then(|it| Some((it, site_of_object(py, class)?)));
-    let past = tape.and_then(|(recorder, site)| recorder.recall(site)?[..].try_into().ok().map(usize::from_le_bytes));
+    let input_log = recorder().filter(|it| it.is_recording()).and_then(|it| Some((it, site_of_object(py, class)?)));
+    let past =
+        input_log.and_then(|(recorder, site)| recorder.recall(site)?[..].try_into().ok().map(usize::from_le_bytes));
     let address = {
         let mut shown = SHOWN.lock();
         if let Some(known) = shown.by_block.get(&block) {
@@ -94,7 +95,7 @@ fn address_to_show(py: Python, own: usize, block: usize, class: &CStr) -> usize 
             address
         }
     };
-    if let (Some((recorder, site)), None) = (tape, past) {
+    if let (Some((recorder, site)), None) = (input_log, past) {
         recorder.record(site, &address.to_le_bytes());
     }
     address

@@ -13,7 +13,7 @@ use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, ioctl_fionread};
 use rustix::pipe::{SpliceFlags, splice};
-use upwell_client::{Host, Outgoing, Performer, Plain, Worker};
+use upwell_client::{Host, Outgoing, Plain, TaskContext, Worker};
 use upwell_protocol::{
     CallerId, ObjectId, TaskId,
     session::{Notice, Spool},
@@ -27,12 +27,12 @@ const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 /// How often the spooler looks for an end that has been trapped.
 const TRAP_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 /// A thread that faults may have the lock itself.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// What Python exits with if it cannot flush its streams.
 const FLUSH_FAILED: u8 = 120;
 const FAULTS: [libc::c_int; 5] = [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGABRT];
 /// A process whose memory is damaged may hang in its handler, and is then ended by an alarm.
-const FAULT_PATIENCE_S: u32 = 5;
+const FAULT_TIMEOUT_S: u32 = 5;
 /// Of each stream of a script that has crashed. It is as much as any event has.
 const LAST_OUTPUT_BYTES: u64 = 256 << 10;
 
@@ -150,7 +150,7 @@ impl Spooler {
             Spool { pipe, file, offset: offsets[index] }
         });
         let state = checkpoint.as_ref().map(|it| it.outgoing(&it.buffers));
-        _ = Worker(&client).make_will(step, &result.outgoing(&[]), state.as_ref(), spools);
+        _ = Worker(&client).make_exit_record(step, &result.outgoing(&[]), state.as_ref(), spools);
         let follower = (text::parse_id(&follower.0)?, follower.1);
         let earlier = ENDING.lock().replace(Ending { client, step, follower, spooler, offsets, result, checkpoint });
         if earlier.is_none() {
@@ -173,7 +173,7 @@ impl Spooler {
 
     #[staticmethod]
     fn guard(descriptors: Vec<RawFd>) {
-        crate::noise::guard::keep(descriptors);
+        crate::nondeterminism::guard::keep(descriptors);
     }
 
     #[staticmethod]
@@ -236,7 +236,7 @@ extern "C" fn handle_fault(signal: libc::c_int) {
         libc::signal(signal, libc::SIG_DFL);
         if let Some(ending) = Ending::take() {
             libc::signal(libc::SIGALRM, libc::SIG_DFL);
-            libc::alarm(FAULT_PATIENCE_S);
+            libc::alarm(FAULT_TIMEOUT_S);
             // This thread may be on the small stack that is kept for signals.
             _ = thread::Builder::new()
                 .spawn(move || mem::ManuallyDrop::new(ending).send_last_output())
@@ -320,7 +320,7 @@ impl Ending {
     /// Only the first thread to ask gets it.
     fn take() -> Option<Self> {
         let is_first = traps::is_script() && !IS_ENDING.swap(true, SeqCst);
-        is_first.then(|| ENDING.try_lock_for(LOCK_PATIENCE)?.take()).flatten()
+        is_first.then(|| ENDING.try_lock_for(LOCK_TIMEOUT)?.take()).flatten()
     }
 
     /// As events, in the form that `_commands/script_output.py` gives them.
@@ -337,7 +337,7 @@ impl Ending {
 
     fn report(&self, host: &impl Host, status: u8) -> ! {
         let worker = Worker(&self.client);
-        Performer(&self.client).act_for(Some(self.step));
+        TaskContext(&self.client).act_for(Some(self.step));
         _ = upwell_client::Gate(&self.client).abandon();
         let finish = || {
             let [out, err] = self.spooler.get().join()?;

@@ -15,9 +15,9 @@ const OWN_SIGNALS: [c_int; 5] = [libc::SIGALRM, libc::SIGVTALRM, libc::SIGPROF, 
 const REQUESTS_TO_END: [c_int; 6] =
     [libc::SIGTERM, libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2];
 /// A thread that a signal has interrupted goes on after this, since the step's end may be waiting for its locks.
-const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// One that has called `_exit` cannot go on, so the process then ends as if it had crashed.
-const EXIT_PATIENCE: Duration = Duration::from_secs(60);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Beyond the first real-time signal. `_commands/script.py` has it too.
 const STOP_NOW_SIGNAL: c_int = 7;
 /// The same for the one that raises `KeyboardInterrupt`, which `_worker/run/exits.py` has.
@@ -32,7 +32,7 @@ static IS_FINISHED: AtomicBool = AtomicBool::new(false);
 static CHANGED_SIGNALS: AtomicU32 = AtomicU32::new(0);
 /// The interpreter has one handler for all signals.
 static PYTHONS_HANDLER: AtomicUsize = AtomicUsize::new(0);
-/// One of the script's handlers has been given a request to end that was not the job's own.
+/// One of the script's handlers has been given a request to end that was not the work item's own.
 static HAS_HEARD_STRANGER: AtomicBool = AtomicBool::new(false);
 /// By signal, the last of its descendants that was seen to send it. That may be gone by the time that it is handled.
 static OWN_SENDERS: [AtomicI32; 32] = [const { AtomicI32::new(-1) }; 32];
@@ -157,7 +157,7 @@ fn trap_exit() -> Option<()> {
 
 pub extern "C" fn handle_exit(status: c_int) -> ! {
     if is_script() {
-        ask_to_end(status, EXIT_PATIENCE);
+        ask_to_end(status, EXIT_TIMEOUT);
     }
     exit_now(status)
 }
@@ -191,7 +191,7 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, context: 
             return;
         }
         if is_own && is_script() {
-            return ask_to_end(SIGNALLED + signal, SIGNAL_PATIENCE);
+            return ask_to_end(SIGNALLED + signal, SIGNAL_TIMEOUT);
         }
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
@@ -222,7 +222,7 @@ fn is_own_doing(signal: c_int, info: &libc::siginfo_t, context: Option<&libc::uc
         1.. => is_own_kind(signal),
         _ if sender().cast_unsigned() == process::id() => is_own_kind(signal) || !has_heard_stranger(),
         _ if OWN_SENDERS.get(signal as usize).is_some_and(|it| it.load(SeqCst) == sender()) => true,
-        _ => is_of_this_job(sender()) || has_just_reaped(sender(), context),
+        _ => is_of_this_work_item(sender()) || has_just_reaped(sender(), context),
     }
 }
 
@@ -237,7 +237,7 @@ fn has_just_reaped(pid: libc::pid_t, context: Option<&libc::ucontext_t>) -> bool
 }
 
 /// By the mark that `_core/marks.py` gives its processes.
-fn is_of_this_job(pid: libc::pid_t) -> bool {
+fn is_of_this_work_item(pid: libc::pid_t) -> bool {
     let mark_of = |pid| {
         let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
         // SAFETY: it writes only to the local variable that it is given.
@@ -249,9 +249,9 @@ fn is_of_this_job(pid: libc::pid_t) -> bool {
 }
 
 /// Returns only if the step has not been finished in time.
-fn ask_to_end(status: c_int, patience: Duration) {
+fn ask_to_end(status: c_int, max_wait: Duration) {
     _ = STATUS.compare_exchange(NO_STATUS, status & 0xff, SeqCst, SeqCst);
-    thread::sleep(patience);
+    thread::sleep(max_wait);
     if IS_FINISHED.load(SeqCst) {
         await_end();
     }

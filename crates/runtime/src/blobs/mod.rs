@@ -1,12 +1,12 @@
 //! The object store: which blobs this node has. Only the event loop knows them by ID.
 
 mod arena;
+mod blob_folder;
 mod files;
 mod pages;
 mod partial;
 mod persister;
 mod scrub;
-mod shelf;
 mod space;
 mod store;
 
@@ -15,12 +15,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{env, io, sync::Arc};
 
 pub use arena::Buffer;
+use blob_folder::BlobFolder;
+pub use blob_folder::{BlobFile, WriteMode};
 use files::{OnDisk, SpillFiles};
 pub use partial::{Partial, Partials};
 use persister::Persister;
 use scrub::Rounds;
-use shelf::Shelf;
-pub use shelf::{BlobFile, Manner};
 use space::Space;
 pub use space::reserve_bytes;
 pub use store::{Content, Store};
@@ -53,7 +53,7 @@ pub struct Blobs {
 }
 
 struct Persistence {
-    shelf: Arc<Shelf>,
+    blob_folder: Arc<BlobFolder>,
     small: Persister,
     large: Persister,
     rounds: Rounds,
@@ -84,10 +84,11 @@ impl Blobs {
         let mut blobs =
             Blobs { janitor, mover, persistence: None, table: Map::default(), store, trim_at: None, mailbox };
         if let Some((folder, space)) = folder.map(Folder::blobs).zip(space) {
-            let shelf = Shelf::new(folder, space, blobs.janitor());
-            for (blob, file) in shelf.find().at(&shelf.folder)? {
+            let blob_folder = BlobFolder::new(folder, space, blobs.janitor());
+            for (blob, file) in blob_folder.find().at(&blob_folder.folder)? {
                 let (size_bytes, disk) = (file.size_bytes, Arc::new(OnDisk::Persisted(file)));
-                // A power cut can leave a damaged file beside the good one. To fail here would drop all that are still to come.
+                // A power cut can leave a damaged file beside the good one. To fail here would drop all that are still
+                // to come.
                 if blobs.table.contains_key(&blob) && !disk.is_intact().unwrap_or(false) {
                     continue;
                 }
@@ -95,10 +96,16 @@ impl Blobs {
                 blobs.table.insert(blob, Stored { content, file: FileState::Written(disk) });
             }
             let start =
-                |priority| Persister::start(priority, shelf.clone(), blobs.store.clone(), blobs.mailbox.clone());
+                |priority| Persister::start(priority, blob_folder.clone(), blobs.store.clone(), blobs.mailbox.clone());
             let (small, large) = (start(Priority::Urgent)?, start(Priority::Normal)?);
-            blobs.persistence =
-                Some(Persistence { shelf, small, large, rounds: Rounds::default(), measured_at: None, reported: None });
+            blobs.persistence = Some(Persistence {
+                blob_folder,
+                small,
+                large,
+                rounds: Rounds::default(),
+                measured_at: None,
+                reported: None,
+            });
         }
         Ok(blobs)
     }
@@ -168,7 +175,7 @@ impl Blobs {
         self.table.extract_if(|_, stored| Arc::ptr_eq(&stored.content, content)).map(|(blob, _)| blob).collect()
     }
 
-    pub fn persist(&mut self, blob: BlobId, manner: Manner, inbox: &mut Inbox) {
+    pub fn persist(&mut self, blob: BlobId, write_mode: WriteMode, inbox: &mut Inbox) {
         let Some(stored) = self.table.get_mut(&blob) else { return inbox.push(News::Missing(blob)) };
         let persistence = match (&stored.file, &self.persistence) {
             (FileState::Writing, _) => return,
@@ -177,8 +184,8 @@ impl Blobs {
         };
         stored.file = FileState::Writing;
         match stored.content.priority() {
-            Priority::Urgent => persistence.small.add(blob, manner, &stored.content),
-            Priority::Normal => persistence.large.add(blob, manner, &stored.content),
+            Priority::Urgent => persistence.small.add(blob, write_mode, &stored.content),
+            Priority::Normal => persistence.large.add(blob, write_mode, &stored.content),
         }
     }
 
@@ -201,7 +208,7 @@ impl Blobs {
     }
 
     /// Blocks to read every file, and removes the damaged ones, so that no copy is counted as having them. The others
-    /// are synced, since a process that was killed may have only mirrored them.
+    /// are synced, since a process that was killed may have only replicated them.
     pub fn verify_all(&mut self) -> io::Result<()> {
         for blob in self.ids() {
             match &self.table[&blob].file {
@@ -228,33 +235,42 @@ impl Blobs {
 
     /// Has unused shared memory and spare files given back in the background, if it is time.
     pub fn trim(&mut self, now: Time) {
-        let shelf = self.persistence.as_ref().map(|persistence| &persistence.shelf).filter(|shelf| shelf.has_spares());
+        let blob_folder = self
+            .persistence
+            .as_ref()
+            .map(|persistence| &persistence.blob_folder)
+            .filter(|blob_folder| blob_folder.has_spares());
         if self.trim_at.take_if(|at| *at <= now).is_some() {
             let store = self.store.clone();
             self.janitor.chores.add(move || store.arena.trim(|| !store.is_closed()));
-            shelf.cloned().into_iter().for_each(|shelf| self.janitor.chores.add(move || shelf.trim()));
+            blob_folder
+                .cloned()
+                .into_iter()
+                .for_each(|blob_folder| self.janitor.chores.add(move || blob_folder.trim()));
         }
-        if self.trim_at.is_none() && (shelf.is_some() || self.store.arena.has_spare_pages()) {
+        if self.trim_at.is_none() && (blob_folder.is_some() || self.store.arena.has_spare_pages()) {
             self.trim_at = Some(now + TRIM_GAP);
         }
     }
 
     /// Tells the node how much room the disk has, if it is time to look and that has changed.
     pub fn measure(&mut self, now: Time, inbox: &mut Inbox) {
-        let Some(Persistence { shelf, measured_at, reported, .. }) = &mut self.persistence else { return };
+        let Some(Persistence { blob_folder, measured_at, reported, .. }) = &mut self.persistence else { return };
         if measured_at.is_some_and(|at| now - at < MIN_MEASURING_GAP) {
             return;
         }
         *measured_at = Some(now);
-        if let Some(space) = shelf.space.measure().filter(|space| reported.is_none_or(|it| space.differs_from(&it))) {
+        if let Some(space) =
+            blob_folder.space.measure().filter(|space| reported.is_none_or(|it| space.differs_from(&it)))
+        {
             *reported = Some(space);
             let sizes = self.table.values().map(|stored| stored.content.size_bytes);
             let blob_bytes = if space.is_full() { sizes.sum() } else { 0 };
             inbox.push(Input::DiskSpace(DiskSpace { blob_bytes, rewrite_bytes: swapped_bytes(), ..space }));
         }
-        if shelf.space.is_tight() && shelf.has_spares() {
-            let shelf = shelf.clone();
-            self.janitor.chores.add(move || shelf.trim());
+        if blob_folder.space.is_tight() && blob_folder.has_spares() {
+            let blob_folder = blob_folder.clone();
+            self.janitor.chores.add(move || blob_folder.trim());
         }
     }
 
@@ -262,7 +278,7 @@ impl Blobs {
     pub fn rewrite(&mut self, blob: BlobId, inbox: &mut Inbox) {
         if let Some(Stored { file: file @ FileState::Written(_), .. }) = self.table.get_mut(&blob) {
             *file = FileState::None;
-            self.persist(blob, Manner::Gentle, inbox);
+            self.persist(blob, WriteMode::Gentle, inbox);
         }
     }
 

@@ -1,4 +1,4 @@
-//! A thread that puts blobs on the shelf. Those that have queued up meanwhile go together.
+//! A thread that puts blobs in their folder. Those that have queued up meanwhile go together.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -8,7 +8,7 @@ use std::{io, mem};
 
 use upwell_protocol::BlobId;
 
-use super::shelf::{Manner, Shelf};
+use super::blob_folder::{BlobFolder, WriteMode};
 use super::space::Space;
 use super::{Content, Store};
 use crate::disk::{At, pulse::Pulse};
@@ -25,7 +25,7 @@ const ROOM_RETRY_GAP: Duration = Duration::from_millis(50);
 
 struct Order {
     blob: BlobId,
-    manner: Manner,
+    write_mode: WriteMode,
     content: Weak<Content>,
     size_bytes: u64,
     space: Arc<Space>,
@@ -46,8 +46,13 @@ pub struct Persister {
 }
 
 impl Persister {
-    pub fn start(priority: Priority, shelf: Arc<Shelf>, store: Arc<Store>, mailbox: Mailbox) -> io::Result<Self> {
-        let ((orders, queue), space) = (mpsc::channel(), shelf.space.clone());
+    pub fn start(
+        priority: Priority,
+        blob_folder: Arc<BlobFolder>,
+        store: Arc<Store>,
+        mailbox: Mailbox,
+    ) -> io::Result<Self> {
+        let ((orders, queue), space) = (mpsc::channel(), blob_folder.space.clone());
         let pulse = Pulse::default();
         let own = pulse.clone();
         let thread = threads::spawn("persist", priority, move || {
@@ -66,8 +71,8 @@ impl Persister {
                 }
                 let mut orders = retries.into_iter().chain(first.ok()).chain(queue.try_iter()).peekable();
                 while orders.peek().is_some() {
-                    if let Err(error) =
-                        persist_group(&mut orders, &mut waiting, &shelf, &store, &own, &mailbox).at(&shelf.folder)
+                    if let Err(error) = persist_group(&mut orders, &mut waiting, &blob_folder, &store, &own, &mailbox)
+                        .at(&blob_folder.folder)
                     {
                         mailbox.post(Event::Failed(error));
                     }
@@ -78,10 +83,10 @@ impl Persister {
     }
 
     /// Answered by [`News::Persisted`] once there is room, unless the content is dropped first.
-    pub fn add(&self, blob: BlobId, manner: Manner, content: &Arc<Content>) {
+    pub fn add(&self, blob: BlobId, write_mode: WriteMode, content: &Arc<Content>) {
         let (size_bytes, space) = (content.size_bytes, self.space.clone());
         space.queued_bytes.fetch_add(size_bytes, Relaxed);
-        let _ = self.orders.send(Order { blob, manner, content: Arc::downgrade(content), size_bytes, space });
+        let _ = self.orders.send(Order { blob, write_mode, content: Arc::downgrade(content), size_bytes, space });
     }
 }
 
@@ -89,7 +94,7 @@ impl Persister {
 fn persist_group(
     orders: &mut impl Iterator<Item = Order>,
     waiting: &mut Vec<Order>,
-    shelf: &Arc<Shelf>,
+    blob_folder: &Arc<BlobFolder>,
     store: &Store,
     pulse: &Pulse,
     mailbox: &Mailbox,
@@ -97,18 +102,18 @@ fn persist_group(
     let (mut blobs, mut drafts, mut size_bytes) = (Vec::new(), Vec::new(), 0);
     for order in orders.take(GROUP_BLOBS) {
         let Some(content) = order.content.upgrade().filter(|_| !store.is_closed()) else { continue };
-        if !shelf.space.may_claim(order.size_bytes) {
+        if !blob_folder.space.may_claim(order.size_bytes) {
             waiting.push(order);
             continue;
         }
         let Some(buffer) = store.load_for_copy(&content) else { continue };
-        let manner = if content.priority() == Priority::Urgent { order.manner } else { Manner::Gentle };
-        let Some(draft) = pulse.during(|| shelf.draft(order.blob, buffer.bytes(), manner))? else {
+        let write_mode = if content.priority() == Priority::Urgent { order.write_mode } else { WriteMode::Gentle };
+        let Some(draft) = pulse.during(|| blob_folder.draft(order.blob, buffer.bytes(), write_mode))? else {
             waiting.push(order);
             continue;
         };
-        if manner == Manner::Mirrored {
-            mailbox.tell(News::Mirrored(order.blob, content.clone()));
+        if write_mode == WriteMode::Replicated {
+            mailbox.tell(News::Replicated(order.blob, content.clone()));
         }
         drafts.push(draft);
         size_bytes += content.size_bytes;
@@ -118,7 +123,7 @@ fn persist_group(
         }
     }
     if !drafts.is_empty() {
-        for ((blob, content), file) in blobs.into_iter().zip(pulse.during(|| shelf.commit(drafts))?) {
+        for ((blob, content), file) in blobs.into_iter().zip(pulse.during(|| blob_folder.commit(drafts))?) {
             mailbox.tell(News::Persisted(blob, content, file));
         }
     }

@@ -219,7 +219,7 @@ impl Store {
         size_bytes <= SMALL_LIMIT_BYTES || fresh_bytes().is_none_or(memory::can_spare)
     }
 
-    /// The node's life is over, but its drivers may still be reading their loans. So no room is used again.
+    /// The node's life is over, but its drivers may still be reading their pins. So no room is used again.
     pub fn close(&self) {
         self.closed.store(true, Relaxed);
     }

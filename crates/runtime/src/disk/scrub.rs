@@ -79,7 +79,7 @@ mod tests {
         let config = ShardConfig { epoch: Epoch(1), primary: Some(me), ..ShardConfig::default() };
         let view = View {
             version: 1,
-            charter: Charter { durability: Durability::Disk, copies: 1, retention_s: 0, boot: None },
+            cluster_config: ClusterConfig { durability: Durability::Disk, copies: 1, retention_s: 0, boot: None },
             registry: ShardId(0),
             members: Default::default(),
             shards: [(ShardId(0), Arc::new(config))].into_iter().collect(),

@@ -52,9 +52,9 @@ fn write(event: LogEvent) {
         LogEvent::Leader { leader: None, view } => warn!(view, "no leader is known"),
         LogEvent::Voters { voters, view } => info!(voters = list(&voters), view, "the voters have changed"),
 
-        LogEvent::Reported { suspect, silent_for, patience } => {
-            let (silent_ms, patience_ms) = (ms(silent_for), ms(patience));
-            warn!(suspect = %suspect.node, silent_ms, patience_ms, "a neighbour is reported to the leader");
+        LogEvent::Reported { suspect, silent_for, max_wait } => {
+            let (silent_ms, max_wait_ms) = (ms(silent_for), ms(max_wait));
+            warn!(suspect = %suspect.node, silent_ms, max_wait_ms, "a neighbour is reported to the leader");
         }
         LogEvent::SlowLink { to, round_trip } => warn!(%to, round_trip_ms = ms(round_trip), "heartbeats are slow"),
         LogEvent::Suspected { suspect, why } => {
@@ -75,21 +75,21 @@ fn write(event: LogEvent) {
         LogEvent::Answered { suspect, after, too_late: true } => {
             warn!(suspect = %suspect.node, after_ms = ms(after), "a suspect has answered too late, and was alive");
         }
-        LogEvent::TimedOut { suspect, after, patience, voters_took } => {
-            let (after_ms, patience_ms, voters_ms) = (ms(after), ms(patience), voters_took.map(ms));
-            warn!(suspect = %suspect.node, after_ms, patience_ms, voters_ms, "a suspect has not answered in time");
+        LogEvent::TimedOut { suspect, after, max_wait, voters_took } => {
+            let (after_ms, max_wait_ms, voters_ms) = (ms(after), ms(max_wait), voters_took.map(ms));
+            warn!(suspect = %suspect.node, after_ms, max_wait_ms, voters_ms, "a suspect has not answered in time");
         }
         LogEvent::Refused { suspect, after } => {
             warn!(suspect = %suspect.node, after_ms = ms(after), "a suspect refuses connections");
         }
 
-        LogEvent::CopyStalled { shard, copy, owes, patience } => {
+        LogEvent::CopyStalled { shard, copy, owes, max_wait } => {
             let owes = match owes {
                 Owed::Greeting => "greeting",
                 Owed::Log => "log",
                 Owed::Blobs => "large values",
             };
-            warn!(shard = %shard.home(), %copy, owes, patience_ms = ms(patience), "a copy has stalled, and is to be evicted");
+            warn!(shard = %shard.home(), %copy, owes, max_wait_ms = ms(max_wait), "a copy has stalled, and is to be evicted");
         }
         LogEvent::CopySilent { shard, copy } => {
             info!(shard = %shard.home(), %copy, "a backup does not answer, so saves are to go on without it");
@@ -143,14 +143,16 @@ fn write_incident(subject: Subject, what: What) {
     let (id, name) = match subject {
         Subject::Node(node, _) => (node.to_string(), None),
         Subject::Shard(shard) => (shard.home().to_string(), None),
-        Subject::Job(task, label) => (task.result(0).to_string(), Some(label)),
+        Subject::WorkItem(task, label) => (task.result(0).to_string(), Some(label)),
         Subject::Blob(object) => (object.to_string(), None),
     };
     match what {
         What::Joined => info!(node = %id, "a node has joined"),
         What::Died => warn!(node = %id, "a node has died"),
         What::Left => info!(node = %id, "a node has left"),
-        What::TakenOver { jobs, took_us } => info!(shard = %id, jobs, took_ms = took_us / 1_000, "a shard is rebuilt"),
+        What::TakenOver { work_items, took_us } => {
+            info!(shard = %id, work_items, took_ms = took_us / 1_000, "a shard is rebuilt")
+        }
         What::CopiesShort => warn!(shard = %id, "a shard is short of copies"),
         What::CopiesRestored { took_us } => {
             info!(shard = %id, took_ms = took_us / 1_000, "a shard has all its copies again");

@@ -1,5 +1,5 @@
-//! Sets the budgets of the heap and the object store by what their machine has free, and tells the node when its backlogs
-//! must stop growing.
+//! Sets the budgets of the heap and the object store by what their machine has free, and tells the node when its
+//! backlogs must stop growing.
 
 use std::io;
 use std::path::Path;
@@ -14,7 +14,8 @@ use super::pager;
 use crate::blobs::Blobs;
 
 const MEASURING_GAP: Duration = Duration::from_millis(50);
-/// The heap may have one part in so many of all memory while as much again stays free, and the smaller part in any case.
+/// The heap may have one part in so many of all memory while as much again stays free, and the smaller part in any
+/// case.
 const LARGEST_BUDGET_RATIO: u64 = 4;
 const SMALLEST_BUDGET_RATIO: u64 = 16;
 const MIN_BUDGET_BYTES: u64 = 48 << 20;

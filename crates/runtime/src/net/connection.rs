@@ -192,12 +192,14 @@ pub fn tune(tcp: impl AsFd) -> io::Result<()> {
     Ok(sockopt::set_socket_keepalive(&tcp, true)?)
 }
 
-/// For a connection that waits with nothing to send, and must soon find out if the other machine has gone. [`tune`] ends it.
+/// For a connection that waits with nothing to send, and must soon find out if the other machine has gone. [`tune`]
+/// ends it.
 pub fn keep_probing(tcp: impl AsFd) -> io::Result<()> {
     Ok(sockopt::set_tcp_keepidle(&tcp, KEEPALIVE_INTERVAL)?)
 }
 
-/// What to add to any timeout on this connection, for the time that its packets take. On a healthy network it is next to nothing.
+/// What to add to any timeout on this connection, for the time that its packets take. On a healthy network it is next
+/// to nothing.
 pub fn slowness(tcp: impl AsFd) -> Duration {
     (crate::os::round_trip(tcp.as_fd()).unwrap_or_default() * GRACE_ROUND_TRIPS).min(LONGEST_GRACE)
 }

@@ -177,7 +177,7 @@ mod tests {
             lines.add(Connection::plain(ours), ()).unwrap();
             thread::spawn(|| converse(theirs));
         }
-        let (mut events, mut turn, mut farewells, mut loans) = (Events::with_capacity(16), 0, 0, 0);
+        let (mut events, mut turn, mut farewells, mut pins) = (Events::with_capacity(16), 0, 0, 0);
         while lines.iter().len() > 0 {
             turn += 1;
             threads.set_in_use(|| turn % 7 < 5);
@@ -186,7 +186,7 @@ mod tests {
             assert!(is_busy || !events.is_empty(), "a connection was forgotten");
             events.iter().filter(|event| event.token() != tokens::MAILBOX).for_each(|event| lines.notice(event));
             while let Ok(Event::Returned(returned)) = mail.try_recv() {
-                loans += 1;
+                pins += 1;
                 lines.take_back(returned);
             }
             for number in lines.take_unread() {
@@ -202,6 +202,6 @@ mod tests {
             lines.flush();
         }
         assert_eq!(farewells, CLIENTS);
-        assert!(loans > 0);
+        assert!(pins > 0);
     }
 }

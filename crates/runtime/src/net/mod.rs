@@ -1,21 +1,21 @@
 //! Sockets. The event loop sees only connections that are established and carry small frames: handshakes happen at
-//! the door, and blobs travel on threads of their own.
+//! the peer acceptor, and blobs travel on threads of their own.
 
 mod connection;
-mod door;
 mod io_threads;
+mod liveness_reports;
+mod peer_acceptor;
 mod peers;
 mod receivers;
 mod relay;
 mod senders;
 mod switchboard;
-mod vouching;
 
 pub use connection::Connection;
-pub use door::Door;
 pub use io_threads::{IoQueue, IoThreads, Returned};
+pub use liveness_reports::Voucher;
+pub use peer_acceptor::PeerAcceptor;
 pub use peers::Peers;
 pub use receivers::Receivers;
 pub use senders::{Parcel, Senders, Source};
 pub use switchboard::{Line, Switchboard};
-pub use vouching::Voucher;

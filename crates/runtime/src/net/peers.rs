@@ -10,7 +10,7 @@ use upwell_node::Input;
 use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
 use super::connection::adjust_timeout;
-use super::{Connection, Door, IoQueue, Returned, Switchboard};
+use super::{Connection, IoQueue, PeerAcceptor, Returned, Switchboard};
 use crate::{mailbox::Inbox, os};
 
 /// A peer that is this far behind loses its connection and all that was queued on it.
@@ -37,7 +37,7 @@ const LINKS_LIMIT: usize = 4_096;
 
 pub struct Peers {
     me: SocketAddr,
-    door: Door,
+    peer_acceptor: PeerAcceptor,
     root_keys: Arc<RootKeys>,
     /// Some have been learnt since the last flush.
     has_new_keys: bool,
@@ -87,7 +87,7 @@ impl Attempt {
 impl Peers {
     pub fn new(
         me: SocketAddr,
-        door: Door,
+        peer_acceptor: PeerAcceptor,
         root_keys: Arc<RootKeys>,
         registry: &Registry,
         base: Token,
@@ -95,7 +95,7 @@ impl Peers {
     ) -> io::Result<Self> {
         let links = Switchboard::new(registry, base)?.with_io_queue(io_queue);
         let (routes, attempts, sweep_at, traffic) = Default::default();
-        Ok(Peers { me, door, root_keys, has_new_keys: false, links, routes, attempts, sweep_at, traffic })
+        Ok(Peers { me, peer_acceptor, root_keys, has_new_keys: false, links, routes, attempts, sweep_at, traffic })
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -239,7 +239,7 @@ impl Peers {
         for (address, attempt) in &mut self.attempts {
             if attempt.due().is_some_and(|due| due <= now) {
                 attempt.dialing = true;
-                self.door.dial(*address);
+                self.peer_acceptor.dial(*address);
             }
         }
         if now >= self.sweep_at {

@@ -1,7 +1,7 @@
 //! Sends pieces of blobs, on blocking connections with a thread each, straight from shared memory.
 //!
-//! The core has decided what may be in flight, so nothing queues here for long. A peer has several streams only since one
-//! core cannot encrypt as fast as a good network carries.
+//! The core has decided what may be in flight, so nothing queues here for long. A peer has several streams only since
+//! one core cannot encrypt as fast as a good network carries.
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
@@ -218,12 +218,12 @@ impl Sender {
             }
             let next = queue.waiting.pop_front();
             drop(queue);
-            let patience = match next {
+            let max_wait = match next {
                 Some(parcel) => self.write(parcel, connection).map(|()| Duration::ZERO)?,
                 None if self.loaded.is_empty() => IDLE,
                 None => LOADED_LINGER,
             };
-            self.listen(connection, patience)?;
+            self.listen(connection, max_wait)?;
         }
     }
 
@@ -265,8 +265,8 @@ impl Sender {
     }
 
     /// Waits for an acknowledgement or for the bell.
-    fn listen(&mut self, connection: &mut tls::Stream, patience: Duration) -> io::Result<()> {
-        let timeout = Timespec::try_from(patience).expect("it is a few seconds");
+    fn listen(&mut self, connection: &mut tls::Stream, max_wait: Duration) -> io::Result<()> {
+        let timeout = Timespec::try_from(max_wait).expect("it is a few seconds");
         let mut watched = [PollFd::new(&connection.sock, PollFlags::IN), PollFd::new(&self.stream.bell, PollFlags::IN)];
         rustix::io::retry_on_intr(|| poll(&mut watched, Some(&timeout)))?;
         let [is_readable, has_rung] = watched.map(|it| !it.revents().is_empty());

@@ -68,8 +68,8 @@ impl Process {
         lists.split_whitespace().filter_map(|pid| Process::open(pid.parse().ok()?).ok()).collect()
     }
 
-    /// Those in its process group, but for any that cleans up after it. The rest are left to the sweep that follows its end. This one is left stopped, so
-    /// that it cannot replace them.
+    /// Those in its process group, but for any that cleans up after it. The rest are left to the sweep that follows its
+    /// end. This one is left stopped, so that it cannot replace them.
     pub fn kill_descendants(&self) {
         let (Ok(()), Ok(group)) = (pidfd_send_signal(&self.0, Signal::STOP), getpgid(Some(self.1))) else { return };
         for child in self.children() {

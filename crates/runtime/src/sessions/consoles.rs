@@ -23,7 +23,7 @@ use crate::{os, tokens};
 /// All that a pipe holds, so one read empties it, and a worker that floods it gets no more than that in a turn.
 const READ_BYTES: usize = 64 << 10;
 const STDOUT: i32 = 1;
-/// In place of a descriptor's number, in a report from the template.
+/// In place of a descriptor's number, in a report from the fork server.
 const ENDED: i32 = 0;
 /// The same, for the one that comes just before, with the most KiB that the worker had in place of its status.
 const PEAK: i32 = -1;
@@ -39,8 +39,8 @@ const NOT_FORKED: i32 = -2;
 pub struct Consoles {
     node: NodeId,
     registry: Registry,
-    /// Each report is three numbers: a worker's PID, [`ENDED`] or the number of the descriptor whose pipe comes with the
-    /// report, and its wait status.
+    /// Each report is three numbers: a worker's PID, [`ENDED`] or the number of the descriptor whose pipe comes with
+    /// the report, and its wait status.
     reports: Option<UnixStream>,
     workers: Map<u32, Worker>,
     pipes: Map<Token, Pipe>,
@@ -53,10 +53,10 @@ pub struct Consoles {
 #[derive(Default)]
 struct Worker {
     /// Its actor, or its latest task.
-    job: Option<Arc<Spec>>,
+    work_item: Option<Arc<Spec>>,
     is_dismissed: bool,
     /// Its exit status is then its script's.
-    has_will: bool,
+    has_exit_record: bool,
 }
 
 struct Pipe {
@@ -65,7 +65,7 @@ struct Pipe {
     end: OwnedFd,
     line: Vec<u8>,
     /// Set once the worker has ended, for the sake of its children that have not.
-    job: Option<Arc<Spec>>,
+    work_item: Option<Arc<Spec>>,
 }
 
 fn why_not_forked(error: i32) -> String {
@@ -82,10 +82,10 @@ impl Consoles {
         Ok(Consoles { node, registry, reports: None, workers, pipes, unfinished, next_token: tokens::PIPES, buffer })
     }
 
-    /// The workers of the last template have died with it.
-    pub fn listen_to(&mut self, template: UnixStream) {
+    /// The workers of the last fork server have died with it.
+    pub fn listen_to(&mut self, fork_server: UnixStream) {
         self.workers.clear();
-        self.reports = os::watch(&self.registry, &template, tokens::TEMPLATE).is_ok().then_some(template);
+        self.reports = os::watch(&self.registry, &fork_server, tokens::FORK_SERVER).is_ok().then_some(fork_server);
     }
 
     pub fn has_worker(&self, pid: u32) -> bool {
@@ -106,7 +106,7 @@ impl Consoles {
                     ends.push(End { pid: pid as u32, status: ExitStatus::from_raw(status), peak_bytes })
                 }
                 _ if descriptor == NOT_FORKED => inbox.push(Input::NoWorkers(why_not_forked(status))),
-                Some(end) => self.add(Pipe { pid: pid as u32, descriptor, end, line: Vec::new(), job: None }),
+                Some(end) => self.add(Pipe { pid: pid as u32, descriptor, end, line: Vec::new(), work_item: None }),
                 None => warn!("the output of worker {pid} is lost, since this node has too many open files"),
             }
         }
@@ -127,11 +127,11 @@ impl Consoles {
     pub fn handle_reply(&mut self, pid: u32, reply: &Reply) {
         let spec = match reply {
             Reply::Run(run) if run.spec.callee().is_none() => &run.spec,
-            Reply::Bundle(runs) if let Some(run) = runs.first() => &run.spec,
+            Reply::DispatchBatch(runs) if let Some(run) = runs.first() => &run.spec,
             Reply::Restore { spec, .. } => spec,
             _ => return,
         };
-        self.workers.entry(pid).and_modify(|worker| worker.job = Some(spec.clone()));
+        self.workers.entry(pid).and_modify(|worker| worker.work_item = Some(spec.clone()));
     }
 
     /// The node is ending this worker, so that is no news.
@@ -139,8 +139,8 @@ impl Consoles {
         self.workers.entry(pid).and_modify(|worker| worker.is_dismissed = true);
     }
 
-    pub fn note_will(&mut self, pid: u32) {
-        self.workers.entry(pid).and_modify(|worker| worker.has_will = true);
+    pub fn note_exit_record(&mut self, pid: u32) {
+        self.workers.entry(pid).and_modify(|worker| worker.has_exit_record = true);
     }
 
     /// `is_closed` once nobody is left to write to it.
@@ -175,36 +175,38 @@ impl Consoles {
         let bytes: Vec<_> = pipe.line.drain(..count.min(pipe.line.len())).collect();
         _ = if pipe.line.is_empty() { self.unfinished.remove(&token) } else { self.unfinished.insert(token) };
         let (pipe, text) = (&self.pipes[&token], String::from_utf8_lossy(&bytes).into_owned());
-        let job = pipe.job.as_ref().or_else(|| self.workers.get(&pipe.pid)?.job.as_ref());
-        match job {
+        let work_item = pipe.work_item.as_ref().or_else(|| self.workers.get(&pipe.pid)?.work_item.as_ref());
+        match work_item {
             _ if text.is_empty() => {}
-            Some(job) => inbox.push(self.notice(job, pipe.pid, pipe.descriptor, text)),
+            Some(work_item) => inbox.push(self.notice(work_item, pipe.pid, pipe.descriptor, text)),
             None => warn!("worker {} says: {}", pipe.pid, text.trim_end()),
         }
     }
 
-    fn notice(&self, job: &Spec, pid: u32, descriptor: i32, text: String) -> Input {
-        let source = format!("{} pid={pid}", job.label);
+    fn notice(&self, work_item: &Spec, pid: u32, descriptor: i32, text: String) -> Input {
+        let source = format!("{} pid={pid}", work_item.label);
         let notice =
             if descriptor == STDOUT { Notice::Stdout { source, text } } else { Notice::Stderr { source, text } };
-        Input::Notice { driver: job.driver, notice }
+        Input::Notice { driver: work_item.driver, notice }
     }
 
     fn handle_end(&mut self, pid: u32, status: ExitStatus, inbox: &mut Inbox) {
-        let Some(Worker { job, is_dismissed, has_will }) = self.workers.remove(&pid) else { return };
+        let Some(Worker { work_item, is_dismissed, has_exit_record }) = self.workers.remove(&pid) else { return };
         let own: Vec<_> =
-            self.pipes.iter().filter(|(_, it)| it.pid == pid && it.job.is_none()).map(|it| *it.0).collect();
+            self.pipes.iter().filter(|(_, it)| it.pid == pid && it.work_item.is_none()).map(|it| *it.0).collect();
         for token in own {
-            self.pipes.entry(token).and_modify(|pipe| pipe.job = job.clone());
+            self.pipes.entry(token).and_modify(|pipe| pipe.work_item = work_item.clone());
             self.read(token, false, inbox);
         }
-        if let Some(job) = job.filter(|_| !is_dismissed && status.code().is_none_or(|code| code != 0 && !has_will)) {
+        if let Some(work_item) =
+            work_item.filter(|_| !is_dismissed && status.code().is_none_or(|code| code != 0 && !has_exit_record))
+        {
             let hint = match status.signal() {
                 Some(libc::SIGKILL) => ". If nobody sent that, the kernel did, for lack of memory",
                 _ => "",
             };
             let text = format!("upwell: this worker, on node {}, has died of {status}{hint}.\n", self.node);
-            inbox.push(self.notice(&job, pid, 2, text));
+            inbox.push(self.notice(&work_item, pid, 2, text));
         }
     }
 }

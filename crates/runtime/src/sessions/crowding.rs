@@ -1,6 +1,6 @@
 //! When a node's machine has no room for a process for each blocked task.
 //!
-//! A dormant task is run twice, and not all that a task does can be recorded. So none is made dormant until then.
+//! An evicted task is run twice, and not all that a task does can be recorded. So none is evicted until then.
 //! Nothing sees all that an extension module does. A worker that has loaded one is kept until the machine is all but
 //! full, when the kernel would soon kill one, and its task be run twice in any case.
 
@@ -46,11 +46,11 @@ fn room(sessions: u64, limit: Option<u64>, memory: Option<(u64, u64)>) -> Room {
     }
 }
 
-/// Whether the worker has native code that is neither its template's nor the standard library's.
+/// Whether the worker has native code that is neither its fork server's nor the standard library's.
 fn has_extensions(worker: u32) -> Option<bool> {
     let status = fs::read_to_string(format!("/proc/{worker}/status")).ok()?;
-    let template = status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?;
-    Some(libraries(worker)?.difference(&libraries(template)?).any(|path| !path.contains("/lib-dynload/")))
+    let fork_server = status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?;
+    Some(libraries(worker)?.difference(&libraries(fork_server)?).any(|path| !path.contains("/lib-dynload/")))
 }
 
 fn libraries(pid: u32) -> Option<BTreeSet<String>> {

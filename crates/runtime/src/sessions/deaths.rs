@@ -1,4 +1,4 @@
-//! Holds back the news of a busy worker's death until its template has said how it ended.
+//! Holds back the news of a busy worker's death until its fork server has said how it ended.
 //!
 //! A worker that ends itself says so first, but it cannot if that is by C's `_exit` or by an alarm.
 
@@ -8,12 +8,12 @@ use std::process::ExitStatus;
 use upwell_node::Input;
 use upwell_protocol::{Duration, Map, SessionId, Time};
 
-use super::wills::OpenWill;
+use super::exit_records::OpenExitRecord;
 use crate::blobs::Blobs;
 use crate::mailbox::Inbox;
 
-/// The template may have died too. The death is then taken for a kill.
-const STATUS_PATIENCE: Duration = Duration::from_millis(500);
+/// The fork server may have died too. The death is then taken for a kill.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A process brings these on itself. Anybody may have sent another.
 const OWN_SIGNALS: [i32; 7] =
     [libc::SIGALRM, libc::SIGVTALRM, libc::SIGPROF, libc::SIGPIPE, libc::SIGXCPU, libc::SIGXFSZ, libc::SIGSYS];
@@ -21,16 +21,18 @@ const OWN_SIGNALS: [i32; 7] =
 pub struct Death {
     pub session: SessionId,
     pub left_replies_unread: bool,
-    pub will: Option<Box<OpenWill>>,
+    pub exit_record: Option<Box<OpenExitRecord>>,
 }
 
 impl Death {
     pub fn report(self, status: Option<ExitStatus>, blobs: &Blobs, inbox: &mut Inbox) {
-        let Death { session, left_replies_unread, will } = self;
+        let Death { session, left_replies_unread, exit_record } = self;
         let is_own_doing = status.is_some_and(|it| it.signal().is_none_or(|signal| OWN_SIGNALS.contains(&signal)));
         let died = move |last_result| Input::WorkerDied { session, is_own_doing, left_replies_unread, last_result };
-        match will {
-            Some(will) => blobs.aside(move |store, mailbox| mailbox.tell(died(will.settle(status, store, mailbox)))),
+        match exit_record {
+            Some(exit_record) => {
+                blobs.aside(move |store, mailbox| mailbox.tell(died(exit_record.settle(status, store, mailbox))))
+            }
             None => inbox.push(died(None)),
         }
     }
@@ -42,7 +44,7 @@ pub struct Deaths(Map<u32, (Death, Time)>);
 
 impl Deaths {
     pub fn await_status(&mut self, now: Time, pid: u32, death: Death) {
-        self.0.insert(pid, (death, now + STATUS_PATIENCE));
+        self.0.insert(pid, (death, now + STATUS_TIMEOUT));
     }
 
     pub fn take(&mut self, pid: u32) -> Option<Death> {

@@ -22,15 +22,15 @@ pub enum Fault {
 
 #[derive(Default)]
 pub struct Holdings {
-    /// Loans are returned by ID, and an ID may have been lent from two places. So all stay until the last return.
-    loans: Map<BlobId, Loan>,
+    /// Pins are returned by ID, and an ID may have been lent from two places. So all stay until the last return.
+    pins: Map<BlobId, BlobPin>,
     rooms: Map<BlobId, Buffer>,
     /// Blobs that are arriving in chunks, with how many bytes have.
     partial: Map<BlobId, (Buffer, usize)>,
 }
 
 #[derive(Default)]
-struct Loan {
+struct BlobPin {
     count: u64,
     buffers: Vec<Arc<Buffer>>,
 }
@@ -38,22 +38,22 @@ struct Loan {
 impl Holdings {
     /// Whether the client's process may touch shared memory that is held for it.
     pub fn is_mapped(&self) -> bool {
-        !self.loans.is_empty() || !self.rooms.is_empty()
+        !self.pins.is_empty() || !self.rooms.is_empty()
     }
 
     pub fn lend(&mut self, blob: BlobId, buffer: Arc<Buffer>) {
-        let loan = self.loans.entry(blob).or_default();
-        loan.count += 1;
-        if !loan.buffers.iter().any(|lent| Arc::ptr_eq(lent, &buffer)) {
-            loan.buffers.push(buffer);
+        let pin = self.pins.entry(blob).or_default();
+        pin.count += 1;
+        if !pin.buffers.iter().any(|lent| Arc::ptr_eq(lent, &buffer)) {
+            pin.buffers.push(buffer);
         }
     }
 
     pub fn take_back(&mut self, blob: BlobId) {
-        if let Entry::Occupied(mut loan) = self.loans.entry(blob) {
-            loan.get_mut().count -= 1;
-            if loan.get().count == 0 {
-                loan.remove();
+        if let Entry::Occupied(mut pin) = self.pins.entry(blob) {
+            pin.get_mut().count -= 1;
+            if pin.get().count == 0 {
+                pin.remove();
             }
         }
     }

@@ -5,13 +5,13 @@ mod consoles;
 pub mod crowding;
 mod deaths;
 mod descriptors;
+mod exit_records;
 mod favours;
+mod fork_server;
 mod holdings;
 mod memory_kills;
 mod outbox;
 mod session;
-mod template;
-mod wills;
 pub mod write_lease;
 
 use std::os::fd::AsFd;
@@ -21,21 +21,21 @@ use std::{io, mem, sync::Arc};
 pub use acceptor::Acceptor;
 use consoles::Consoles;
 use deaths::{Death, Deaths};
+use exit_records::OpenExitRecord;
 use favours::Favours;
+pub use fork_server::{ForkServer, WORKER_ENVIRONMENT};
 use holdings::{Fault, Holdings};
 use memory_kills::KillCounter;
 use mio::{Registry, Token, event::Event};
 use outbox::{Outbox, Progress};
 use rustix::net::Shutdown;
 use session::{Engagement, Role, Session, slice_for};
-pub use template::{Template, WORKER_ENVIRONMENT};
 use tracing::warn;
 use upwell_link::{leftovers::Spared, unix};
 use upwell_node::Input;
 use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, earliest};
-use wills::OpenWill;
 
 use crate::blobs::{Blobs, Buffer};
 use crate::mailbox::{Inbox, News};
@@ -43,12 +43,13 @@ use crate::net::{Connection, IoQueue, Line, Returned, Switchboard};
 use crate::os::{self, process::Process};
 use crate::tokens;
 
-/// Output from workers is only counted for a driver that is this far behind. Everything else is an answer, and so bounded.
+/// Output from workers is only counted for a driver that is this far behind. Everything else is an answer, and so
+/// bounded.
 const NOTICE_BACKLOG_LIMIT_BYTES: usize = 16 << 20;
 const NOTICE_BACKLOG_LIMIT_ITEMS: usize = 64 << 10;
 /// How long replies wait for a damaged blob to be fetched again. It may be gone, or its rebuild may need the very core
 /// that the waiting worker holds. So the session then ends, at no cost in retries, and the node decides afresh.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(3);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Sessions {
     _acceptor: Acceptor,
@@ -63,7 +64,7 @@ pub struct Sessions {
     deaths: Deaths,
     kills: KillCounter,
     favours: Favours,
-    pub template: Template,
+    pub fork_server: ForkServer,
     pub consoles: Consoles,
     worker_cpu_us: u64,
 }
@@ -72,7 +73,7 @@ impl Sessions {
     pub fn new(
         node: NodeId,
         acceptor: Acceptor,
-        template: Template,
+        fork_server: ForkServer,
         registry: &Registry,
         io_queue: Arc<IoQueue>,
     ) -> io::Result<Self> {
@@ -87,7 +88,7 @@ impl Sessions {
             deaths,
             kills: KillCounter::default(),
             favours,
-            template,
+            fork_server,
             consoles: Consoles::new(node, registry)?,
             worker_cpu_us: 0,
         })
@@ -111,7 +112,7 @@ impl Sessions {
     pub fn add_remote(&mut self, now: Time, connection: Connection, hello: Hello, inbox: &mut Inbox) {
         if let Ok(number) = self.lines.add(connection, Session::default()) {
             let session = &mut self.lines.get(number).expect("it was just added").state;
-            session.greet(now, SessionId(number), hello, &mut self.template, inbox);
+            session.greet(now, SessionId(number), hello, &mut self.fork_server, inbox);
         }
     }
 
@@ -162,7 +163,7 @@ impl Sessions {
         while let Some(Line { connection, state: session, .. }) = self.lines.get(id.0) {
             if session.role == Role::Unknown {
                 let Some(hello) = connection.next_frame()? else { break };
-                session.greet(now, id, hello, &mut self.template, inbox);
+                session.greet(now, id, hello, &mut self.fork_server, inbox);
                 if session.role == Role::Unknown {
                     self.remove(id);
                 }
@@ -174,9 +175,10 @@ impl Sessions {
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
                 ClientFrame::Request(request) => {
                     session.is_returning = false;
-                    if let (Op::Will(will), Role::Worker) = (&request.op, session.role) {
-                        session.will = OpenWill::new((**will).clone(), session.pid, session.will.take());
-                        self.consoles.note_will(session.pid);
+                    if let (Op::ExitRecord(exit_record), Role::Worker) = (&request.op, session.role) {
+                        session.exit_record =
+                            OpenExitRecord::new((**exit_record).clone(), session.pid, session.exit_record.take());
+                        self.consoles.note_exit_record(session.pid);
                     }
                     // The program that it is meant for may be long gone, and only an operator can help.
                     if let Op::Warn { warning, .. } = &request.op
@@ -231,7 +233,7 @@ impl Sessions {
     pub fn reply(&mut self, now: Time, id: SessionId, mut reply: Reply, blobs: &Blobs, inbox: &mut Inbox) {
         let sessions = self.lines.iter().len();
         let Some(line) = self.lines.get(id.0).filter(|line| line.state.role != Role::Leaving) else { return };
-        if matches!(reply, Reply::OfferDormancy(_)) && !crowding::lacks_room_for(line.state.pid, sessions) {
+        if matches!(reply, Reply::OfferEviction(_)) && !crowding::lacks_room_for(line.state.pid, sessions) {
             return;
         }
         match &reply {
@@ -335,7 +337,7 @@ impl Sessions {
         let is_plain_end =
             matches!(fault, Fault::Link(upwell_link::Error::Io(it)) if it.kind() == io::ErrorKind::UnexpectedEof);
         let left_replies_unread = !is_plain_end || line.connection.wants_write();
-        let death = Death { session: id, left_replies_unread, will: line.state.will.take() };
+        let death = Death { session: id, left_replies_unread, exit_record: line.state.exit_record.take() };
         self.remove(id);
         let hung_up = matches!(fault, Fault::Link(upwell_link::Error::Io(_)));
         if !hung_up {
@@ -365,7 +367,7 @@ impl Sessions {
         let stranded = mem::take(&mut self.stranded);
         for id in mem::take(&mut self.draining) {
             if self.pump(id, blobs) == Progress::WaitingForRepair {
-                match stranded.get(&id).copied().unwrap_or(now + REPAIR_PATIENCE) {
+                match stranded.get(&id).copied().unwrap_or(now + REPAIR_TIMEOUT) {
                     until if until <= now => self.give_up(now, id, blobs, inbox),
                     until => drop(self.stranded.insert(id, until)),
                 }
@@ -379,9 +381,9 @@ impl Sessions {
         }
         self.deaths.poll(now, blobs, inbox);
         self.kills.poll(now);
-        self.template.poll(now);
-        self.template.obstacle.take().into_iter().for_each(|reason| inbox.push(Input::NoWorkers(reason)));
-        if let Some(reports) = self.template.new_reports.take() {
+        self.fork_server.poll(now);
+        self.fork_server.obstacle.take().into_iter().for_each(|reason| inbox.push(Input::NoWorkers(reason)));
+        if let Some(reports) = self.fork_server.new_reports.take() {
             self.consoles.listen_to(reports);
         }
     }
@@ -419,7 +421,7 @@ impl Sessions {
 
     pub fn deadline(&self) -> Option<Time> {
         earliest([
-            self.template.deadline(),
+            self.fork_server.deadline(),
             self.deaths.deadline(),
             self.favours.deadline(),
             self.stranded.values().min().copied(),

@@ -9,10 +9,10 @@ use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::wire::{Hello, NodeFrame};
 use upwell_protocol::{Duration, Kind, SessionId, Time};
 
+use super::exit_records::OpenExitRecord;
+use super::fork_server::ForkServer;
 use super::holdings::Holdings;
 use super::outbox::Outbox;
-use super::template::Template;
-use super::wills::OpenWill;
 use crate::mailbox::{Inbox, News};
 use crate::os::process::Process;
 
@@ -25,9 +25,9 @@ pub struct Session {
     pub process: Option<Process>,
     /// 0 if it is remote.
     pub pid: u32,
-    /// Of a worker whose template has been heard before the end of its socket.
+    /// Of a worker whose fork server has been heard before the end of its socket.
     pub status: Option<ExitStatus>,
-    pub will: Option<Box<OpenWill>>,
+    pub exit_record: Option<Box<OpenExitRecord>>,
     pub holdings: Holdings,
     pub outbox: Outbox,
     /// The node has had it killed, so its death is not its own fault.
@@ -67,7 +67,7 @@ impl Session {
         self.engagement = match reply {
             Reply::Restore { spec, .. } if !matches!(spec.kind, Kind::Actor(..)) => Engagement::Task,
             _ if slice_for(self.role, reply) == Some(ACTOR_SLICE) => Engagement::Actor,
-            Reply::Run(_) | Reply::Bundle(_) if self.engagement == Engagement::Idle => Engagement::Task,
+            Reply::Run(_) | Reply::DispatchBatch(_) if self.engagement == Engagement::Idle => Engagement::Task,
             _ => return,
         };
     }
@@ -95,7 +95,7 @@ impl Session {
     }
 
     /// Leaves the role unknown if the client is not wanted.
-    pub fn greet(&mut self, now: Time, id: SessionId, hello: Hello, template: &mut Template, inbox: &mut Inbox) {
+    pub fn greet(&mut self, now: Time, id: SessionId, hello: Hello, fork_server: &mut ForkServer, inbox: &mut Inbox) {
         self.is_returning = matches!(hello, Hello::Driver { resume: Some(_) });
         let (role, news) = match (hello, &self.process) {
             (Hello::Driver { resume }, _) => (Role::Driver, Input::DriverArrived { session: id, resume }.into()),
@@ -106,7 +106,7 @@ impl Session {
                 inbox.push(Input::Command(command));
                 (Role::Inquirer, News::StatusWanted { session: id, view_after: 0 })
             }
-            (Hello::Worker(variables), Some(process)) if template.claim_worker(now, variables) => {
+            (Hello::Worker(variables), Some(process)) if fork_server.claim_worker(now, variables) => {
                 upwell_interpose::needs_tracer().then(|| trace(process));
                 (Role::Worker, Input::WorkerStarted(id, variables).into())
             }

@@ -10,7 +10,7 @@ use upwell_link::tls::{self, Tls};
 use upwell_link::{Key, frame, frame::FrameReader};
 use upwell_node::{Input, Output};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{Edition, PartialBlob, Piece, Purpose, Time};
+use upwell_protocol::{Generation, PartialBlob, Piece, Purpose, Time};
 
 use super::rig::*;
 use crate::blobs::Blobs;
@@ -44,7 +44,7 @@ fn a_blob_larger_than_the_store_reaches_local_and_remote_drivers() {
 }
 
 #[test]
-fn a_loan_outlives_both_its_blob_and_its_session() {
+fn a_pin_outlives_both_its_blob_and_its_session() {
     let rig = Rig::embedded();
     let (mut reader, mut writer) = (rig.local_driver(), rig.local_driver());
     rig.put(&mut writer, 1, MB);
@@ -91,12 +91,12 @@ fn a_persisted_blob_is_found_again_and_a_reply_outruns_its_removal() {
 }
 
 #[test]
-fn a_mirrored_blob_has_its_file_before_it_is_persisted() {
+fn a_replicated_blob_has_its_file_before_it_is_persisted() {
     let dir = tempdir().unwrap();
     let rig = Rig::new(dir.path(), &Key::generate());
     rig.put(&mut rig.local_driver(), 1, 100_000);
-    rig.order([Output::MirrorBlob(blob(1))]);
-    hear!(rig, Input::BlobMirrored(mirrored) if mirrored == blob(1));
+    rig.order([Output::ReplicateBlob(blob(1))]);
+    hear!(rig, Input::BlobReplicated(replicated) if replicated == blob(1));
     assert_eq!(rig.restart().1.blobs, [blob(1)]);
     assert!(rig.get(&mut rig.local_driver(), &[1]) == [pattern(1, 100_000)]);
 }
@@ -108,7 +108,7 @@ fn await_files(dir: &Path, are_right: impl Fn(&[PathBuf]) -> bool) -> Vec<PathBu
         if are_right(&files) {
             return files;
         }
-        assert!(start.elapsed() < PATIENCE);
+        assert!(start.elapsed() < TIMEOUT);
         thread::sleep(Duration::from_millis(1));
     }
 }
@@ -220,13 +220,13 @@ fn damage_that_nobody_reads_is_found_in_the_background() {
 
     blobs.scrub(Time(0));
     blobs.scrub(blobs.deadline().unwrap());
-    assert!(matches!(mail.recv_timeout(PATIENCE), Ok(Event::News(News::Rotten(rotten))) if rotten == blob(1)));
+    assert!(matches!(mail.recv_timeout(TIMEOUT), Ok(Event::News(News::Rotten(rotten))) if rotten == blob(1)));
     blobs.rewrite(blob(1), &mut Inbox::default());
-    assert!(matches!(mail.recv_timeout(PATIENCE), Ok(Event::News(News::Damaged(_)))));
+    assert!(matches!(mail.recv_timeout(TIMEOUT), Ok(Event::News(News::Damaged(_)))));
 }
 
 fn piece(number: u64, range: Range<u64>) -> Box<Piece> {
-    let of = PartialBlob { download: number, blob: blob(number), edition: Edition(0) };
+    let of = PartialBlob { download: number, blob: blob(number), generation: Generation(0) };
     Box::new(Piece {
         read: 0,
         of,
@@ -350,7 +350,7 @@ fn a_piece_that_breaks_off_never_arrives_and_can_be_sent_again() {
 }
 
 fn dial_for_blobs(rig: &Rig, tls: &Tls) -> tls::Stream {
-    let mut stream = tls.dial(rig.at.address, PATIENCE).unwrap();
+    let mut stream = tls.dial(rig.at.address, TIMEOUT).unwrap();
     stream.sock.set_nodelay(true).unwrap();
     stream.write_all(&frame::encode(&Hello::Blobs)).unwrap();
     FrameReader::default().read_frame::<Hello>(&mut stream).unwrap();

@@ -15,7 +15,7 @@ fn sync(ticket: u64) -> Output {
 }
 
 #[test]
-fn the_next_life_finds_what_was_synced_and_then_only_zeros() {
+fn the_next_incarnation_finds_what_was_synced_and_then_only_zeros() {
     let dir = tempdir().unwrap();
     let rig = Rig::new(dir.path(), &Key::generate());
     let mut expected = pattern(9, 5_000);
@@ -39,7 +39,7 @@ fn the_next_life_finds_what_was_synced_and_then_only_zeros() {
 }
 
 #[test]
-fn appends_keep_their_order_whether_the_loop_or_the_thread_writes_them_and_however_the_life_ends() {
+fn appends_keep_their_order_whether_the_loop_or_the_thread_writes_them_and_however_the_incarnation_ends() {
     let dir = tempdir().unwrap();
     let rig = Rig::new(dir.path(), &Key::generate());
     let mut expected = Vec::new();

@@ -15,11 +15,11 @@ use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::wire::{Chunk, ClientFrame, Hello, NodeFrame};
 use upwell_protocol::*;
 
-use crate::life::Core;
+use crate::event_loop::Core;
 use crate::os::clock;
 use crate::{Error, Listening, Options};
 
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const STORE_BYTES: u64 = 4 << 20;
 
 struct Puppet {
@@ -76,7 +76,7 @@ pub fn options(dir: Option<&Path>, key: &Key) -> Options {
         labels: Default::default(),
         resources: Resources::cpus(1),
         timeouts: Default::default(),
-        found: Some(Charter { durability: Durability::Disk, copies: 1, retention_s: 1, boot: None }),
+        found: Some(ClusterConfig { durability: Durability::Disk, copies: 1, retention_s: 1, boot: None }),
         contacts: Vec::new(),
         key: key.clone(),
         key_file: None,
@@ -142,7 +142,7 @@ impl Rig {
 
     #[track_caller]
     pub fn next_input(&self) -> Input {
-        self.inputs.recv_timeout(PATIENCE).unwrap()
+        self.inputs.recv_timeout(TIMEOUT).unwrap()
     }
 
     /// Waits for the node to stop by itself.
@@ -152,18 +152,18 @@ impl Rig {
 
     /// Returns what the next life finds.
     pub fn restart(&self) -> (Config, DiskImage) {
-        self.lives.recv_timeout(PATIENCE).unwrap();
+        self.lives.recv_timeout(TIMEOUT).unwrap();
         self.order([Output::Restart { reason: "a test asked".into() }]);
-        self.lives.recv_timeout(PATIENCE).unwrap()
+        self.lives.recv_timeout(TIMEOUT).unwrap()
     }
 
     pub fn local_driver(&self) -> Driver {
-        let (socket, memory) = unix::dial(&self.at.socket, PATIENCE).unwrap();
+        let (socket, memory) = unix::dial(&self.at.socket, TIMEOUT).unwrap();
         self.arrive(Box::new(socket), Some(memory.into()))
     }
 
     pub fn remote_driver(&self) -> Driver {
-        self.arrive(Box::new(Tls::new(&self.key).dial(self.at.address, PATIENCE).unwrap()), None)
+        self.arrive(Box::new(Tls::new(&self.key).dial(self.at.address, TIMEOUT).unwrap()), None)
     }
 
     fn arrive(&self, mut stream: Box<dyn Stream>, memory: Option<File>) -> Driver {
@@ -252,13 +252,13 @@ impl Driver {
         bytes
     }
 
-    /// Like a real client, it keeps every loan until the reply is whole.
+    /// Like a real client, it keeps every pin until the reply is whole.
     pub fn read_values(&mut self) -> Vec<Vec<u8>> {
-        let (mut values, mut loans) = (Vec::<Vec<u8>>::new(), Vec::new());
+        let (mut values, mut pins) = (Vec::<Vec<u8>>::new(), Vec::new());
         loop {
             match self.receive().unwrap() {
                 NodeFrame::Lent { blob, offset, size_bytes } => {
-                    loans.push((values.len(), blob, offset, size_bytes));
+                    pins.push((values.len(), blob, offset, size_bytes));
                     values.push(Vec::new());
                 }
                 NodeFrame::Chunk(chunk) if chunk.offset == 0 => values.push(chunk.bytes.into()),
@@ -266,7 +266,7 @@ impl Driver {
                 _ => break,
             }
         }
-        for (index, blob, offset, size_bytes) in loans {
+        for (index, blob, offset, size_bytes) in pins {
             values[index] = self.peek(offset, size_bytes);
             self.send(ClientFrame::Return(blob));
         }

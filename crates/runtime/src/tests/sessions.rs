@@ -45,7 +45,7 @@ fn a_closed_session_gets_its_replies_first() {
 fn a_status_says_where_the_unix_socket_is() {
     let (dir, key) = (tempdir().unwrap(), Key::generate());
     let rig = Rig::new(dir.path(), &key);
-    let mut stream = Tls::new(&key).dial(rig.at.address, PATIENCE).unwrap();
+    let mut stream = Tls::new(&key).dial(rig.at.address, TIMEOUT).unwrap();
     stream.write_all(&frame::encode(&Hello::Status { view_after: 0 })).unwrap();
     let answer = FrameReader::default().read_frame(&mut stream).unwrap();
     assert!(matches!(answer, NodeFrame::Status { socket, .. } if socket == rig.at.socket));
@@ -73,7 +73,7 @@ fn a_workers_death_is_noticed_though_its_child_keeps_the_socket() {
 }
 
 #[test]
-fn workers_still_come_after_the_template_dies() {
+fn workers_still_come_after_the_fork_server_dies() {
     let rig = with_workers("fragile");
     for _ in 0..3 {
         rig.order([Output::Reply { session: start_worker(&rig), reply: Reply::Checkpoint(Default::default()) }]);

@@ -75,7 +75,7 @@ impl Caller {
                 Output::Write(Urgency::Soon) => {}
                 Output::Read
                 | Output::Interrupt(_)
-                | Output::OfferDormancy(_)
+                | Output::OfferEviction(_)
                 | Output::Carrier { .. }
                 | Output::Warned => {}
             }
@@ -154,7 +154,7 @@ impl Caller {
         };
         let mut args = codec::encode(&function);
         args.resize(args.len().max(ARGUMENT_BYTES), 0);
-        let (label, deterministic) = (function.label().into(), function.is_declared(&cx.shape.work));
+        let (label, deterministic) = (function.label().into(), function.is_deterministic(&cx.shape.work));
         Spec {
             id,
             driver,
@@ -166,7 +166,7 @@ impl Caller {
             returns,
             deterministic,
             runs_ahead,
-            extras: None,
+            extra_options: None,
         }
     }
 
@@ -183,7 +183,7 @@ impl Caller {
             returns: 1,
             deterministic,
             runs_ahead,
-            extras: None,
+            extra_options: None,
         }
     }
 }

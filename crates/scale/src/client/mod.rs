@@ -61,14 +61,14 @@ pub enum Upload {
 
 pub struct Delivery {
     pub reply: Reply,
-    pub loans: Vec<(BlobId, Content)>,
+    pub pins: Vec<(BlobId, Content)>,
 }
 
 impl Delivery {
     /// The reply's values, as a session takes them.
     fn values(&self) -> Vec<upwell_session::Delivery> {
         use upwell_session::Delivery;
-        let lent = |value: &Value| self.loans.iter().find(|(id, _)| value.blob().is_some_and(|blob| blob.id == *id));
+        let lent = |value: &Value| self.pins.iter().find(|(id, _)| value.blob().is_some_and(|blob| blob.id == *id));
         let blob = |value| Delivery::of_blob(value, lent(value).map(|(_, it)| *it).unwrap_or_default().stand_in());
         self.reply.values().map(|value| Delivery::inline(value).unwrap_or_else(|| blob(value))).collect()
     }

@@ -39,7 +39,7 @@ pub enum Event {
     Synced(Volume, u64),
     Replay(Box<Replay>),
     BlobArrived(BlobId, Content),
-    BlobMirrored(BlobId),
+    BlobReplicated(BlobId),
     BlobWritten(BlobId),
     WorkerUp,
     FromClient(SessionId, Vec<Upload>),
@@ -82,7 +82,7 @@ impl Machine {
             (format!("machine-{}", shape.host_of(index)), Some(format!("rack-{}", shape.rack_of(index))));
         let config = Config {
             info: NodeInfo { peer, machine, rack, resources: Resources::cpus(shape.cores), labels: Default::default() },
-            found: founds.then(|| shape.charter()),
+            found: founds.then(|| shape.cluster_config()),
             contacts: (0..CONTACTS.min(shape.nodes)).map(address_of).collect(),
             seed: self.rng.word(),
             limits: Limits::default(),

@@ -78,9 +78,10 @@ pub fn count(message: &Message, size_bytes: u64, costs: &Costs, meter: &mut Mete
     let kind = match message {
         Message::Coordination(_) => Some((Count::CoordinationMessages, Count::CoordinationBytes)),
         Message::Replication(_) => Some((Count::ReplicationMessages, Count::ReplicationBytes)),
-        Message::Mail(_) | Message::AdvanceMail(_) | Message::Attestation(_) | Message::Forwarded(_) => {
-            Some((Count::MailMessages, Count::MailBytes))
-        }
+        Message::MessageBatch(_)
+        | Message::AdvanceMessageBatch(_)
+        | Message::FollowerAck(_)
+        | Message::Forwarded(_) => Some((Count::MailMessages, Count::MailBytes)),
         Message::Placement(_) => Some((Count::PlacementMessages, Count::PlacementBytes)),
         _ => None,
     };

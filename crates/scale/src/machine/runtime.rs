@@ -114,8 +114,10 @@ impl Runtime {
             Event::FromClient(session, uploads) => self.accept(session, uploads, cx),
             Event::ToClient(to, deliveries) => self.sessions.with(to, |client| client.handle_replies(deliveries, cx)),
             Event::Wake(to, thread) => self.sessions.with(to, |client| client.handle_alarm(thread, cx)),
-            Event::BlobMirrored(blob) if self.blobs.contains_key(&blob) => self.input(Input::BlobMirrored(blob), cx),
-            Event::BlobMirrored(_) | Event::BlobWritten(_) => {}
+            Event::BlobReplicated(blob) if self.blobs.contains_key(&blob) => {
+                self.input(Input::BlobReplicated(blob), cx)
+            }
+            Event::BlobReplicated(_) | Event::BlobWritten(_) => {}
         }
     }
 
@@ -145,7 +147,7 @@ impl Runtime {
                 cx.meter.add(Count::Packets, 1);
                 for (message, size_bytes) in messages {
                     self.owed_us += network::count(&message, size_bytes, costs, cx.meter);
-                    if matches!(message, Message::Mail(_)) {
+                    if matches!(message, Message::MessageBatch(_)) {
                         self.owed_us += costs.applying_us(size_bytes);
                     }
                     self.input(Input::Message { from, message }, cx);
@@ -236,8 +238,8 @@ impl Runtime {
 
     fn queue_reply(&mut self, session: SessionId, reply: Reply, cx: &mut Context) {
         let blobs = reply.values().filter_map(Value::blob);
-        let loans = blobs.filter_map(|blob| Some((blob.id, self.content(blob.id, cx)?))).collect();
-        self.sessions.queue(session, Delivery { reply, loans });
+        let pins = blobs.filter_map(|blob| Some((blob.id, self.content(blob.id, cx)?))).collect();
+        self.sessions.queue(session, Delivery { reply, pins });
     }
 
     fn content(&self, blob: BlobId, cx: &mut Context) -> Option<Content> {
@@ -263,10 +265,10 @@ impl Runtime {
                 self.link.send(now, self.me, host_at(to), Cargo::Piece { ticket, piece, content }, cx);
             }
             Output::DropPartial(partial) => _ = self.partials.remove(&partial),
-            Output::PersistBlob { blob, .. } | Output::MirrorBlob(blob) => {
+            Output::PersistBlob { blob, .. } | Output::ReplicateBlob(blob) => {
                 let Some(content) = self.content(blob, cx) else { return };
-                if matches!(output, Output::MirrorBlob(_)) {
-                    cx.agenda.add(now + costs.write(content.size_bytes), Event::BlobMirrored(blob));
+                if matches!(output, Output::ReplicateBlob(_)) {
+                    cx.agenda.add(now + costs.write(content.size_bytes), Event::BlobReplicated(blob));
                 }
                 cx.agenda.add(self.disk.persist(now, content, costs, cx.meter), Event::BlobWritten(blob));
             }

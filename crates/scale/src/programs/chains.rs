@@ -1,4 +1,4 @@
-//! Long chains of declared tasks, each of which makes a large value from the last one's.
+//! Long chains of deterministic tasks, each of which makes a large value from the last one's.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::Duration;

@@ -20,7 +20,7 @@ use upwell_sim::mix;
 
 use self::chains::Chain;
 use self::learning::{FRAGMENT_BYTES, REPLAY_SHARD_BYTES};
-use self::sharing::Branch;
+use self::sharing::InputStream;
 use self::training::{Episode, REWARD_US, Round, assemble};
 use crate::client::{Datum, Port};
 use crate::shape::Work;
@@ -53,7 +53,7 @@ pub enum Function {
     Deposit,
     Sample,
     Rollout(Episode),
-    HandDown(Branch),
+    HandDown(InputStream),
     Source(Round),
     Forge(Chain),
     Link { chain: Chain, depth: u32 },
@@ -120,7 +120,7 @@ impl Function {
         if matches!(self, Function::ChoreWithLargeCode { .. }) { LARGE_CODE_BYTES } else { CODE_BYTES }
     }
 
-    pub fn is_declared(&self, work: &Work) -> bool {
+    pub fn is_deterministic(&self, work: &Work) -> bool {
         match self {
             Function::Link { .. } => true,
             Function::Batch { is_shuffled: true } => false,
@@ -158,7 +158,7 @@ impl Function {
             Function::Sample => Box::pin(ready(Datum { size_bytes: FRAGMENT_BYTES, ..state })),
             Function::Rollout(episode) => Box::pin(episode.play(port, refs, value.word, work)),
             Function::Source(round) => Box::pin(round.play(port, machine, work)),
-            Function::HandDown(branch) => Box::pin(branch.visit(port, refs[0])),
+            Function::HandDown(input_stream) => Box::pin(input_stream.visit(port, refs[0])),
             Function::Forge(chain) => Box::pin(chain.forge(port)),
             Function::Link { chain, depth } => Box::pin(chain.link(port, depth, value.word)),
         }

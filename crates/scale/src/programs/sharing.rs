@@ -11,7 +11,7 @@ use crate::meter::Note;
 pub const NAME: &str = "learner";
 const LARGE_VALUE_BYTES: u64 = 10_000_000;
 const PUBLISHING_GAP: Duration = Duration::from_secs(1);
-const BRANCHES: usize = 4;
+const INPUT_STREAMS: usize = 4;
 
 pub async fn publish(port: Port, word: u64, size_bytes: u64) -> Datum {
     Datum { refs: vec![port.put(Datum { size_bytes, ..word.into() }).await], ..word.into() }
@@ -46,20 +46,20 @@ pub async fn read(port: Port, object: ObjectId, expected: u64) -> Datum {
 /// Has a tree of tasks hand a value's ref down to every machine, and read it there.
 pub async fn broadcast(port: Port, word: u64, machines: usize) -> Datum {
     let object = port.put(word.into()).await;
-    let root = Branch { place: 0, machines, expected: word };
+    let root = InputStream { place: 0, machines, expected: word };
     let readers = port.get(port.submit(root.order(object)).await.result(0)).await;
     port.check("the number of readers", readers.word, machines as u64).await;
     Datum::default()
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Branch {
+pub struct InputStream {
     place: usize,
     machines: usize,
     expected: u64,
 }
 
-impl Branch {
+impl InputStream {
     fn order(self, object: ObjectId) -> Order {
         Order::new(Function::HandDown(self)).on(self.place).holding(object)
     }
@@ -67,8 +67,8 @@ impl Branch {
     /// Returns how many have read the value, here and below.
     pub async fn visit(self, port: Port, object: ObjectId) -> Datum {
         let mut below = Vec::new();
-        for place in (self.place * BRANCHES + 1..self.machines).take(BRANCHES) {
-            below.push(port.submit(Branch { place, ..self }.order(object)).await.result(0));
+        for place in (self.place * INPUT_STREAMS + 1..self.machines).take(INPUT_STREAMS) {
+            below.push(port.submit(InputStream { place, ..self }.order(object)).await.result(0));
         }
         port.check("a value that was handed down", port.get(object).await.word, self.expected).await;
         let counts = if below.is_empty() { Vec::new() } else { port.get_all(below).await };

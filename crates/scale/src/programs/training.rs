@@ -21,8 +21,8 @@ const SHUFFLE_EVERY: u64 = 4;
 /// No task may run for ever, so a source hands over to another after this long.
 const ROUND_US: u64 = 500_000;
 
-/// Starts one machine's share of the load, which then keeps itself going. If there is a learner, `shared` are the weights
-/// of that `version` and the section's services.
+/// Starts one machine's share of the load, which then keeps itself going. If there is a learner, `shared` are the
+/// weights of that `version` and the section's services.
 pub async fn train(port: Port, machine: usize, work: Work, version: u64, shared: Vec<ObjectId>) -> Datum {
     let start = async {
         for simulator in (0..work.actors).map(|nth| machine as u32 * work.actors + nth) {

@@ -27,6 +27,6 @@ impl ActorStart {
         cluster.read();
         cluster.launch(nodes - 1, move |port| start_actors(port, nodes as u32 * work.actors));
         cluster.finish_scripts()?;
-        Ok(Report { start: cluster.read(), actors: cluster.spread(|machine| machine.counts().jobs as usize) })
+        Ok(Report { start: cluster.read(), actors: cluster.spread(|machine| machine.counts().work_items as usize) })
     }
 }

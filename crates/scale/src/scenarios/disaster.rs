@@ -73,7 +73,7 @@ pub struct Report {
     /// For those that answered in time, in rising order.
     pub chains_back_s: Vec<f64>,
     pub recomputed: Recomputed,
-    /// The most moves of any job that was started.
+    /// The most moves of any work item that was started.
     pub most_moves: f64,
 }
 

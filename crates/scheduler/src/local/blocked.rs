@@ -1,9 +1,9 @@
 //! Bounds how many tasks are blocked at once, since each has a process.
 //!
 //! A task is *held back* while too many that are at least as deep are blocked. So the deepest can always start, and
-//! subtrees finish. But the blocked tasks may be waiting for one that is held back, so the limit rises for as long as any
-//! is, ever more slowly. It rises far more slowly while they are being answered, since they may then be polling for it,
-//! but are probably just long.
+//! subtrees finish. But the blocked tasks may be waiting for one that is held back, so the limit rises for as long as
+//! any is, ever more slowly. It rises far more slowly while they are being answered, since they may then be polling for
+//! it, but are probably just long.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +11,9 @@ use upwell_protocol::{Duration, Time};
 
 const LEAST_LIMIT: u32 = 64;
 const LIMIT_PER_CORE: u32 = 4;
-/// The limit rises by this much once a task has been held back for [`PATIENCE_PER_TASK`] times the limit.
+/// The limit rises by this much once a task has been held back for [`TIMEOUT_PER_TASK`] times the limit.
 const LIMIT_STEP: u32 = 32;
-const PATIENCE_PER_TASK: Duration = Duration::from_millis(2);
+const TIMEOUT_PER_TASK: Duration = Duration::from_millis(2);
 /// While this many of those that were blocked are answered within that time, it takes [`BUSY_ROUNDS`] such times.
 const BUSY_ANSWERS: u32 = 4;
 const BUSY_ROUNDS: u32 = 32;
@@ -81,13 +81,13 @@ impl Blocked {
         self.count >= self.limit && self.by_depth.range(depth..).map(|(_, count)| count).sum::<u32>() >= self.limit
     }
 
-    pub fn patience(&self) -> Duration {
-        PATIENCE_PER_TASK * self.limit.max(self.count)
+    pub fn max_wait(&self) -> Duration {
+        TIMEOUT_PER_TASK * self.limit.max(self.count)
     }
 
     /// Nothing else keeps a task of this depth from starting.
     pub fn note_held(&mut self, now: Time, depth: u16) {
-        let until = now + self.patience();
+        let until = now + self.max_wait();
         self.held.get_or_insert(Held { depth, until, first_spell: self.spells, answers: 0 });
     }
 

@@ -1,8 +1,8 @@
-//! The waiting jobs of one queue at one depth, and which of them is next.
+//! The waiting work items of one queue at one depth, and which of them is next.
 //!
-//! They go in the order of their coming until they are a backlog. Then *consumers*, which take refs, go before the rest, so
-//! that results are used up as they are made. The function whose jobs began to wait last is the furthest down a pipeline.
-//! Other functions take turns.
+//! They go in the order of their coming until they are a backlog. Then *consumers*, which take refs, go before the
+//! rest, so that results are used up as they are made. The function whose work items began to wait last is the furthest
+//! down a pipeline. Other functions take turns.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ const MAX_LANES: usize = 8;
 /// Consumers may never stop coming, so a function gets a turn once this many have gone before it.
 pub(super) const MAX_OVERTAKES: u32 = 32;
 
-/// What a job runs.
+/// What a work item runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Function {
     pub code: Option<ObjectId>,
@@ -30,7 +30,7 @@ pub(super) struct Level {
 
 struct Lane {
     function: Function,
-    jobs: VecDeque<(Time, TaskId)>,
+    work_items: VecDeque<(Time, TaskId)>,
     overtakes: u32,
 }
 
@@ -39,19 +39,19 @@ impl Level {
         let alike = || self.lanes.iter().enumerate().filter(|(_, it)| it.function.is_consumer == function.is_consumer);
         let found = alike().find(|(_, lane)| lane.function == function).or_else(|| alike().nth(MAX_LANES - 1));
         let index = found.map(|(index, _)| index).unwrap_or_else(|| {
-            self.lanes.push(Lane { function, jobs: VecDeque::new(), overtakes: 0 });
+            self.lanes.push(Lane { function, work_items: VecDeque::new(), overtakes: 0 });
             self.lanes.len() - 1
         });
         &mut self.lanes[index]
     }
 
-    pub fn push(&mut self, now: Time, job: TaskId, function: Function) {
-        self.lane(function).jobs.push_back((now, job));
+    pub fn push(&mut self, now: Time, work_item: TaskId, function: Function) {
+        self.lane(function).work_items.push_back((now, work_item));
     }
 
-    pub fn put_back(&mut self, now: Time, job: TaskId, function: Function) {
-        let jobs = &mut self.lane(function).jobs;
-        jobs.push_front((jobs.front().map_or(now, |(since, _)| *since), job));
+    pub fn put_back(&mut self, now: Time, work_item: TaskId, function: Function) {
+        let work_items = &mut self.lane(function).work_items;
+        work_items.push_front((work_items.front().map_or(now, |(since, _)| *since), work_item));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -62,17 +62,17 @@ impl Level {
         self.lanes.iter().any(|lane| lane.function.is_consumer)
     }
 
-    pub fn into_jobs(self) -> impl Iterator<Item = TaskId> {
-        self.lanes.into_iter().flat_map(|lane| lane.jobs).map(|(_, job)| job)
+    pub fn into_work_items(self) -> impl Iterator<Item = TaskId> {
+        self.lanes.into_iter().flat_map(|lane| lane.work_items).map(|(_, work_item)| work_item)
     }
 
     fn oldest_lane(&self) -> usize {
-        (0..self.lanes.len()).min_by_key(|lane| self.lanes[*lane].jobs[0]).expect("an empty level is removed")
+        (0..self.lanes.len()).min_by_key(|lane| self.lanes[*lane].work_items[0]).expect("an empty level is removed")
     }
 
-    /// The job that has waited longest, and since when.
+    /// The work item that has waited longest, and since when.
     pub fn oldest(&self) -> (Time, TaskId) {
-        self.lanes[self.oldest_lane()].jobs[0]
+        self.lanes[self.oldest_lane()].work_items[0]
     }
 
     pub fn pop_oldest(&mut self) -> TaskId {
@@ -90,18 +90,18 @@ impl Level {
         self.pop(next)
     }
 
-    /// The first job of any function, if it is `wanted`.
+    /// The first work item of any function, if it is `wanted`.
     pub fn pop_if(&mut self, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
-        self.lanes.iter().position(|lane| wanted(lane.jobs[0].1)).map(|lane| self.pop(lane))
+        self.lanes.iter().position(|lane| wanted(lane.work_items[0].1)).map(|lane| self.pop(lane))
     }
 
     fn pop(&mut self, index: usize) -> TaskId {
         let lane = &mut self.lanes[index];
-        let (_, job) = lane.jobs.pop_front().expect("an empty lane is removed");
+        let (_, work_item) = lane.work_items.pop_front().expect("an empty lane is removed");
         lane.overtakes = 0;
-        if lane.jobs.is_empty() {
+        if lane.work_items.is_empty() {
             self.lanes.remove(index);
         }
-        job
+        work_item
     }
 }

@@ -1,41 +1,41 @@
-//! One node's resources, and the jobs that wait for them.
+//! One node's resources, and the work items that wait for them.
 
 mod blocked;
 mod flow;
-mod helpers;
 mod level;
 mod order;
-mod overflow;
 mod pace;
 mod queue;
 mod saving;
 mod shares;
+mod spill_targets;
+mod spillback;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
 use upwell_protocol::{
-    CallerId, Class, Duration, Line, Load, Outlook, Resources, Seat, Shape, TaskId, Time, UNIT, Want, earliest,
+    BundleSlot, CallerId, Class, Duration, Line, Load, Outlook, Resources, Shape, TaskId, Time, UNIT, Want, earliest,
 };
 
 use self::blocked::Blocked;
 pub use self::blocked::Spell;
-use self::helpers::Helpers;
 pub use self::level::Function;
 use self::order::Choice;
-use self::overflow::OverflowMeter;
 use self::pace::Pace;
 pub use self::queue::Arrival;
 use self::queue::Queue;
-pub use self::saving::patience_after;
+pub use self::saving::max_wait_after;
 use self::saving::{Claim, Claimant};
 use self::shares::{Grant, Shares};
+use self::spill_targets::SpillTargets;
+use self::spillback::SpillbackMeter;
 use crate::RunTime;
 use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
 use crate::gpus::Gpus;
 
-/// Jobs that have been passed on twice stay, unless none has started for this long.
+/// Work items that have been passed on twice stay, unless none has started for this long.
 /// They must not starve beside idle cores.
 const RELUCTANCE: Duration = Duration::from_secs(1);
 /// A report lists what tasks hold once they have run for this long.
@@ -52,17 +52,17 @@ pub enum Mobility {
     Reluctant,
     /// Leaves if it has to wait.
     Free,
-    /// The same, but it is brief and another node's overflow, so it gives way for a moment. Were a node's own brief tasks
-    /// to wait behind a parcel, they would soon overflow in their turn.
-    Visitor,
+    /// The same, but it is brief and another node's spillback, so it gives way for a moment. Were a node's own brief
+    /// tasks to wait behind a spill batch, they would soon spill back in their turn.
+    ForwardedTask,
     /// Free, and so brief that it may overcommit a node whose cores are all held by actors.
-    Guest,
+    OversubscribedTask,
 }
 
-/// The jobs of one queue have one shape, one mobility and one program.
+/// The work items of one queue have one shape, one mobility and one program.
 type Key = (Shape, Mobility, CallerId);
 
-/// One program's jobs that are to be passed on.
+/// One program's work items that are to be passed on.
 #[derive(Clone)]
 pub struct Surplus {
     pub want: Want,
@@ -83,21 +83,21 @@ pub struct Local {
     claims: BTreeMap<Claimant, Claim>,
     /// The claims are not reviewed before this.
     look_at: Time,
-    /// When to see whether a job that was kept out of saved room may backfill it.
+    /// When to see whether a work item that was kept out of saved room may backfill it.
     retry_at: Option<Time>,
     blocked: Blocked,
     pace: Pace,
     unstaffed: usize,
     next_starved_turn: Time,
     costs: Costs,
-    overflow: OverflowMeter,
-    helpers: Helpers,
+    spillback: SpillbackMeter,
+    spill_targets: SpillTargets,
     /// Of the latest task of this node's own whose function was known.
     last_run_time: RunTime,
 }
 
 fn is_coreless(shape: &Shape) -> bool {
-    shape.class == Class::Task && shape.resources.cpu == 0 && shape.terms.seat.is_none()
+    shape.class == Class::Task && shape.resources.cpu == 0 && shape.constraints.bundle_slot.is_none()
 }
 
 impl Local {
@@ -106,7 +106,7 @@ impl Local {
         let cores = (total.cpu / UNIT).max(0) as u32;
         let (blocked, pace) = (Blocked::new(cores), Pace::new(cores));
         let load = Load { free: total.clone(), capacity: total, ..Load::default() };
-        let (queues, next_starved_turn, costs, overflow, helpers, last_run_time) = Default::default();
+        let (queues, next_starved_turn, costs, spillback, spill_targets, last_run_time) = Default::default();
         Local {
             load,
             on_loan: Resources::default(),
@@ -121,8 +121,8 @@ impl Local {
             unstaffed: 0,
             next_starved_turn,
             costs,
-            overflow,
-            helpers,
+            spillback,
+            spill_targets,
             last_run_time,
         }
     }
@@ -135,12 +135,12 @@ impl Local {
         &mut self.load
     }
 
-    /// Tells how slow the network and the disks are, and so what moving a job costs.
+    /// Tells how slow the network and the disks are, and so what moving a work item costs.
     pub fn set_save_time(&mut self, save_time: Duration) {
         self.costs = Costs { save_time };
     }
 
-    /// Tells how many started jobs are waiting for a worker.
+    /// Tells how many started work items are waiting for a worker.
     pub fn set_unstaffed(&mut self, count: usize) {
         self.unstaffed = count;
     }
@@ -154,30 +154,31 @@ impl Local {
         (self.load.capacity.cpu / UNIT).max(1) as u32
     }
 
-    /// Whether jobs are waiting that take less time than a letter does.
+    /// Whether work items are waiting that take less time than a shard message does.
     pub fn has_brief_queue(&self) -> bool {
         self.queues
             .iter()
-            .any(|((_, mobility, _), queue)| *mobility == Mobility::Visitor || queue.is_dear_to_move(self.costs))
+            .any(|((_, mobility, _), queue)| *mobility == Mobility::ForwardedTask || queue.is_dear_to_move(self.costs))
     }
 
     /// Whether all that waits here will have run before a task from elsewhere could arrive.
     pub fn is_calm(&self) -> bool {
         self.queues.iter().all(|((_, mobility, _), queue)| match mobility {
-            Mobility::Visitor => queue.is_short_visit(self.costs, self.task_cores()),
+            Mobility::ForwardedTask => queue.is_short_visit(self.costs, self.task_cores()),
             _ => queue.is_short(self.costs, self.task_cores()),
         })
     }
 
-    /// The devices of a job that has started.
-    pub fn gpus_of(&self, job: TaskId) -> Vec<u32> {
-        self.gpus.of(job)
+    /// The devices of a work item that has started.
+    pub fn gpus_of(&self, work_item: TaskId) -> Vec<u32> {
+        self.gpus.of(work_item)
     }
 
-    /// Gives a job these devices for its own, if they have room. Returns all of the node's, and first the job's.
-    pub fn exchange_gpus(&mut self, job: TaskId, wanted: &[u32]) -> Vec<u32> {
-        self.gpus.exchange(job, wanted);
-        let own = self.gpus.of(job);
+    /// Gives a work item these devices for its own, if they have room. Returns all of the node's, and first the work
+    /// item's.
+    pub fn exchange_gpus(&mut self, work_item: TaskId, wanted: &[u32]) -> Vec<u32> {
+        self.gpus.exchange(work_item, wanted);
+        let own = self.gpus.of(work_item);
         own.iter().copied().chain(self.gpus.devices().filter(|device| !own.contains(device))).collect()
     }
 
@@ -186,33 +187,33 @@ impl Local {
         self.enqueue(now, arrival, mobility, false);
     }
 
-    /// For a job that another node has passed on, and that is still [`Mobility::Free`].
-    pub fn push_visitor(&mut self, now: Time, arrival: Arrival) {
+    /// For a work item that another node has passed on, and that is still [`Mobility::Free`].
+    pub fn push_forwarded_task(&mut self, now: Time, arrival: Arrival) {
         let is_brief = arrival.run_time.usual >= BULK_MOVE_WORK && self.costs.outweigh(arrival.run_time.quick);
-        self.enqueue(now, arrival, if is_brief { Mobility::Visitor } else { Mobility::Free }, true);
+        self.enqueue(now, arrival, if is_brief { Mobility::ForwardedTask } else { Mobility::Free }, true);
     }
 
-    fn enqueue(&mut self, now: Time, arrival: Arrival, mobility: Mobility, is_visitor: bool) {
-        let Arrival { job, program, shape, function, depth, run_time } = arrival;
+    fn enqueue(&mut self, now: Time, arrival: Arrival, mobility: Mobility, is_forwarded_task: bool) {
+        let Arrival { work_item, program, shape, function, depth, run_time } = arrival;
         let queue = self.queues.entry((shape, mobility, program)).or_insert_with(|| Queue::new(now, run_time));
-        queue.has_visitors = is_visitor;
+        queue.has_forwarded_tasks = is_forwarded_task;
         queue.note_run_time(run_time);
-        queue.admit(depth).push(now, job, function);
+        queue.admit(depth).push(now, work_item, function);
         self.load.queued += 1;
     }
 
-    /// Whether the job has been given its resources.
-    pub fn has_started(&self, job: TaskId) -> bool {
-        self.shares.grant(job).is_some()
+    /// Whether the work item has been given its resources.
+    pub fn has_started(&self, work_item: TaskId) -> bool {
+        self.shares.grant(work_item).is_some()
     }
 
-    /// The next job that can start. It has its resources until [`Local::stop`].
+    /// The next work item that can start. It has its resources until [`Local::stop`].
     pub fn start(&mut self, now: Time) -> Option<TaskId> {
         self.start_from(now, 0)
     }
 
-    /// The same, on the CPU of a task at this depth that is polling. It may be waiting for a deeper job, so such a one
-    /// starts even if the node is overcommitted.
+    /// The same, on the CPU of a task at this depth that is polling. It may be waiting for a deeper work item, so such
+    /// a one starts even if the node is overcommitted.
     pub fn start_on_loan(&mut self, now: Time, lender: TaskId, depth: u16) -> Option<TaskId> {
         let debt = (-self.load.free.cpu).max(0);
         self.set_lent(lender, true);
@@ -226,12 +227,12 @@ impl Local {
 
     fn start_from(&mut self, now: Time, least_depth: u16) -> Option<TaskId> {
         let Choice { key, end, backfills_until } = self.choose(now, least_depth)?;
-        let job = self.pop_with(&key, |queue| {
+        let work_item = self.pop_with(&key, |queue| {
             queue.served_at = now;
             queue.pop_next(now, end)
         })?;
         self.note_served(&key);
-        self.overflow.note_started();
+        self.spillback.note_started();
         let (mut taken, _, program) = key;
         if taken.class == Class::DisplacedActor {
             // Tasks keep a core, or a run that filled its cluster would stop for good on losing a machine.
@@ -239,31 +240,31 @@ impl Local {
         }
         self.load.free.subtract(&taken.resources);
         self.load.note_change(&taken.resources);
-        self.gpus.take(job, taken.terms.seat, taken.gpus());
+        self.gpus.take(work_item, taken.constraints.bundle_slot, taken.gpus());
         if taken.class != Class::Task {
             self.load.capacity.subtract(&taken.resources);
             self.load.actors += 1;
         }
-        self.shares.insert(job, Grant { taken, program, since: now, is_lent: false, backfills_until });
-        Some(job)
+        self.shares.insert(work_item, Grant { taken, program, since: now, is_lent: false, backfills_until });
+        Some(work_item)
     }
 
-    /// Takes a program's next job of this shape if it is `wanted`, to run on what another job has taken.
+    /// Takes a program's next work item of this shape if it is `wanted`, to run on what another work item has taken.
     pub fn take_next(&mut self, shape: &Shape, program: CallerId, wanted: impl Fn(TaskId) -> bool) -> Option<TaskId> {
         let mut alike = self.queues.iter_mut().filter(|(key, _)| key.2 == program && key.0 == *shape);
-        let (job, emptied) =
+        let (work_item, emptied) =
             alike.find_map(|(key, queue)| Some((queue.pop_if(&wanted)?, (queue.len == 0).then(|| key.clone()))))?;
-        self.overflow.note_started();
+        self.spillback.note_started();
         self.load.queued -= 1;
         emptied.inspect(|key| _ = self.remove_queue(key));
-        Some(job)
+        Some(work_item)
     }
 
-    /// Returns a job that was taken to the head of its queue.
+    /// Returns a work item that was taken to the head of its queue.
     pub fn put_back(&mut self, now: Time, arrival: Arrival, mobility: Mobility) {
-        let Arrival { job, program, shape, function, depth, .. } = arrival;
+        let Arrival { work_item, program, shape, function, depth, .. } = arrival;
         let queue = self.queues.entry((shape, mobility, program));
-        queue.or_insert_with(|| Queue::new(now, RunTime::default())).admit(depth).put_back(now, job, function);
+        queue.or_insert_with(|| Queue::new(now, RunTime::default())).admit(depth).put_back(now, work_item, function);
         self.load.queued += 1;
     }
 
@@ -272,7 +273,7 @@ impl Local {
         self.shares.pass_on(task, next);
     }
 
-    /// The queued jobs for each core that tasks have.
+    /// The queued work items for each core that tasks have.
     pub fn even_share(&self) -> usize {
         self.load.queued.div_ceil(self.task_cores()) as usize
     }
@@ -282,54 +283,56 @@ impl Local {
         self.shares.note_finished(now, task);
     }
 
-    /// Takes back the job's resources, if it has any.
-    pub fn stop(&mut self, job: TaskId) {
-        let Some(taken) = self.shares.remove(job) else { return };
+    /// Takes back the work item's resources, if it has any.
+    pub fn stop(&mut self, work_item: TaskId) {
+        let Some(taken) = self.shares.remove(work_item) else { return };
         if is_coreless(&taken) {
             self.pace.note_stopped();
         }
-        self.gpus.give_back(job);
+        self.gpus.give_back(work_item);
         self.load.free.add(&taken.resources);
         self.load.note_change(&taken.resources);
         if taken.class != Class::Task {
             self.load.capacity.add(&taken.resources);
             self.load.actors -= 1;
         }
-        if taken.terms.seat.is_some() {
+        if taken.constraints.bundle_slot.is_some() {
             self.load.drop_zeros(&taken.resources);
         }
     }
 
     /// Sets all of these bundles aside, or none.
-    pub fn reserve<'a>(&mut self, bundles: impl Iterator<Item = (Seat, &'a Resources)> + Clone) -> bool {
+    pub fn reserve<'a>(&mut self, bundles: impl Iterator<Item = (BundleSlot, &'a Resources)> + Clone) -> bool {
         let mut all = Resources::default();
         bundles.clone().for_each(|(_, resources)| all.add(resources));
-        if !self.load.free.covers(&all) || !bundles.clone().all(|(seat, it)| self.gpus.reserve(seat, it.gpus())) {
-            bundles.for_each(|(seat, _)| self.gpus.release(seat));
+        if !self.load.free.covers(&all)
+            || !bundles.clone().all(|(bundle_slot, it)| self.gpus.reserve(bundle_slot, it.gpus()))
+        {
+            bundles.for_each(|(bundle_slot, _)| self.gpus.release(bundle_slot));
             return false;
         }
         self.load.shrink(&all);
         true
     }
 
-    /// Lets jobs into bundles that were reserved.
-    pub fn open<'a>(&mut self, bundles: impl Iterator<Item = (Seat, &'a Resources)>) {
-        bundles.for_each(|(seat, resources)| self.load.grow(&seat.supply(resources)));
+    /// Lets work items into bundles that were reserved.
+    pub fn open<'a>(&mut self, bundles: impl Iterator<Item = (BundleSlot, &'a Resources)>) {
+        bundles.for_each(|(bundle_slot, resources)| self.load.grow(&bundle_slot.supply(resources)));
     }
 
-    pub fn release<'a>(&mut self, bundles: impl Iterator<Item = (Seat, &'a Resources)>, were_open: bool) {
-        for (seat, resources) in bundles {
-            self.gpus.release(seat);
+    pub fn release<'a>(&mut self, bundles: impl Iterator<Item = (BundleSlot, &'a Resources)>, were_open: bool) {
+        for (bundle_slot, resources) in bundles {
+            self.gpus.release(bundle_slot);
             self.load.grow(resources);
             if were_open {
-                let supply = seat.supply(resources);
+                let supply = bundle_slot.supply(resources);
                 self.load.shrink(&supply);
                 self.load.drop_zeros(&supply);
             }
         }
     }
 
-    /// When a job that fits, but is kept waiting, may start after all.
+    /// When a work item that fits, but is kept waiting, may start after all.
     pub fn deadline(&self) -> Option<Time> {
         earliest([self.blocked.deadline(), self.pace.deadline(), self.retry_at, self.saving_ends_at()])
     }
@@ -379,11 +382,11 @@ impl Local {
             let since = queue.shallowest_since();
             match mobility {
                 Mobility::Pinned => None,
-                Mobility::Guest => Some((key, queue, since + LEAST_MOVE_TIME)),
+                Mobility::OversubscribedTask => Some((key, queue, since + LEAST_MOVE_TIME)),
                 _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
                 Mobility::Settled => None,
                 Mobility::Reluctant => Some((key, queue, since.max(queue.served_at) + RELUCTANCE)),
-                Mobility::Visitor => Some((key, queue, queue.visit_ends_at(self.costs, self.task_cores()))),
+                Mobility::ForwardedTask => Some((key, queue, queue.visit_ends_at(self.costs, self.task_cores()))),
                 Mobility::Free => {
                     Some((key, queue, self.asks_at(key, queue, queue.overflows_at(self.costs, self.task_cores()))))
                 }
@@ -391,7 +394,7 @@ impl Local {
         })
     }
 
-    /// When there will first be a job to pass on.
+    /// When there will first be a work item to pass on.
     pub fn surplus_at(&self) -> Option<Time> {
         self.movable().map(|(_, _, at)| at).min()
     }
@@ -408,18 +411,21 @@ impl Local {
     }
 
     fn want(&self, key: &Key, queue: &Queue) -> Want {
-        let (parcel, beyond_helpers) =
-            (self.parcel(key, queue), queue.len.saturating_sub(self.left_to_helpers(key, queue).unwrap_or(0)));
-        let count = beyond_helpers.max(parcel.map_or(0, |parcel| parcel.jobs)).min(queue.len);
-        Want { shape: key.0.clone(), count, may_queue: self.may_queue(key, queue), parcel }
+        let (spill_batch, beyond_spill_targets) = (
+            self.spill_batch(key, queue),
+            queue.len.saturating_sub(self.left_to_spill_targets(key, queue).unwrap_or(0)),
+        );
+        let count =
+            beyond_spill_targets.max(spill_batch.map_or(0, |spill_batch| spill_batch.work_items)).min(queue.len);
+        Want { shape: key.0.clone(), count, may_queue: self.may_queue(key, queue), spill_batch }
     }
 
     fn may_queue(&self, (shape, mobility, _): &Key, queue: &Queue) -> bool {
-        (shape.class == Class::Task && *mobility != Mobility::Reluctant && !queue.has_visitors)
+        (shape.class == Class::Task && *mobility != Mobility::Reluctant && !queue.has_forwarded_tasks)
             || !self.load.capacity.covers(&shape.resources)
     }
 
-    /// Gives up a job of the kind that credit was asked for, if one is still waiting.
+    /// Gives up a work item of the kind that credit was asked for, if one is still waiting.
     pub fn surrender(&mut self, now: Time, want: &Want, program: CallerId) -> Option<TaskId> {
         let is_willing = |mobility, queue: &Queue, at| {
             at <= now || (mobility == Mobility::Free && !queue.is_worth_keeping(self.costs, self.task_cores()))
@@ -429,11 +435,11 @@ impl Local {
         });
         let key = alike.find(|((_, mobility, _), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
         drop(alike);
-        self.overflow.note_passed();
+        self.spillback.note_passed();
         self.pop_with(&key, Queue::pop_shallowest)
     }
 
-    /// Gives up every waiting job that could run elsewhere.
+    /// Gives up every waiting work item that could run elsewhere.
     pub fn surrender_all(&mut self) -> Vec<TaskId> {
         self.surrender_where(|_, mobility| mobility != Mobility::Pinned)
     }
@@ -441,19 +447,19 @@ impl Local {
     pub fn surrender_where(&mut self, unwanted: impl Fn(&Shape, Mobility) -> bool) -> Vec<TaskId> {
         let keys =
             Vec::from_iter(self.queues.keys().filter(|(shape, mobility, _)| unwanted(shape, *mobility)).cloned());
-        let jobs: Vec<_> = keys.iter().flat_map(|key| self.remove_queue(key).into_jobs()).collect();
-        self.load.queued -= jobs.len() as u32;
-        jobs
+        let work_items: Vec<_> = keys.iter().flat_map(|key| self.remove_queue(key).into_work_items()).collect();
+        self.load.queued -= work_items.len() as u32;
+        work_items
     }
 
     fn pop_with(&mut self, key: &Key, pop: impl FnOnce(&mut Queue) -> Option<TaskId>) -> Option<TaskId> {
         let queue = self.queues.get_mut(key)?;
-        let job = pop(queue)?;
+        let work_item = pop(queue)?;
         if queue.len == 0 {
             self.remove_queue(key);
         }
         self.load.queued -= 1;
-        Some(job)
+        Some(work_item)
     }
 
     fn remove_queue(&mut self, key: &Key) -> Queue {

@@ -1,8 +1,8 @@
 //! Which queue goes next.
 //!
 //! Each is *due* from when it was last served, and later the more its program holds of what it needs. Of those with the
-//! highest priority, the one that is due first goes first. If its job does not fit, others go before it until the node
-//! saves up for it: see [`super::saving`].
+//! highest priority, the one that is due first goes first. If its work item does not fit, others go before it until the
+//! node saves up for it: see [`super::saving`].
 
 use std::cmp::Reverse;
 
@@ -12,20 +12,20 @@ use super::queue::{End, Queue};
 use super::{Key, Local, Mobility, is_coreless};
 use crate::OVERDUE;
 
-/// How much later a queue is due if its program holds all that there is. So shares are even, and yet a program whose tasks
-/// never end can start one more.
+/// How much later a queue is due if its program holds all that there is. So shares are even, and yet a program whose
+/// tasks never end can start one more.
 pub(super) const WHOLE_NODE_DELAY: Duration = Duration::from_secs(60);
 /// How much later a backlog is due for each of its program's consumers that waits in another queue...
 const DELAY_PER_CONSUMER: Duration = Duration::from_secs(2);
 /// ...and at most.
 const LONGEST_PRODUCERS_DELAY: Duration = Duration::from_secs(30);
-/// Deep jobs go first, so shallower ones get turns of their own once they are overdue. Each may leave one more parent
-/// blocked, so they are rationed.
+/// Deep work items go first, so shallower ones get turns of their own once they are overdue. Each may leave one more
+/// parent blocked, so they are rationed.
 const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
-/// How far [`Mobility::Guest`]s may overcommit a node.
-const GUEST_CPU: i64 = 2 * UNIT;
-/// A task that asks for no CPU always fits, so it stays queued while this many jobs lack a worker. Otherwise a whole tree
-/// of them would start, each in a process, before any was blocked.
+/// How far [`Mobility::OversubscribedTask`]s may overcommit a node.
+const OVERSUBSCRIBED_TASK_CPU: i64 = 2 * UNIT;
+/// A task that asks for no CPU always fits, so it stays queued while this many work items lack a worker. Otherwise a
+/// whole tree of them would start, each in a process, before any was blocked.
 pub(super) const MAX_UNSTAFFED: usize = 16;
 /// A program with fewer blocked tasks than this is not held back by those of others.
 const FEW_BLOCKED: u32 = 8;
@@ -56,7 +56,7 @@ impl Local {
     fn field(&self) -> Field {
         let mut field = Field { top_priority: Reverse(i8::MIN), consuming: Vec::new() };
         for ((shape, _, program), queue) in self.queues.iter().filter(|(key, _)| key.0.class == Class::Task) {
-            field.top_priority = field.top_priority.min(shape.terms.priority);
+            field.top_priority = field.top_priority.min(shape.constraints.priority);
             field.consuming.extend((self.queues.len() > 1 && queue.has_consumers()).then_some((*program, queue.len)));
         }
         field
@@ -82,8 +82,8 @@ impl Local {
             is_new_work: shape.class != Class::DisplacedActor,
             // No task's priority shuts an actor out.
             priority: match shape.class {
-                Class::Task => shape.terms.priority,
-                Class::Actor | Class::DisplacedActor => shape.terms.priority.min(field.top_priority),
+                Class::Task => shape.constraints.priority,
+                Class::Actor | Class::DisplacedActor => shape.constraints.priority.min(field.top_priority),
             },
             due_in_us: delay_us - us(waited),
             program_served: share.map(|share| share.served).unwrap_or_default(),
@@ -92,11 +92,13 @@ impl Local {
 
     fn has_room_for(&self, (shape, mobility, _): &Key) -> bool {
         let is_free = match shape.class {
-            Class::Task if *mobility == Mobility::Guest => shape.resources.cpu <= self.load.free.cpu + GUEST_CPU,
+            Class::Task if *mobility == Mobility::OversubscribedTask => {
+                shape.resources.cpu <= self.load.free.cpu + OVERSUBSCRIBED_TASK_CPU
+            }
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
         };
-        is_free && self.gpus.has_room_for(shape.terms.seat, shape.gpus())
+        is_free && self.gpus.has_room_for(shape.constraints.bundle_slot, shape.gpus())
     }
 
     fn is_held_back(&self, (shape, _, program): &Key, depth: u16) -> bool {
@@ -105,7 +107,7 @@ impl Local {
             && self.shares.of(*program).is_some_and(|share| share.blocked >= FEW_BLOCKED)
     }
 
-    /// Of the jobs that are at least so deep.
+    /// Of the work items that are at least so deep.
     pub(super) fn choose(&mut self, now: Time, least_depth: u16) -> Option<Choice> {
         self.pace.poll(now);
         self.blocked.poll(now);
@@ -125,7 +127,7 @@ impl Local {
         let (mut best, mut held_depth, mut is_any_free, mut is_any_kept_out) = (None, None, false, false);
         for (key, queue) in startable {
             let place = (self.rank(now, &field, key, queue), key);
-            let is_exempt = key.0.class == Class::DisplacedActor || key.1 == Mobility::Guest;
+            let is_exempt = key.0.class == Class::DisplacedActor || key.1 == Mobility::OversubscribedTask;
             let ahead = savings.iter().filter(|saving| !is_exempt && saving.rank < Some(place));
             let against = ahead.filter(|saving| saving.is_against(&key.0, &self.load.free));
             let backfills_until = against.map(|saving| saving.backfills_until).min();
@@ -151,7 +153,7 @@ impl Local {
                 || self.is_held_back(key, queue.depth_at(End::Oldest)));
         let (key, end) = match is_turn_spent {
             true => (key, End::Oldest),
-            false => (self.visitors_before(now, key).filter(|_| least_depth == 0).unwrap_or(key), End::Deepest),
+            false => (self.forwarded_tasks_before(now, key).filter(|_| least_depth == 0).unwrap_or(key), End::Deepest),
         };
         let is_overtaken = |(other, queue): &(&Key, &Queue)| {
             !queue.has_claim && !self.has_room_for(other) && (self.rank(now, &field, other, queue), *other) < place
@@ -160,7 +162,7 @@ impl Local {
         let (depth, key) = (self.queues[key].depth_at(end), key.clone());
         overtaken.into_iter().for_each(|other| self.note_overtaken(now, other));
         if is_turn_spent {
-            let gap = if self.is_held_back(&key, depth) { self.blocked.patience() } else { STARVED_TURN_GAP };
+            let gap = if self.is_held_back(&key, depth) { self.blocked.max_wait() } else { STARVED_TURN_GAP };
             self.next_starved_turn = now + gap;
         } else if key.0.class == Class::Task {
             self.blocked.note_started(depth);
@@ -172,13 +174,13 @@ impl Local {
     }
 
     /// Those that have given way to this queue for long enough.
-    fn visitors_before(&self, now: Time, key @ (shape, mobility, program): &Key) -> Option<&Key> {
+    fn forwarded_tasks_before(&self, now: Time, key @ (shape, mobility, program): &Key) -> Option<&Key> {
         let has_given_way = |(other, queue): &(&Key, &Queue)| {
-            (other.1, *mobility) == (Mobility::Visitor, Mobility::Free)
+            (other.1, *mobility) == (Mobility::ForwardedTask, Mobility::Free)
                 && (&other.0, &other.2) == (shape, program)
                 && now - queue.shallowest_since() >= self.costs.move_time() / 2
         };
-        let (visitors, _) = self.queues.iter().find(has_given_way)?;
-        (self.queues[key].unserved_for(now) < OVERDUE).then_some(visitors)
+        let (forwarded_tasks, _) = self.queues.iter().find(has_given_way)?;
+        (self.queues[key].unserved_for(now) < OVERDUE).then_some(forwarded_tasks)
     }
 }

@@ -1,7 +1,7 @@
 //! Starts nested tasks that ask for no CPU a few at a time.
 //!
-//! Nothing else limits them, so a tree of them would be run a whole level at a time, with a process for each parent. Those that
-//! are running may be waiting for the others, so each counts only for a moment.
+//! Nothing else limits them, so a tree of them would be run a whole level at a time, with a process for each parent.
+//! Those that are running may be waiting for the others, so each counts only for a moment.
 
 use std::collections::VecDeque;
 

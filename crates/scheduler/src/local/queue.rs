@@ -1,25 +1,25 @@
-//! One program's waiting jobs of one shape, and when they are better off on another node.
+//! One program's waiting work items of one shape, and when they are better off on another node.
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{CallerId, Duration, Parcel, Shape, TaskId, Time};
+use upwell_protocol::{CallerId, Duration, Shape, SpillBatch, TaskId, Time};
 
 use super::level::{Function, Level};
 use crate::RunTime;
 use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
 
 /// The longest that a trifle waits here.
-const LONG_PATIENCE: Duration = Duration::from_millis(200);
+const LONG_TIMEOUT: Duration = Duration::from_millis(200);
 /// A queue of trifles is left to drain, unless none has started for this long, because other work has the cores.
 pub(super) const STALL: Duration = Duration::from_millis(3);
 
-/// Jobs by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing on
-/// the shallowest gives another node the most work for one move.
+/// Work items by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing
+/// on the shallowest gives another node the most work for one move.
 #[derive(Default)]
 pub(super) struct Queue {
     levels: BTreeMap<u16, Level>,
     pub len: u32,
-    /// About how long each of the latest jobs will run.
+    /// About how long each of the latest work items will run.
     pub run_time: Duration,
     /// The same by [`RunTime::quick`].
     quick_time: Duration,
@@ -27,13 +27,14 @@ pub(super) struct Queue {
     pub served_at: Time,
     /// It has been overtaken: see [`super::saving`].
     pub has_claim: bool,
-    /// The latest job is another node's overflow. Nodes that evened out such queues would all pick the same short one.
-    pub has_visitors: bool,
+    /// The latest work item is another node's spillback. Nodes that evened out such queues would all pick the same
+    /// short one.
+    pub has_forwarded_tasks: bool,
 }
 
-/// A job that is to wait for a node's resources.
+/// A work item that is to wait for a node's resources.
 pub struct Arrival {
-    pub job: TaskId,
+    pub work_item: TaskId,
     /// Its driver.
     pub program: CallerId,
     pub shape: Shape,
@@ -59,14 +60,14 @@ impl Queue {
         self.quick_time = (self.quick_time * 15 + run_time.quick) / 16;
     }
 
-    /// Where one more job is to be put.
+    /// Where one more work item is to be put.
     pub fn admit(&mut self, depth: u16) -> &mut Level {
         self.len += 1;
         self.levels.entry(depth).or_default()
     }
 
-    pub fn into_jobs(self) -> impl Iterator<Item = TaskId> {
-        self.levels.into_values().flat_map(Level::into_jobs)
+    pub fn into_work_items(self) -> impl Iterator<Item = TaskId> {
+        self.levels.into_values().flat_map(Level::into_work_items)
     }
 
     pub fn unserved_for(&self, now: Time) -> Duration {
@@ -85,10 +86,10 @@ impl Queue {
         self.levels.values().next().expect("an empty queue is removed").oldest().0
     }
 
-    /// When a job that is free to leave should, if `cores` serve the queue.
+    /// When a work item that is free to leave should, if `cores` serve the queue.
     pub fn overflows_at(&self, costs: Costs, cores: u32) -> Time {
         let since = self.shallowest_since();
-        let stalls_after = |time| (since.max(self.served_at) + time).min(since + LONG_PATIENCE);
+        let stalls_after = |time| (since.max(self.served_at) + time).min(since + LONG_TIMEOUT);
         match self.run_time {
             run_time if run_time < BULK_MOVE_WORK => stalls_after(STALL.max(costs.move_time())),
             _ if self.is_short(costs, cores) => stalls_after(costs.move_time()),
@@ -96,29 +97,29 @@ impl Queue {
         }
     }
 
-    /// A queue that overflows gives up half of what set it off, or it would do so again with every job that came.
+    /// A queue that overflows gives up half of what set it off, or it would do so again with every work item that came.
     pub fn is_worth_keeping(&self, costs: Costs, cores: u32) -> bool {
         self.is_dear_to_move(costs) && self.drains_in(cores) < costs.move_time() / 2
     }
 
-    /// Enough jobs to keep a core busy for half as long as their move takes.
-    pub fn parcel(&self, costs: Costs) -> Option<Parcel> {
-        let jobs = || (costs.move_time() / 2).div_duration_f32(self.expected()).ceil() as u32;
-        self.is_dear_to_move(costs).then(|| Parcel { jobs: jobs(), takes: costs.move_time() })
+    /// Enough work items to keep a core busy for half as long as their move takes.
+    pub fn spill_batch(&self, costs: Costs) -> Option<SpillBatch> {
+        let work_items = || (costs.move_time() / 2).div_duration_f32(self.expected()).ceil() as u32;
+        self.is_dear_to_move(costs).then(|| SpillBatch { work_items: work_items(), takes: costs.move_time() })
     }
 
-    /// The same for a queue that flows, whose node has no CPU to spare for packets: enough to keep a core busy for as long
-    /// as the move takes, and of tasks that are not quite brief too.
-    pub fn flow_parcel(&self, costs: Costs) -> Option<Parcel> {
-        let jobs = || costs.move_time().div_duration_f32(self.quick_time.max(BULK_MOVE_WORK)).ceil() as u32;
-        costs.outweigh(self.quick_time).then(|| Parcel { jobs: jobs(), takes: costs.move_time() })
+    /// The same for a queue that flows, whose node has no CPU to spare for packets: enough to keep a core busy for as
+    /// long as the move takes, and of tasks that are not quite brief too.
+    pub fn flow_spill_batch(&self, costs: Costs) -> Option<SpillBatch> {
+        let work_items = || costs.move_time().div_duration_f32(self.quick_time.max(BULK_MOVE_WORK)).ceil() as u32;
+        costs.outweigh(self.quick_time).then(|| SpillBatch { work_items: work_items(), takes: costs.move_time() })
     }
 
-    /// When a queue of [`super::Mobility::Visitor`]s should leave, which costs them a second move.
+    /// When a queue of [`super::Mobility::ForwardedTask`]s should leave, which costs them a second move.
     pub fn visit_ends_at(&self, costs: Costs, cores: u32) -> Time {
         let since = self.shallowest_since();
         match self.is_short_visit(costs, cores) {
-            true => (since.max(self.served_at) + costs.move_time()).min(since + LONG_PATIENCE),
+            true => (since.max(self.served_at) + costs.move_time()).min(since + LONG_TIMEOUT),
             false => since + LEAST_MOVE_TIME,
         }
     }
@@ -131,7 +132,7 @@ impl Queue {
         self.run_time >= BULK_MOVE_WORK && costs.outweigh(self.expected())
     }
 
-    /// Whether it is of brief jobs that will run here sooner than they would elsewhere.
+    /// Whether it is of brief work items that will run here sooner than they would elsewhere.
     pub fn is_short(&self, costs: Costs, cores: u32) -> bool {
         self.is_dear_to_move(costs) && self.drains_in(cores) < costs.move_time()
     }
@@ -157,12 +158,12 @@ impl Queue {
         *level.expect("an empty queue is removed").0
     }
 
-    /// The job to run next.
+    /// The work item to run next.
     pub fn pop_next(&mut self, now: Time, end: End) -> Option<TaskId> {
         self.pop(end, |level| Some(level.pop_next(now)))
     }
 
-    /// The job to pass on next.
+    /// The work item to pass on next.
     pub fn pop_shallowest(&mut self) -> Option<TaskId> {
         self.pop(End::Shallowest, |level| Some(level.pop_oldest()))
     }
@@ -175,11 +176,11 @@ impl Queue {
     fn pop(&mut self, end: End, pop: impl FnOnce(&mut Level) -> Option<TaskId>) -> Option<TaskId> {
         let depth = self.depth_at(end);
         let level = self.levels.get_mut(&depth)?;
-        let job = pop(level)?;
+        let work_item = pop(level)?;
         if level.is_empty() {
             self.levels.remove(&depth);
         }
         self.len -= 1;
-        Some(job)
+        Some(work_item)
     }
 }

@@ -1,8 +1,9 @@
-//! Saves up resources for a job or a placement group that smaller jobs keep going before.
+//! Saves up resources for a work item or a placement group that smaller work items keep going before.
 //!
-//! Nobody knows how long a job will run, and some never end. To save up behind one of those would idle the node for
-//! nothing. So the node first *watches*, until enough of the jobs that were running have ended. That shows that the room
-//! comes free, and about how soon. Only then does it *save*, and for a limited time. See `journal/who-runs-next.md`.
+//! Nobody knows how long a work item will run, and some never end. To save up behind one of those would idle the node
+//! for nothing. So the node first *watches*, until enough of the work items that were running have ended. That shows
+//! that the room comes free, and about how soon. Only then does it *save*, and for a limited time. See
+//! `journal/who-runs-next.md`.
 
 use upwell_protocol::{Class, Duration, GroupId, Resources, Shape, TaskId, Time};
 
@@ -11,18 +12,18 @@ use super::{Key, Local};
 use crate::OVERDUE;
 
 const LOOK_GAP: Duration = Duration::from_millis(5);
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
-const PATIENCE_PER_WATCH: u32 = 4;
-/// Once it has saved for this long, jobs may *backfill* the idle room, for as long as each program's end quickly.
+const LEAST_TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_PER_WATCH: u32 = 4;
+/// Once it has saved for this long, work items may *backfill* the idle room, for as long as each program's end quickly.
 pub(super) const BACKFILL_AFTER: Duration = Duration::from_secs(1);
 /// That is within this part of the time for which it will save...
-const BACKFILLS_PER_PATIENCE: u32 = 16;
+const BACKFILLS_PER_TIMEOUT: u32 = 16;
 /// ...and within this.
 const LONGEST_BACKFILL: Duration = Duration::from_secs(10);
 
 /// For how long to save up room that took this long to change hands.
-pub fn patience_after(watched: Duration) -> Duration {
-    (watched * PATIENCE_PER_WATCH).max(LEAST_PATIENCE)
+pub fn max_wait_after(watched: Duration) -> Duration {
+    (watched * TIMEOUT_PER_WATCH).max(LEAST_TIMEOUT)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,24 +41,24 @@ pub(super) struct Claim {
     saves_until: Option<Time>,
 }
 
-/// Room that is kept from the jobs that rank behind.
+/// Room that is kept from the work items that rank behind.
 pub(super) struct Saving<'a> {
     /// `None`, which is ahead of all, for a group.
     pub rank: Option<(Rank, &'a Key)>,
     needs: &'a Resources,
     /// There may be enough GPUs in all, but in pieces.
     lacks_devices: bool,
-    /// When a job should end that is let in now.
+    /// When a work item should end that is let in now.
     pub backfills_until: Option<Time>,
 }
 
 impl Saving<'_> {
-    /// Whether the job would take some of it.
+    /// Whether the work item would take some of it.
     pub fn is_against(&self, shape: &Shape, free: &Resources) -> bool {
         let is_short = |taken: i64, kept: i64, free: i64| taken > 0 && kept > 0 && taken.saturating_add(kept) > free;
         let amount = |of: &Resources, name| of.other.get(name).copied().unwrap_or(0);
         let mut other = shape.resources.other.iter();
-        let group = |shape: &Shape| shape.terms.seat.map(|seat| seat.group);
+        let group = |shape: &Shape| shape.constraints.bundle_slot.map(|bundle_slot| bundle_slot.group);
         is_short(shape.resources.cpu, self.needs.cpu, free.cpu)
             || other.any(|(name, taken)| is_short(*taken, amount(self.needs, name), amount(free, name)))
             || (self.lacks_devices && shape.gpus() > 0 && group(shape) == self.rank.and_then(|(_, key)| group(&key.0)))
@@ -65,7 +66,7 @@ impl Saving<'_> {
 }
 
 impl Local {
-    /// The queue's first job did not fit, and one that ranks behind it has started.
+    /// The queue's first work item did not fit, and one that ranks behind it has started.
     pub(super) fn note_overtaken(&mut self, now: Time, key: Key) {
         let cpu = if key.0.class == Class::DisplacedActor { 0 } else { key.0.resources.cpu };
         let needs = Resources { cpu, other: key.0.resources.other.clone() };
@@ -73,7 +74,8 @@ impl Local {
         self.claims.insert(Claimant::Queue(key), Claim { needs, since: now, saves_until: None });
     }
 
-    /// A watch goes on, since the job may only have followed another of its queue, which is due more room than that.
+    /// A watch goes on, since the work item may only have followed another of its queue, which is due more room than
+    /// that.
     pub(super) fn note_served(&mut self, key: &Key) {
         let is_met = |claimant: &Claimant, claim: &mut Claim| {
             claim.saves_until.is_some() && matches!(claimant, Claimant::Queue(it) if it == key)
@@ -84,8 +86,8 @@ impl Local {
     }
 
     /// The group's owner has done the watching, and is about to ask for bundles.
-    pub fn expect_group(&mut self, now: Time, group: GroupId, patience: Duration) {
-        let claim = Claim { needs: Resources::default(), since: now, saves_until: Some(now + patience) };
+    pub fn expect_group(&mut self, now: Time, group: GroupId, max_wait: Duration) {
+        let claim = Claim { needs: Resources::default(), since: now, saves_until: Some(now + max_wait) };
         self.claims.entry(Claimant::Group(group)).or_insert(claim);
         self.shares.forget_backfills(now);
     }
@@ -106,7 +108,7 @@ impl Local {
         }
     }
 
-    /// Call before jobs are started. Returns the groups that can now be given an answer, either way.
+    /// Call before work items are started. Returns the groups that can now be given an answer, either way.
     pub fn poll_claims(&mut self, now: Time, is_gone: impl Fn(TaskId) -> bool) -> Vec<GroupId> {
         if self.claims.is_empty() {
             return Vec::new();
@@ -130,22 +132,22 @@ impl Local {
 
     fn review(&mut self, now: Time, claimant: &Claimant, is_gone: impl Fn(TaskId) -> bool) {
         let Claimant::Queue(key) = claimant else { return };
-        // A job that was cancelled stays queued until its turn, and is not worth saving up for.
+        // A work item that was cancelled stays queued until its turn, and is not worth saving up for.
         while self.pop_with(key, |queue| queue.pop_if(&is_gone)).is_some() {}
         let Some(&Claim { ref needs, since, saves_until }) = self.claims.get(claimant) else { return };
         let next = match saves_until {
             // What is in the way was running when the saving began, so the next watch is longer than that was.
             Some(until) if until <= now => (since, None),
-            None if now - since >= OVERDUE && self.is_free_but_for_jobs_after(since, needs) => {
+            None if now - since >= OVERDUE && self.is_free_but_for_work_items_after(since, needs) => {
                 self.shares.forget_backfills(now);
-                (now, Some(now + patience_after(now - since)))
+                (now, Some(now + max_wait_after(now - since)))
             }
             _ => return,
         };
         self.claims.entry(claimant.clone()).and_modify(|claim| (claim.since, claim.saves_until) = next);
     }
 
-    fn is_free_but_for_jobs_after(&self, then: Time, needs: &Resources) -> bool {
+    fn is_free_but_for_work_items_after(&self, then: Time, needs: &Resources) -> bool {
         let (mut lacking, young) = (needs.clone(), self.shares.taken_after(then));
         lacking.other.iter_mut().for_each(|(name, amount)| *amount -= young.other.get(name).unwrap_or(&0));
         (needs.cpu == 0 || needs.cpu - young.cpu <= self.load.free.cpu) && self.load.free.covers_other(&lacking)
@@ -159,17 +161,17 @@ impl Local {
         let mut savings = Vec::new();
         for (claimant, Claim { needs, since, saves_until }) in &self.claims {
             let Some(until) = saves_until else { continue };
-            let (key, seat, gpus) = match claimant {
+            let (key, bundle_slot, gpus) = match claimant {
                 Claimant::Group(_) => (None, None, needs.gpus()),
-                Claimant::Queue(key) => (Some(key), key.0.terms.seat, key.0.gpus()),
+                Claimant::Queue(key) => (Some(key), key.0.constraints.bundle_slot, key.0.gpus()),
             };
-            let brief = ((*until - *since) / BACKFILLS_PER_PATIENCE).min(LONGEST_BACKFILL);
+            let brief = ((*until - *since) / BACKFILLS_PER_TIMEOUT).min(LONGEST_BACKFILL);
             let lately = Time(0) + (now - Time(0)).saturating_sub(brief);
-            let is_far_off = now - *since >= BACKFILL_AFTER && !self.is_free_but_for_jobs_after(lately, needs);
+            let is_far_off = now - *since >= BACKFILL_AFTER && !self.is_free_but_for_work_items_after(lately, needs);
             savings.push(Saving {
                 rank: key.map(|key| (rank(key), key)),
                 needs,
-                lacks_devices: !self.gpus.has_room_for(seat, gpus),
+                lacks_devices: !self.gpus.has_room_for(bundle_slot, gpus),
                 backfills_until: is_far_off.then_some(now + brief),
             });
         }

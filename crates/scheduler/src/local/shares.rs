@@ -1,4 +1,4 @@
-//! What each started job has taken of the node, and what that comes to for each program.
+//! What each started work item has taken of the node, and what that comes to for each program.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +30,7 @@ pub(super) struct Share {
     /// By its tasks. Its actors do not count, since they cannot give anything back.
     pub held: Resources,
     pub blocked: u32,
-    /// When it last started a job, and how many all programs had started then.
+    /// When it last started a work item, and how many all programs had started then.
     pub served: (Time, u64),
     /// Its backfills, less two for each that ended in time.
     backfill_debt: i64,
@@ -40,8 +40,8 @@ pub(super) struct Share {
 impl Grant {
     /// What it lends out while it is blocked.
     pub fn cpu(&self) -> Resources {
-        let Shape { terms, resources, .. } = &self.taken;
-        let names = terms.seat.iter().flat_map(|seat| seat.names("CPU"));
+        let Shape { constraints, resources, .. } = &self.taken;
+        let names = constraints.bundle_slot.iter().flat_map(|bundle_slot| bundle_slot.names("CPU"));
         let mut cpu = Resources { cpu: resources.cpu, ..Resources::default() };
         cpu.other.extend(names.filter_map(|name| resources.other.get(&name).map(|amount| (name, *amount))));
         cpu
@@ -56,8 +56,8 @@ impl Grant {
 }
 
 impl Shares {
-    pub fn grant(&self, job: TaskId) -> Option<&Grant> {
-        self.grants.get(&job)
+    pub fn grant(&self, work_item: TaskId) -> Option<&Grant> {
+        self.grants.get(&work_item)
     }
 
     pub fn of(&self, program: CallerId) -> Option<&Share> {
@@ -68,7 +68,7 @@ impl Shares {
         self.programs.entry(program).or_default()
     }
 
-    pub fn insert(&mut self, job: TaskId, grant: Grant) {
+    pub fn insert(&mut self, work_item: TaskId, grant: Grant) {
         if !self.programs.contains_key(&grant.program) {
             let is_idle = |share: &Share| share.blocked == 0 && share.held == Resources::default();
             self.programs.retain(|_, share| grant.since - share.served.0 < MEMORY || !is_idle(share));
@@ -80,11 +80,11 @@ impl Shares {
         if grant.taken.class == Class::Task {
             share.held.add(&grant.taken.resources);
         }
-        self.grants.insert(job, grant);
+        self.grants.insert(work_item, grant);
     }
 
-    pub fn remove(&mut self, job: TaskId) -> Option<Shape> {
-        let Grant { taken, program, .. } = self.grants.remove(&job)?;
+    pub fn remove(&mut self, work_item: TaskId) -> Option<Shape> {
+        let Grant { taken, program, .. } = self.grants.remove(&work_item)?;
         if taken.class == Class::Task {
             let held = &mut self.of_mut(program).held;
             held.subtract(&taken.resources);
@@ -137,20 +137,20 @@ impl Shares {
         }
     }
 
-    /// What the jobs hold that have started after then.
+    /// What the work items hold that have started after then.
     pub fn taken_after(&self, then: Time) -> Resources {
         let mut total = Resources::default();
         self.grants.values().filter(|grant| grant.since > then).for_each(|grant| grant.add_to(&mut total));
         total
     }
 
-    /// What the tasks outside placement groups hold that have run for at least so long, by their ages. Those within a factor of
-    /// two count as the oldest of them.
+    /// What the tasks outside placement groups hold that have run for at least so long, by their ages. Those within a
+    /// factor of two count as the oldest of them.
     pub fn lasting(&self, now: Time, at_least: Duration) -> Vec<(Duration, Resources)> {
         let mut by_age = BTreeMap::<u32, (Duration, Resources)>::new();
         for grant in self.grants.values() {
             let age = now - grant.since;
-            if grant.taken.class == Class::Task && age >= at_least && grant.taken.terms.seat.is_none() {
+            if grant.taken.class == Class::Task && age >= at_least && grant.taken.constraints.bundle_slot.is_none() {
                 let (oldest, total) = by_age.entry(age.as_micros().ilog2()).or_default();
                 *oldest = age.max(*oldest);
                 grant.add_to(total);

@@ -157,7 +157,7 @@ impl Caller {
                 }
                 Output::Write(urgency) => self.write(urgency, cx),
                 Output::Interrupt(step) => self.interrupted.push(step),
-                Output::OfferDormancy(read) => self.session.tell(None, Op::AcceptDormancy(read)),
+                Output::OfferEviction(read) => self.session.tell(None, Op::AcceptEviction(read)),
                 // A simulated process and its node hear all that arrives, at once.
                 Output::Read | Output::Carrier { .. } | Output::Warned => {}
             }

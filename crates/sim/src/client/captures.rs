@@ -85,10 +85,10 @@ impl Captures {
     }
 }
 
-/// A job is turned down by one machine at most, and only if any other will do, so that it always ends.
+/// A work item is turned down by one machine at most, and only if any other will do, so that it always ends.
 pub fn is_unfit(spec: &Spec, cx: &mut Context) -> bool {
     let may_go_anywhere = spec.demand().is_some_and(|demand| {
-        *demand.terms == Conditions::default() && !matches!(demand.placement, Placement::Node { soft: false, .. })
+        *demand.constraints == Conditions::default() && !matches!(demand.placement, Placement::Node { soft: false, .. })
     });
     may_go_anywhere && cx.library.has_unlike_machines && cx.rng.percent(UNFIT_PERCENT)
 }

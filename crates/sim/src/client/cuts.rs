@@ -11,7 +11,7 @@ use upwell_session::{CaptureStage, Delivery, Want};
 use super::captures::{UNLOADABLE_PERCENT, is_unfit};
 use super::work::Work;
 use crate::cluster::HostEvent;
-use crate::context::{Context, Event, Life};
+use crate::context::{Context, Event, HostIncarnation};
 use crate::oracle::Promise;
 
 /// Of the cuts that are due, so many cannot be taken, and so many are bases although they need not be.
@@ -95,7 +95,13 @@ impl Work {
     }
 
     /// Turns into the process of the chain's last cut. Returns false if the checkpoint is no chain's base.
-    pub(super) fn restore_chain(&mut self, spec: &Spec, base: &Delivery, life: Life, cx: &mut Context) -> bool {
+    pub(super) fn restore_chain(
+        &mut self,
+        spec: &Spec,
+        base: &Delivery,
+        incarnation: HostIncarnation,
+        cx: &mut Context,
+    ) -> bool {
         let Some((_, mut last, before_base)) = link_in(base) else { return false };
         let mut is_whole = before_base.is_none();
         for link in self.caller.session.take_deltas().iter().map(link_in) {
@@ -110,12 +116,12 @@ impl Work {
             self.give_way(Op::Exit { reason: "its chain does not load".into() });
         } else {
             self.caller.flush(cx);
-            self.turn_into(cx.copies.processes[last].clone(), life, cx);
+            self.turn_into(cx.copies.processes[last].clone(), incarnation, cx);
         }
         true
     }
 
-    fn turn_into(&mut self, mut copy: Work, life: Life, cx: &mut Context) {
+    fn turn_into(&mut self, mut copy: Work, incarnation: HostIncarnation, cx: &mut Context) {
         cx.copies.restores += 1;
         let (identity, holds) = (self.caller.session.identity(), copy.on_lease());
         copy.caller.take_wires(&mut self.caller);
@@ -124,13 +130,13 @@ impl Work {
         *self = copy;
         let session = self.caller.pipe.as_ref().expect("a worker has one for life").session;
         for step in &mut self.steps {
-            cx.oracle.started(&step.run, life.host);
+            cx.oracle.started(&step.run, incarnation.host);
             cx.oracle.begun_in(&step.run.spec, identity.caller, None);
             step.began = cx.now();
-            step.thread.reader.move_to(NodeId(life.host as u32).shard());
+            step.thread.reader.move_to(NodeId(incarnation.host as u32).shard());
             step.thread.forget_dues();
             if step.thread.is_computing() {
-                cx.after(Default::default(), Event::Host(life, HostEvent::Computed(session, step.run.spec.id)));
+                cx.after(Default::default(), Event::Host(incarnation, HostEvent::Computed(session, step.run.spec.id)));
             }
         }
     }

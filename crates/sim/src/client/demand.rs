@@ -1,8 +1,8 @@
-//! What a thread asks of the scheduler for each job that it submits.
+//! What a thread asks of the scheduler for each work item that it submits.
 
 use std::cmp::Reverse;
 
-use upwell_protocol::{Conditions, Demand, Placement, Resources, Seat, UNIT};
+use upwell_protocol::{BundleSlot, Conditions, Demand, Placement, Resources, UNIT};
 
 use super::memory::Memory;
 use crate::context::Context;
@@ -26,15 +26,17 @@ pub fn demand(
         function if function.retried => AMPLE_RETRIES,
         _ => cx.library.max_retries,
     };
-    let seat = wish.seat.and_then(|(group, bundle)| Some(Seat { group: memory.slots[group]?.task.group(), bundle }));
-    let resources = seat.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
+    let bundle_slot = wish
+        .bundle_slot
+        .and_then(|(group, bundle)| Some(BundleSlot { group: memory.slots[group]?.task.group(), bundle }));
+    let resources = bundle_slot.map_or(Resources { cpu, ..Resources::default() }, |_| desks(1));
     let (priority, selectors) = (Reverse(wish.priority), wish.selectors());
-    let terms = Conditions { priority, seat, selectors, ..Conditions::default() }.into();
+    let constraints = Conditions { priority, bundle_slot, selectors, ..Conditions::default() }.into();
     Demand {
         resources,
         placement,
         max_retries,
-        terms,
+        constraints,
         tenant: Default::default(),
         on_divergence: cx.library[function].on_divergence,
     }

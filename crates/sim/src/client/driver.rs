@@ -17,7 +17,7 @@ use crate::workload::FunctionId;
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(30);
 /// How long it listens to a node that has fallen silent.
-const PATIENCE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_millis(500);
 
 pub enum DriverEvent {
     Redial,
@@ -89,7 +89,7 @@ impl Driver {
     pub fn describe(&self) -> String {
         match &self.running {
             Some((caller, thread)) => {
-                let place = caller.pipe.as_ref().map(|pipe| (pipe.life.host, pipe.session));
+                let place = caller.pipe.as_ref().map(|pipe| (pipe.incarnation.host, pipe.session));
                 format!("d{} is {:?}, in session {place:?}: {}", self.id, caller.session.caller, thread.describe())
             }
             None => format!("d{} has never been welcomed", self.id),
@@ -149,7 +149,7 @@ impl Driver {
                 self.advance(cx);
             }
             (Reply::Welcome { caller: id, applied, .. }, Some((caller, _))) if *id == caller.session.caller => {
-                cx.tell(Detail::Faults, format_args!("d{} resumes at n{}", self.id, pipe.life.host));
+                cx.tell(Detail::Faults, format_args!("d{} resumes at n{}", self.id, pipe.incarnation.host));
                 match caller.resume(pipe, *applied, cx) {
                     Ok(()) => caller.flush(cx),
                     Err(fault) => {
@@ -202,10 +202,10 @@ impl Driver {
 
     pub fn cut_off(&mut self, hosts: Vec<HostId>, until: Time, cx: &mut Context) {
         let pipe = self.greeting.as_mut().or_else(|| self.running.as_mut()?.0.pipe.as_mut());
-        if let Some(pipe) = pipe.filter(|pipe| hosts.contains(&pipe.life.host)) {
+        if let Some(pipe) = pipe.filter(|pipe| hosts.contains(&pipe.incarnation.host)) {
             pipe.stall(until);
             self.silent = Some(pipe.session);
-            cx.after_about(PATIENCE, Event::Driver(self.id, DriverEvent::Broken(pipe.session)));
+            cx.after_about(TIMEOUT, Event::Driver(self.id, DriverEvent::Broken(pipe.session)));
         }
         self.cut = (hosts, until);
     }
@@ -232,9 +232,9 @@ impl Driver {
         if let Some((caller, thread)) = &self.running {
             caller.wiretap.doubtful_cancels().for_each(|task| cx.oracle.doubt_cancel(task));
             for object in thread.memory.refs().into_iter().filter(|object| !object.is_actor()) {
-                let is_held = caller.wiretap.is_sure_of(object, caller.wiretap.mirrored_for_sure(cx));
+                let is_held = caller.wiretap.is_sure_of(object, caller.wiretap.replicated_for_sure(cx));
                 if !caller.wiretap.is_sure_of(object, 0) {
-                    cx.oracle.notebook.note_only_mirrored(object, caller.session.caller.shard);
+                    cx.oracle.notebook.note_only_replicated(object, caller.session.caller.shard);
                 }
                 cx.oracle.notebook.write(object, is_held, cx.agenda.now());
             }

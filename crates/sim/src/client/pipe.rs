@@ -5,7 +5,7 @@ use upwell_protocol::session::{Reply, Request};
 use upwell_protocol::{BlobId, Failure, SessionId, Time, Value};
 
 use crate::cluster::HostEvent;
-use crate::context::{Context, Event, Life};
+use crate::context::{Context, Event, HostIncarnation};
 use crate::oracle::{Oracle, Promise};
 use crate::workload::digest_of;
 
@@ -18,13 +18,13 @@ pub enum Upload {
 
 pub struct Delivery {
     pub reply: Reply,
-    pub loans: Vec<(BlobId, Bytes)>,
+    pub pins: Vec<(BlobId, Bytes)>,
 }
 
 /// The client's end.
 #[derive(Clone)]
 pub struct Pipe {
-    pub life: Life,
+    pub incarnation: HostIncarnation,
     pub session: SessionId,
     last_upload: Time,
     /// What waits to share a write, and is lost if the process dies.
@@ -32,8 +32,8 @@ pub struct Pipe {
 }
 
 impl Pipe {
-    pub fn new(life: Life, session: SessionId) -> Self {
-        Pipe { life, session, last_upload: Time(0), unwritten: Vec::new() }
+    pub fn new(incarnation: HostIncarnation, session: SessionId) -> Self {
+        Pipe { incarnation, session, last_upload: Time(0), unwritten: Vec::new() }
     }
 
     /// What is sent from now on arrives no sooner than this.
@@ -54,7 +54,7 @@ impl Pipe {
     }
 
     pub fn send(&mut self, upload: Upload, cx: &mut Context) {
-        cx.in_order(&mut self.last_upload, Event::Host(self.life, HostEvent::FromClient(self.session, upload)));
+        cx.in_order(&mut self.last_upload, Event::Host(self.incarnation, HostEvent::FromClient(self.session, upload)));
     }
 }
 
@@ -63,7 +63,7 @@ impl Delivery {
     pub fn unpack(&self, value: &Value, oracle: &mut Oracle) -> upwell_session::Delivery {
         use upwell_session::Delivery;
         let Some(blob) = value.blob() else { return Delivery::inline(value).expect("it is no blob") };
-        let Some((_, bytes)) = self.loans.iter().find(|(id, _)| *id == blob.id) else {
+        let Some((_, bytes)) = self.pins.iter().find(|(id, _)| *id == blob.id) else {
             return Delivery { body: Err(Failure::Lost), refs: Vec::new(), is_error: true };
         };
         if digest_of(bytes) != blob.digest {

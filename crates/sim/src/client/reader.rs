@@ -14,7 +14,7 @@ use crate::workload::{Datum, Outcome};
 pub struct Reader {
     /// The step, and the shard of the node that runs it.
     step: Option<(TaskId, ShardId)>,
-    declared: bool,
+    deterministic: bool,
     cohort: Option<Cohort>,
     /// What a step has read, if the engine may show it values that are not yet saved.
     pub readings: Vec<Reading>,
@@ -22,7 +22,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn of(spec: &Spec, shard: ShardId, cohort: Option<Cohort>) -> Self {
-        Reader { step: Some((spec.id, shard)), declared: spec.deterministic, cohort, ..Reader::default() }
+        Reader { step: Some((spec.id, shard)), deterministic: spec.deterministic, cohort, ..Reader::default() }
     }
 
     pub fn move_to(&mut self, shard: ShardId) {
@@ -42,11 +42,13 @@ impl Reader {
             let audience = match self.step {
                 None => Audience::Driver,
                 Some(_) if let Some(cohort) = self.cohort => Audience::Ahead(cohort),
-                Some((step, shard)) if self.declared => Audience::Declared { shard, step, nth: self.readings.len() },
+                Some((step, shard)) if self.deterministic => {
+                    Audience::Deterministic { shard, step, nth: self.readings.len() }
+                }
                 Some((_, shard)) => Audience::Undeclared { shard },
             };
             cx.oracle.read(audience, reading.clone());
-            self.readings.extend((self.declared || self.cohort.is_some()).then(|| reading.clone()));
+            self.readings.extend((self.deterministic || self.cohort.is_some()).then(|| reading.clone()));
             memory.learn_outcome(&reading.outcome);
             reading.outcome
         };

@@ -1,7 +1,7 @@
 //! Makes the spec that an instruction calls for, and the oracle's record of where it came from.
 
 use bytes::Bytes;
-use upwell_protocol::{Extras, Kind, Spec, TaskId};
+use upwell_protocol::{ExtraOptions, Kind, Spec, TaskId};
 use upwell_session::Program;
 
 use super::caller::{Caller, padded, submission_digest};
@@ -37,12 +37,12 @@ impl Submitter {
     ) -> Option<Submission> {
         let Submitter { program: Program { driver, runs_ahead }, step, instruction, token } = self;
         let function = call.function;
-        let extras = cx.library[function].extras.clone();
+        let extra_options = cx.library[function].extra_options.clone();
         let refs = memory.all_objects(&call.refs)?;
         let follows = if let Kind::Call(actor) = kind { memory.last_calls.insert(actor, token) } else { None };
-        let arguments = Arguments { function, token, follows: follows.filter(|_| !extras.is_concurrent) };
+        let arguments = Arguments { function, token, follows: follows.filter(|_| !extra_options.is_concurrent) };
         let mut needs = memory.objects(&call.needs);
-        let seed = digest_of(&(&kind, function, &needs, &refs, &extras));
+        let seed = digest_of(&(&kind, function, &needs, &refs, &extra_options));
 
         // A method's code comes with its actor.
         if matches!(kind, Kind::Task(_) | Kind::Actor(..)) {
@@ -54,11 +54,12 @@ impl Submitter {
         }
         let label = format!("f{}", function.0);
         let args = padded(&arguments, cx);
-        let deterministic = cx.library[function].declared;
-        let extras = (extras != Extras::default()).then(|| extras.into());
+        let deterministic = cx.library[function].deterministic;
+        let extra_options = (extra_options != ExtraOptions::default()).then(|| extra_options.into());
         let origin =
             Origin { step, instruction, digest: submission_digest(seed, &args), token, function: Some(function) };
-        let spec = Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, runs_ahead, extras };
+        let spec =
+            Spec { id, driver, kind, label, args, needs, refs, returns, deterministic, runs_ahead, extra_options };
         Some(Submission { spec, origin })
     }
 
@@ -77,7 +78,7 @@ impl Submitter {
             refs: Vec::new(),
             deterministic: false,
             runs_ahead,
-            extras: None,
+            extra_options: None,
         };
         (spec, origin)
     }

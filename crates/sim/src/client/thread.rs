@@ -74,12 +74,12 @@ pub struct Thread {
     pub reader: Reader,
     yielded: Vec<Datum>,
     context: upwell_session::Context,
-    declared: bool,
+    deterministic: bool,
     runs_ahead: bool,
     /// By the thread's own account, the last request that it must hear is confirmed before it may show its IDs.
     owed: u64,
     /// It is declared, and all that it rests on is saved.
-    implied: bool,
+    derivable: bool,
     wish: Wish,
     next: usize,
     awaited: Option<Awaited>,
@@ -88,7 +88,7 @@ pub struct Thread {
 
 impl Thread {
     pub fn script(function: FunctionId, memory: Memory, runs_ahead: bool) -> Self {
-        let (reader, yielded, context, declared, owed, implied, wish, next, awaited, want) = Default::default();
+        let (reader, yielded, context, deterministic, owed, derivable, wish, next, awaited, want) = Default::default();
         Thread {
             function,
             memory,
@@ -96,9 +96,9 @@ impl Thread {
             reader,
             yielded,
             context,
-            declared,
+            deterministic,
             owed,
-            implied,
+            derivable,
             wish,
             next,
             awaited,
@@ -110,7 +110,7 @@ impl Thread {
     pub fn step(
         function: FunctionId,
         memory: Memory,
-        Run { spec, implied, .. }: &Run,
+        Run { spec, derivable, .. }: &Run,
         shard: ShardId,
         cohort: Option<Cohort>,
     ) -> Self {
@@ -118,8 +118,8 @@ impl Thread {
         Thread {
             context,
             reader,
-            declared: spec.deterministic,
-            implied: *implied,
+            deterministic: spec.deterministic,
+            derivable: *derivable,
             ..Thread::script(function, memory, cohort.is_some())
         }
     }
@@ -204,7 +204,7 @@ impl Thread {
             return;
         }
         let (id, owed) = (caller.session.caller, std::mem::take(&mut self.owed));
-        if owed > caller.wiretap.ever_mirrored {
+        if owed > caller.wiretap.ever_replicated {
             cx.oracle.flag(Promise::NeverDropped, format!("{id:?} went on before its request {owed} was confirmed"));
         }
     }
@@ -236,7 +236,8 @@ impl Thread {
             Awaited::Computation => unreachable!("a thread that is computing is not run"),
             Awaited::Identity { proposal, proposed, first_slot } => proposal.poll(now, session).map(|made| {
                 self.memory.slots[*first_slot..].iter_mut().flatten().for_each(|object| object.task = made.id);
-                if let Some((own, logged)) = cx.oracle.identified(*proposed, made.id, self.declared || self.runs_ahead)
+                if let Some((own, logged)) =
+                    cx.oracle.identified(*proposed, made.id, self.deterministic || self.runs_ahead)
                 {
                     self.memory
                         .last_calls
@@ -249,7 +250,7 @@ impl Thread {
             }),
             // What was refused fails when it is read, too.
             Awaited::Confirmation(confirmation) => confirmation.poll(now, session).map(|_| {
-                self.implied |= self.declared && confirmation.made.step.is_some();
+                self.derivable |= self.deterministic && confirmation.made.step.is_some();
                 Ok(())
             }),
             Awaited::Get { get, objects, opens } => {
@@ -425,7 +426,7 @@ impl Thread {
         let (op, blobs) = (Op::Yield(yielded), caller.take_blobs());
         caller.session.send(Some(step), false, op, blobs);
         caller.session.write(Urgency::Soon);
-        if cx.library[self.function].extras.stream == Some(Flow::Paced) {
+        if cx.library[self.function].extra_options.stream == Some(Flow::Paced) {
             caller.session.queue(None, Op::Hold(vec![step.receipt(index)]));
             caller.receipts.push(step.receipt(index));
             self.awaited = Some(Awaited::Receipt(Get::new(self.context, vec![step.receipt(index)], None)));
@@ -433,7 +434,7 @@ impl Thread {
     }
 
     fn invoke(&mut self, kind: Option<Kind>, call: &Invocation, returns: u32, caller: &mut Caller, cx: &mut Context) {
-        let is_stream = cx.library[call.function].extras.stream.is_some();
+        let is_stream = cx.library[call.function].extra_options.stream.is_some();
         let creates = returns as usize + usize::from(matches!(kind, Some(Kind::Actor(..))) || is_stream);
         let submission =
             kind.and_then(|kind| self.submitter(caller).invoke(kind, call, returns, &mut self.memory, caller, cx));
@@ -464,7 +465,7 @@ impl Thread {
             self.awaited = Some(Awaited::Identity { proposal, proposed, first_slot });
             return;
         };
-        if session.saves && !self.implied && !self.runs_ahead {
+        if session.saves && !self.derivable && !self.runs_ahead {
             self.owed = made.number;
         }
         self.awaited = self.context.settle(made).map(Awaited::Confirmation);

@@ -21,18 +21,18 @@ pub struct Wiretap {
     waits: Map<u64, Request>,
     /// The latest logged request that is known to be saved.
     confirmed: u64,
-    /// The latest request of any kind that is known to be mirrored, and that has ever been said to be.
-    mirrored_through: u64,
-    pub ever_mirrored: u64,
+    /// The latest request of any kind that is known to be replicated, and that has ever been said to be.
+    replicated_through: u64,
+    pub ever_replicated: u64,
     /// How often its shard had lost its tail when the session began.
     tails_lost: usize,
 }
 
 impl Wiretap {
     pub fn new(id: CallerId, cx: &Context) -> Self {
-        let (last_number, unsaved, waits, confirmed, mirrored_through, ever_mirrored) = Default::default();
+        let (last_number, unsaved, waits, confirmed, replicated_through, ever_replicated) = Default::default();
         let tails_lost = cx.oracle.power_cuts.tails_lost_by(id.shard);
-        Wiretap { id, last_number, unsaved, waits, confirmed, mirrored_through, ever_mirrored, tails_lost }
+        Wiretap { id, last_number, unsaved, waits, confirmed, replicated_through, ever_replicated, tails_lost }
     }
 
     pub fn note_request(&mut self, request: &Request, role: Role) {
@@ -50,7 +50,7 @@ impl Wiretap {
 
     pub fn note_reply(&mut self, reply: &Reply, cx: &mut Context) {
         match *reply {
-            Reply::Mirrored(number) => self.mirrored(number, cx),
+            Reply::Replicated(number) => self.replicated(number, cx),
             Reply::Saved(number) => self.saved(number, cx),
             // A request that was answered from a history has made nothing.
             Reply::Identity { number, id, .. } => self.unsaved.retain(|it| it.number != number || makes(it, id)),
@@ -62,27 +62,27 @@ impl Wiretap {
             }
             _ => {}
         }
-        self.ever_mirrored = self.ever_mirrored.max(self.mirrored_through);
+        self.ever_replicated = self.ever_replicated.max(self.replicated_through);
     }
 
-    fn mirrored(&mut self, number: u64, cx: &mut Context) {
-        let before = self.mirrored_through;
-        self.mirrored_through = before.max(number);
-        let news = before + 1..=self.mirrored_for_sure(cx);
+    fn replicated(&mut self, number: u64, cx: &mut Context) {
+        let before = self.replicated_through;
+        self.replicated_through = before.max(number);
+        let news = before + 1..=self.replicated_for_sure(cx);
         for request in self.unsaved.iter().filter(|request| news.contains(&request.number)) {
             if let Op::Submit { spec, .. } = &request.op {
-                cx.oracle.mirrored(spec.id);
+                cx.oracle.replicated(spec.id);
             }
         }
     }
 
     /// Nothing, if the shard has lost its tail since the session began.
-    pub fn mirrored_for_sure(&self, cx: &Context) -> u64 {
-        if self.tails_lost == cx.oracle.power_cuts.tails_lost_by(self.id.shard) { self.mirrored_through } else { 0 }
+    pub fn replicated_for_sure(&self, cx: &Context) -> u64 {
+        if self.tails_lost == cx.oracle.power_cuts.tails_lost_by(self.id.shard) { self.replicated_through } else { 0 }
     }
 
     fn saved(&mut self, number: u64, cx: &mut Context) {
-        self.mirrored_through = self.mirrored_through.max(number);
+        self.replicated_through = self.replicated_through.max(number);
         if number > self.last_number {
             cx.oracle.flag(Promise::Contract, format!("{:?} was told that unsent request {number} is saved", self.id));
         }
@@ -114,11 +114,11 @@ impl Wiretap {
             cx.oracle.flag(Promise::NeverDropped, format!("{id:?} had {confirmed} saved, but only {applied} are left"));
         }
         if let Some(Request { number, .. }) = self.unsaved.iter().find(|request| request.number > applied)
-            && *number <= self.mirrored_for_sure(cx)
+            && *number <= self.replicated_for_sure(cx)
         {
             cx.oracle.flag(Promise::NeverDropped, format!("{id:?} had {number} mirrored, but only {applied} are left"));
         }
-        self.mirrored_through = self.mirrored_through.min(applied);
+        self.replicated_through = self.replicated_through.min(applied);
         self.tails_lost = cx.oracle.power_cuts.tails_lost_by(id.shard);
     }
 }

@@ -10,7 +10,7 @@ use super::cuts::Cuts;
 use super::memory::{ActorState, Memory};
 use super::thread::{Frame, Thread};
 use super::turns::Turns;
-use crate::context::{Context, Life};
+use crate::context::{Context, HostIncarnation};
 use crate::oracle::{Applied, Cohort, Product, Promise};
 use crate::rng::mix;
 use crate::workload::{Arguments, Checkpoints, Datum, digest_of};
@@ -27,7 +27,7 @@ pub struct Work {
     midway: Option<Midway>,
     /// It waits for its node to end it.
     is_giving_way: bool,
-    /// The driver of its latest job's program, if that runs ahead.
+    /// The driver of its latest work item's program, if that runs ahead.
     program_ahead: Option<CallerId>,
 }
 
@@ -58,7 +58,7 @@ impl Work {
         }
     }
 
-    pub fn obey(&mut self, order: Order, life: Life, cx: &mut Context) {
+    pub fn obey(&mut self, order: Order, incarnation: HostIncarnation, cx: &mut Context) {
         match order {
             _ if self.is_giving_way => {}
             // Now and then its hook hangs.
@@ -74,17 +74,17 @@ impl Work {
                 self.caller.session.finish(cx.now(), run.spec.id, finish, Vec::new());
             }
             Order::Run(run, _) if let Some(midway) = self.midway.take_if(|it| it.spec.id == run.spec.id) => {
-                self.begin(Run { spec: midway.spec.into(), ..run }, Err(midway.frame), life, cx)
+                self.begin(Run { spec: midway.spec.into(), ..run }, Err(midway.frame), incarnation, cx)
             }
             _ if self.midway.is_some() => self.give_way(Op::Outdated),
             Order::Run(run, values) => {
                 if self.caller.session.work().is_concurrent() && run.spec.callee().is_some() {
                     self.caller.session.announce(Some(run.spec.id));
                 }
-                self.begin(run, Ok(&values), life, cx)
+                self.begin(run, Ok(&values), incarnation, cx)
             }
-            Order::Restore { spec, checkpoint, has_fallback, .. } => {
-                if self.restore_chain(&spec, &checkpoint, life, cx) {
+            Order::Restore { spec, checkpoint, has_retained_log, .. } => {
+                if self.restore_chain(&spec, &checkpoint, incarnation, cx) {
                     return;
                 }
                 self.program_ahead = spec.program_ahead();
@@ -98,7 +98,10 @@ impl Work {
                     return self.give_way(Op::Unfit);
                 }
                 let is_repeatable = !actor.as_ref().is_some_and(|actor| cx.library[actor.class].is_unseeded());
-                if has_fallback && is_repeatable && cx.library.has_unlike_machines && cx.rng.percent(UNLOADABLE_PERCENT)
+                if has_retained_log
+                    && is_repeatable
+                    && cx.library.has_unlike_machines
+                    && cx.rng.percent(UNLOADABLE_PERCENT)
                 {
                     return self.give_way(Op::Exit { reason: "its checkpoint does not load".into() });
                 }
@@ -143,12 +146,12 @@ impl Work {
     }
 
     /// It begins with the values that it needs, or else from a savepoint.
-    fn begin(&mut self, run: Run, start: Result<&[Delivery], Frame>, life: Life, cx: &mut Context) {
+    fn begin(&mut self, run: Run, start: Result<&[Delivery], Frame>, incarnation: HostIncarnation, cx: &mut Context) {
         self.consider_cuts(&run, cx);
         let spec = &run.spec;
         let (Arguments { function, token, follows }, _) =
             codec::decode_first(&spec.args).expect("arguments are intact");
-        cx.oracle.started(&run, life.host);
+        cx.oracle.started(&run, incarnation.host);
         if spec.callee().is_none() {
             self.program_ahead = spec.program_ahead();
         }
@@ -172,7 +175,7 @@ impl Work {
             (Kind::Task(_) | Kind::Actor(..), None) => Memory::new(token, &spec.refs),
             _ => return cx.oracle.flag(Promise::Contract, format!("{spec:?} was sent to the wrong kind of worker")),
         };
-        let mut thread = Thread::step(function, memory, &run, NodeId(life.host as u32).shard(), cohort);
+        let mut thread = Thread::step(function, memory, &run, NodeId(incarnation.host as u32).shard(), cohort);
         let outcomes = match start {
             Ok(values) => thread.reader.read(&mut thread.memory, &spec.needs, values, cx),
             Err(frame) => {

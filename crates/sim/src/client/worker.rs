@@ -9,11 +9,11 @@ use super::pipe::{Delivery, Pipe, Upload};
 use super::thread::Pause;
 use super::work::Work;
 use crate::cluster::HostEvent;
-use crate::context::{Context, Event, Life};
+use crate::context::{Context, Event, HostIncarnation};
 use crate::oracle::Promise;
 
 pub struct Worker {
-    life: Life,
+    incarnation: HostIncarnation,
     session: SessionId,
     /// Until the welcome.
     pipe: Option<Pipe>,
@@ -24,7 +24,7 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(pipe: Pipe) -> Self {
-        Worker { life: pipe.life, session: pipe.session, pipe: Some(pipe), work: None, alarm: None }
+        Worker { incarnation: pipe.incarnation, session: pipe.session, pipe: Some(pipe), work: None, alarm: None }
     }
 
     pub fn release_code(&mut self, cx: &mut Context) {
@@ -36,7 +36,7 @@ impl Worker {
 
     pub fn describe(&self) -> impl Iterator<Item = String> {
         let steps = self.work.iter().flat_map(|work| &work.steps);
-        steps.map(|step| format!("n{} s{} {}", self.life.host, self.session.0, step.thread.describe()))
+        steps.map(|step| format!("n{} s{} {}", self.incarnation.host, self.session.0, step.thread.describe()))
     }
 
     pub fn computing(&self) -> impl Iterator<Item = TaskId> {
@@ -62,7 +62,7 @@ impl Worker {
             cx.oracle.admitted(caller);
             self.work = Some(Work::new(Caller::new(caller, Role::Worker, saves, pipe, cx)));
         } else if let Some(work) = &mut self.work {
-            if matches!(&delivery.reply, Reply::Bundle(runs) if !work.steps.is_empty() || runs.iter().any(|run| !run.unhurried))
+            if matches!(&delivery.reply, Reply::DispatchBatch(runs) if !work.steps.is_empty() || runs.iter().any(|run| !run.deferrable))
             {
                 cx.oracle.flag(Promise::Contract, format!("{:?} should not have been bundled", delivery.reply));
             }
@@ -97,7 +97,7 @@ impl Worker {
         let deadline = self.work.as_ref().and_then(|work| work.caller.deadline());
         if let Some(at) = deadline.filter(|at| self.alarm.is_none_or(|alarm| *at < alarm)) {
             self.alarm = Some(at);
-            cx.after(at - cx.now(), Event::Host(self.life, HostEvent::Alarm(self.session)));
+            cx.after(at - cx.now(), Event::Host(self.incarnation, HostEvent::Alarm(self.session)));
         }
     }
 
@@ -125,7 +125,7 @@ impl Worker {
             // Or else its exit hangs.
             Some(Order::Farewell) if cx.rng.percent(70) => self.crash(cx),
             Some(Order::Farewell) | None => {}
-            Some(order) => work.obey(order, self.life, cx),
+            Some(order) => work.obey(order, self.incarnation, cx),
         }
         true
     }
@@ -150,7 +150,7 @@ impl Worker {
                 if cx.library.capture_percent > 0 && cx.rng.percent(50) {
                     work.captures.end(&mut work.caller, cx);
                 }
-                cx.after_about(time, Event::Host(self.life, HostEvent::Computed(self.session, id)))
+                cx.after_about(time, Event::Host(self.incarnation, HostEvent::Computed(self.session, id)))
             }
             Pause::Crashed => {
                 caller.session.tell(Some(id), Op::Dying);
@@ -158,11 +158,13 @@ impl Worker {
                 self.crash(cx)
             }
             Pause::Done if work.actor.is_some() && !work.turns.is_due(id) => {}
-            // Bundles are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
-            Pause::Done if caller.session.work().bundle_ends_at().is_some() && cx.rng.percent(3) => self.crash(cx),
+            // Dispatch batches are over too soon for the nemesis to hit many, and a crash in one uses up no retry.
+            Pause::Done if caller.session.work().dispatch_batch_ends_at().is_some() && cx.rng.percent(3) => {
+                self.crash(cx)
+            }
             Pause::Done => {
                 let step = work.steps.remove(index);
-                cx.oracle.stayed(&step.run.spec, self.life, step.began..cx.now());
+                cx.oracle.stayed(&step.run.spec, self.incarnation, step.began..cx.now());
                 work.finish(step, cx);
                 work.caller.release_receipts(id);
                 if work.caller.session.work().is_concurrent() {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use upwell_protocol::{BlobId, Map, PartialBlob, Piece};
 
-use crate::context::Life;
+use crate::context::HostIncarnation;
 use crate::oracle::{Oracle, Promise};
 use crate::workload::BLOB_BYTES;
 
@@ -12,7 +12,7 @@ use crate::workload::BLOB_BYTES;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Content {
     bytes: Bytes,
-    writing: (Life, u64),
+    writing: (HostIncarnation, u64),
 }
 
 #[derive(Default)]
@@ -30,9 +30,9 @@ impl Blobs {
         self.contents.len() + self.partials.len()
     }
 
-    pub fn store(&mut self, blob: BlobId, bytes: Bytes, life: Life) {
+    pub fn store(&mut self, blob: BlobId, bytes: Bytes, incarnation: HostIncarnation) {
         self.tickets += 1;
-        self.contents.entry(blob).or_insert(Content { bytes, writing: (life, self.tickets) });
+        self.contents.entry(blob).or_insert(Content { bytes, writing: (incarnation, self.tickets) });
     }
 
     pub fn store_piece(&mut self, piece: &Piece, content: Content, oracle: &mut Oracle) {

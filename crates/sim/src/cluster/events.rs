@@ -23,7 +23,7 @@ pub enum HostEvent {
     MemoryPressure(upwell_node::MemoryPressure),
     Synced(Volume, u64),
     Replay(Box<Replay>),
-    BlobMirrored(BlobId, u64),
+    BlobReplicated(BlobId, u64),
     BlobWritten(BlobId, u64),
     BlobCopied(BlobId, Bytes),
     RotFound(BlobId),

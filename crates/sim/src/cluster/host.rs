@@ -1,9 +1,9 @@
-//! A node across all of its lives: what is still there when the process is not.
+//! A node across all of its incarnations: what is still there when the process is not.
 
 use bytes::Bytes;
 use upwell_node::{Config, Limits, MemoryPressure};
 use upwell_protocol::{
-    CallerId, Charter, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
+    CallerId, ClusterConfig, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
     SPOT_LABEL, Status, Time, Volume,
 };
 
@@ -12,13 +12,13 @@ use super::events::HostEvent;
 use super::network::{Cargo, Packet, address_of};
 use super::process::{Exit, Process};
 use crate::client::DriverEvent;
-use crate::context::{Context, DriverId, Event, HostId, Life};
+use crate::context::{Context, DriverId, Event, HostId, HostIncarnation};
 use crate::setup::Setup;
 use crate::trace::Detail;
 use crate::workload::groups::{DESKS_PER_NODE, SIDE_LABEL, desks, side_of};
 
 /// How long a driver takes to give up on a machine that has fallen silent.
-const DRIVER_PATIENCE: Duration = Duration::from_secs(1);
+const DRIVER_TIMEOUT: Duration = Duration::from_secs(1);
 const RESTART_TIME: Duration = Duration::from_millis(20);
 /// How long it takes to repair a disk that has failed a write.
 const REPAIR_TIME: Duration = Duration::from_secs(1);
@@ -32,18 +32,18 @@ pub struct Host {
     pub absent: bool,
     powered: bool,
     has_contacts: bool,
-    lives: u32,
-    /// How long the node stays away, if this life has been told to drain.
+    starts: u32,
+    /// How long the node stays away, if this incarnation has been told to drain.
     leave: Option<Duration>,
-    /// Of all its lives, the latest last.
+    /// Of all its incarnations, the latest last.
     incarnations: Vec<Incarnation>,
     /// While the process is frozen: until when, and what is waiting for it.
     frozen: Option<(Time, Vec<HostEvent>)>,
     disk: Disk,
     old_disk: Disk,
-    /// What the last life left in the machine's memory.
+    /// What the last incarnation left in the machine's memory.
     watermarks: Bytes,
-    charter: Charter,
+    cluster_config: ClusterConfig,
     limits: Limits,
     cpus: u32,
     is_spot: bool,
@@ -59,14 +59,14 @@ impl Host {
             absent: id >= setup.machines.len() - setup.latecomers,
             powered: true,
             has_contacts: true,
-            lives: 0,
+            starts: 0,
             leave: None,
             incarnations: Vec::new(),
             frozen: None,
             disk: Disk::default(),
             old_disk: Disk::default(),
             watermarks: Bytes::new(),
-            charter: setup.charter,
+            cluster_config: setup.cluster_config,
             limits: setup.limits,
             cpus: setup.cpus_per_node,
             is_spot: id >= setup.machines.len() - setup.spot_nodes,
@@ -102,12 +102,12 @@ impl Host {
     pub fn describe(&self) -> Vec<String> {
         let Some(process) = &self.process else { return vec![format!("n{} is down", self.id)] };
         let Status { view, leader, ready, counts, .. } = process.status();
-        let Counts { jobs, objects, blobs, letters, workers, .. } = counts;
+        let Counts { work_items, objects, blobs, shard_messages, workers, .. } = counts;
         let (id, stored, disk_bytes) = (self.id, self.blob_count(), self.disk_bytes());
         let view = view.map(|view| (view.version, view.voters));
         let summary = format!(
-            "n{id} ready {ready}, leader {leader:?}, view {view:?}: {jobs} jobs, {objects} objects, \
-             {blobs} blobs ({stored} stored), {letters} letters, {workers} workers, {disk_bytes} bytes on disk"
+            "n{id} ready {ready}, leader {leader:?}, view {view:?}: {work_items} jobs, {objects} objects, \
+             {blobs} blobs ({stored} stored), {shard_messages} letters, {workers} workers, {disk_bytes} bytes on disk"
         );
         [summary].into_iter().chain(process.observe_workers().flat_map(|worker| worker.describe())).collect()
     }
@@ -117,7 +117,7 @@ impl Host {
             return;
         }
         self.powered = true;
-        self.lives += 1;
+        self.starts += 1;
         let incarnation = Incarnation(cx.rng.word());
         self.incarnations.push(incarnation);
         let peer = Peer { node: NodeId(self.id as u32), incarnation, address: address_of(self.id) };
@@ -128,15 +128,15 @@ impl Host {
         resources.add(&desks(DESKS_PER_NODE));
         let config = Config {
             info: NodeInfo { peer, machine, rack: None, labels, resources },
-            found: (self.id == 0 && self.lives == 1).then_some(self.charter),
+            found: (self.id == 0 && self.starts == 1).then_some(self.cluster_config),
             contacts: self.others().filter(|_| self.has_contacts).take(MAX_CONTACTS).map(address_of).collect(),
             seed: cx.rng.word(),
             limits: self.limits,
             replays_go_first: true,
         };
         cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));
-        let life = Life { host: self.id, number: self.lives };
-        self.process = Some(Process::start(life, config, &mut self.disk, self.watermarks.clone(), cx));
+        let incarnation = HostIncarnation { host: self.id, number: self.starts };
+        self.process = Some(Process::start(incarnation, config, &mut self.disk, self.watermarks.clone(), cx));
     }
 
     fn others(&self) -> impl Iterator<Item = HostId> + use<> {
@@ -146,7 +146,7 @@ impl Host {
 
     pub fn receive(&mut self, packet: Packet, cx: &mut Context) {
         match &self.process {
-            Some(process) => self.handle(process.life, HostEvent::Packet(packet), cx),
+            Some(process) => self.handle(process.incarnation, HostEvent::Packet(packet), cx),
             None => {
                 if let Some(breakage) = packet.breakage() {
                     cx.after_about(cx.costs.latency, Event::Packet(breakage));
@@ -160,19 +160,21 @@ impl Host {
 
     pub fn answer(&mut self, driver: DriverId, resume: Option<CallerId>, cx: &mut Context) {
         match &self.process {
-            Some(process) if self.frozen.is_none() => self.handle(process.life, HostEvent::Dialled(driver, resume), cx),
-            _ => cx.after_about(DRIVER_PATIENCE / 10, Event::Driver(driver, DriverEvent::Redial)),
+            Some(process) if self.frozen.is_none() => {
+                self.handle(process.incarnation, HostEvent::Dialled(driver, resume), cx)
+            }
+            _ => cx.after_about(DRIVER_TIMEOUT / 10, Event::Driver(driver, DriverEvent::Redial)),
         }
     }
 
-    pub fn handle(&mut self, life: Life, event: HostEvent, cx: &mut Context) {
-        let Some(process) = self.process.as_mut().filter(|process| process.life == life) else { return };
+    pub fn handle(&mut self, incarnation: HostIncarnation, event: HostEvent, cx: &mut Context) {
+        let Some(process) = self.process.as_mut().filter(|process| process.incarnation == incarnation) else { return };
         if let Some((_, waiting)) = self.frozen.take_if(|(until, _)| *until <= cx.now()) {
             // Whether a waking node first sees its timers or its inputs is a race, so try both.
             let polls_first = cx.rng.percent(50);
             let (first, rest): (Vec<_>, Vec<_>) =
                 waiting.into_iter().partition(|event| polls_first == matches!(event, HostEvent::Poll));
-            return first.into_iter().chain(rest).chain([event]).for_each(|event| self.handle(life, event, cx));
+            return first.into_iter().chain(rest).chain([event]).for_each(|event| self.handle(incarnation, event, cx));
         }
         if let Some((_, waiting)) = &mut self.frozen {
             return waiting.push(event);
@@ -215,27 +217,27 @@ impl Host {
 
     pub fn command(&mut self, command: Command, cx: &mut Context) {
         if let Some(process) = &self.process {
-            self.handle(process.life, HostEvent::Command(command), cx);
+            self.handle(process.incarnation, HostEvent::Command(command), cx);
         }
     }
 
     pub fn measure_disk(&mut self, space: DiskSpace, cx: &mut Context) {
         if let Some(process) = &self.process {
-            self.handle(process.life, HostEvent::Measured(space), cx);
+            self.handle(process.incarnation, HostEvent::Measured(space), cx);
         }
     }
 
     pub fn press_memory(&mut self, pressure: MemoryPressure, until: Time, cx: &mut Context) {
         if let Some(process) = &self.process {
-            cx.agenda.add(until, Event::Host(process.life, HostEvent::MemoryPressure(MemoryPressure::None)));
-            self.handle(process.life, HostEvent::MemoryPressure(pressure), cx);
+            cx.agenda.add(until, Event::Host(process.incarnation, HostEvent::MemoryPressure(MemoryPressure::None)));
+            self.handle(process.incarnation, HostEvent::MemoryPressure(pressure), cx);
         }
     }
 
     pub fn drain(&mut self, leave: Duration, cx: &mut Context) {
         self.leave = self.process.as_ref().map(|_| leave);
         if let Some(process) = &self.process {
-            self.handle(process.life, HostEvent::Terminate, cx);
+            self.handle(process.incarnation, HostEvent::Terminate, cx);
         }
     }
 
@@ -247,14 +249,14 @@ impl Host {
     pub fn freeze(&mut self, until: Time, cx: &mut Context) {
         if let Some(process) = &self.process {
             self.frozen.get_or_insert_default().0 = until;
-            cx.agenda.add(until, Event::Host(process.life, HostEvent::Thaw));
+            cx.agenda.add(until, Event::Host(process.incarnation, HostEvent::Thaw));
         }
     }
 
     pub fn hang_disk(&mut self, until: Time, cx: &mut Context) {
         if let Some(process) = &mut self.process {
             process.writer.stall(until);
-            cx.after(self.limits.timeouts.hung_disk(), Event::Host(process.life, HostEvent::DiskHung(until)));
+            cx.after(self.limits.timeouts.hung_disk(), Event::Host(process.incarnation, HostEvent::DiskHung(until)));
         }
     }
 
@@ -275,7 +277,7 @@ impl Host {
     pub fn power_off(&mut self, cx: &mut Context) {
         self.powered = false;
         self.lose_page_cache(cx);
-        let silence = cx.rng.around(DRIVER_PATIENCE);
+        let silence = cx.rng.around(DRIVER_TIMEOUT);
         self.end_process(silence, cx);
         self.watermarks.clear();
     }
@@ -304,10 +306,10 @@ impl Host {
     }
 
     pub fn rot_blobs(&mut self, cx: &mut Context) {
-        let life = Life { host: self.id, number: self.lives };
+        let incarnation = HostIncarnation { host: self.id, number: self.starts };
         for &blob in self.disk.blobs.keys() {
             self.disk.rotten.insert(blob);
-            cx.after_about(cx.costs.sync, Event::Host(life, HostEvent::RotFound(blob)));
+            cx.after_about(cx.costs.sync, Event::Host(incarnation, HostEvent::RotFound(blob)));
         }
     }
 

@@ -1,4 +1,4 @@
-//! One life of a node: the real [`Node`], and all that the runtime would do for it.
+//! One incarnation of a node: the real [`Node`], and all that the runtime would do for it.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use super::events::{HostEvent, tell_input, tell_output};
 use super::network::{Cargo, Packet, address_of, host_at};
 use super::writer::Writer;
 use crate::client::{Delivery, DriverEvent, Pipe, Upload, Worker};
-use crate::context::{Context, DriverId, Event, Life};
+use crate::context::{Context, DriverId, Event, HostIncarnation};
 use crate::oracle::Promise;
 use crate::tripwire::PLANTED;
 use crate::workload::BLOB_BYTES;
@@ -52,7 +52,7 @@ pub enum Exit {
 }
 
 pub struct Process {
-    pub life: Life,
+    pub incarnation: HostIncarnation,
     pub peer: Peer,
     node: Node,
     /// How far the node's clock is ahead of the true one.
@@ -66,7 +66,13 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn start(life: Life, config: Config, disk: &mut Disk, watermarks: Bytes, cx: &mut Context) -> Self {
+    pub fn start(
+        incarnation: HostIncarnation,
+        config: Config,
+        disk: &mut Disk,
+        watermarks: Bytes,
+        cx: &mut Context,
+    ) -> Self {
         // Start-up finds the damage that is there by then. The rest stands for bits that flip just afterwards.
         for blob in disk.rotten.extract_if(.., |_| cx.rng.percent(30)) {
             disk.blobs.remove(&blob);
@@ -74,9 +80,9 @@ impl Process {
         let image = DiskImage { watermarks: watermarks.clone(), ..disk.mount() };
         let clock_offset = cx.rng.span_ms(1..=1_000_000_000);
         let mut process = Process {
-            life,
+            incarnation,
             peer: config.info.peer,
-            writer: Writer::new(cx.now(), life, &image),
+            writer: Writer::new(cx.now(), incarnation, &image),
             node: Node::new(config, image, cx.now() + clock_offset).with_hook(cx.tripwire.hook()),
             watermarks,
             clock_offset,
@@ -85,10 +91,10 @@ impl Process {
             blobs: Blobs::default(),
             sessions: BTreeMap::new(),
         };
-        disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone(), life));
+        disk.blobs.iter().for_each(|(blob, bytes)| process.blobs.store(*blob, bytes.clone(), incarnation));
         for &blob in &disk.rotten {
             let scrubbed_at = cx.now() + cx.rng.span_ms(1..=LONGEST_SCRUB_MS);
-            cx.agenda.add(scrubbed_at, Event::Host(life, HostEvent::RotFound(blob)));
+            cx.agenda.add(scrubbed_at, Event::Host(incarnation, HostEvent::RotFound(blob)));
         }
         process.poll_by(cx.now(), cx);
         process
@@ -98,11 +104,11 @@ impl Process {
         self.node.status()
     }
 
-    pub fn has_job(&self, job: TaskId, cx: &Context) -> bool {
-        let query = Query { about: Some(job.result(0)), ..Query::default() };
+    pub fn has_work_item(&self, work_item: TaskId, cx: &Context) -> bool {
+        let query = Query { about: Some(work_item.result(0)), ..Query::default() };
         self.node
             .account(cx.now() + self.clock_offset, &query)
-            .jobs
+            .work_items
             .iter()
             .any(|it| !matches!(it.state, State::Dead(_)))
     }
@@ -145,7 +151,7 @@ impl Process {
             HostEvent::Packet(packet) => self.receive(packet, cx),
             HostEvent::Poll if self.next_poll.is_some_and(|due| due <= cx.now()) => return self.poll(disk, cx),
             HostEvent::Poll | HostEvent::Thaw | HostEvent::DiskHung(_) => {}
-            HostEvent::Synced(..) | HostEvent::BlobMirrored(..) | HostEvent::BlobWritten(..)
+            HostEvent::Synced(..) | HostEvent::BlobReplicated(..) | HostEvent::BlobWritten(..)
                 if self.writer.is_failing =>
             {
                 return Err(Exit::DiskFailed);
@@ -154,12 +160,12 @@ impl Process {
                 disk.sync(volume);
                 self.input(Input::Synced { volume, ticket }, cx);
             }
-            HostEvent::BlobMirrored(blob, ticket) => {
+            HostEvent::BlobReplicated(blob, ticket) => {
                 if let Some(bytes) = self.blobs.end_persisting(blob, ticket).filter(|_| !disk.blobs.contains_key(&blob))
                 {
                     write_blob(disk, blob, bytes, cx)?;
                     disk.cached_blobs.insert(blob);
-                    self.input(Input::BlobMirrored(blob), cx);
+                    self.input(Input::BlobReplicated(blob), cx);
                 }
             }
             HostEvent::BlobWritten(blob, ticket) => {
@@ -182,14 +188,14 @@ impl Process {
                 let mut last_reply = cx.now();
                 cx.in_order(
                     &mut last_reply,
-                    Event::Driver(driver, DriverEvent::Connected(Pipe::new(self.life, session))),
+                    Event::Driver(driver, DriverEvent::Connected(Pipe::new(self.incarnation, session))),
                 );
                 self.sessions.insert(session, Session::new(Client::Driver(driver), last_reply));
                 self.input(Input::DriverArrived { session, resume }, cx);
             }
             HostEvent::WorkerUp(variables) => {
                 let session = cx.new_session();
-                let client = Client::Worker(Box::new(Worker::new(Pipe::new(self.life, session))));
+                let client = Client::Worker(Box::new(Worker::new(Pipe::new(self.incarnation, session))));
                 self.sessions.insert(session, Session::new(client, cx.now()));
                 self.input(Input::WorkerStarted(session, variables), cx);
             }
@@ -251,7 +257,7 @@ impl Process {
             Upload::Blob(blob, bytes) => self.store(blob, bytes, cx),
             Upload::Request(request) => {
                 cx.activity.requests += 1;
-                cx.activity.busiest = self.life.host;
+                cx.activity.busiest = self.incarnation.host;
                 self.input(Input::Request { session, request: *request }, cx);
             }
             Upload::End { for_good } => {
@@ -262,12 +268,12 @@ impl Process {
     }
 
     fn store(&mut self, blob: BlobId, bytes: Bytes, cx: &mut Context) {
-        self.blobs.store(blob, bytes, self.life);
+        self.blobs.store(blob, bytes, self.incarnation);
         self.input(Input::BlobStored(blob, BLOB_BYTES), cx);
     }
 
     fn input(&mut self, input: Input, cx: &mut Context) {
-        tell_input(self.life.host, &input, cx);
+        tell_input(self.incarnation.host, &input, cx);
         self.node.handle(cx.now() + self.clock_offset, input);
         self.idle_polls = 0;
         let due = cx.now() + cx.rng.around(cx.costs.turn);
@@ -277,7 +283,7 @@ impl Process {
     fn poll_by(&mut self, due: Time, cx: &mut Context) {
         if self.next_poll.is_none_or(|next| due < next) {
             self.next_poll = Some(due);
-            cx.agenda.add(due, Event::Host(self.life, HostEvent::Poll));
+            cx.agenda.add(due, Event::Host(self.incarnation, HostEvent::Poll));
         }
     }
 
@@ -293,7 +299,8 @@ impl Process {
         if let Some(deadline) = self.node.deadline() {
             self.idle_polls = if deadline <= clock { self.idle_polls + 1 } else { 0 };
             if self.idle_polls > MAX_IDLE_POLLS {
-                cx.oracle.flag(Promise::Contract, format!("the deadline of n{} stays in the past", self.life.host));
+                cx.oracle
+                    .flag(Promise::Contract, format!("the deadline of n{} stays in the past", self.incarnation.host));
             }
             self.poll_by(cx.now() + (deadline - clock), cx);
         }
@@ -301,7 +308,7 @@ impl Process {
     }
 
     fn perform(&mut self, output: Output, disk: &mut Disk, cx: &mut Context) -> Result<(), Exit> {
-        tell_output(self.life.host, &output, cx);
+        tell_output(self.incarnation.host, &output, cx);
         match output {
             Output::Send { to, message } => self.send(host_at(to), Cargo::Message(self.peer, message), cx),
             Output::Disk(volume, op)
@@ -316,11 +323,12 @@ impl Process {
             Output::Watermarks(bytes) => self.watermarks = bytes,
             Output::Replay(replay) => {
                 let done_at = cx.now() + cx.rng.span_ms(1..=LONGEST_REPLAY_MS);
-                cx.agenda.add(done_at, Event::Host(self.life, HostEvent::Replay(replay.into())));
+                cx.agenda.add(done_at, Event::Host(self.incarnation, HostEvent::Replay(replay.into())));
             }
             Output::SendPiece { ticket, from: None, piece, .. } if disk.rotten.contains(&piece.of.blob) => {
-                cx.after_about(cx.costs.sync, Event::Host(self.life, HostEvent::RotFound(piece.of.blob)));
-                let breakage = Packet { from: self.life.host, to: self.life.host, cargo: Cargo::Breakage(ticket) };
+                cx.after_about(cx.costs.sync, Event::Host(self.incarnation, HostEvent::RotFound(piece.of.blob)));
+                let breakage =
+                    Packet { from: self.incarnation.host, to: self.incarnation.host, cargo: Cargo::Breakage(ticket) };
                 cx.after_about(cx.costs.sync, Event::Packet(breakage));
             }
             Output::SendPiece { to, ticket, from, mut piece } => {
@@ -331,19 +339,22 @@ impl Process {
             }
             Output::CompleteBlob(partial) => self.blobs.complete(partial, &mut cx.oracle),
             Output::DropPartial(partial) => self.blobs.drop_partial(partial),
-            Output::PersistBlob { blob, .. } | Output::MirrorBlob(blob) => {
+            Output::PersistBlob { blob, .. } | Output::ReplicateBlob(blob) => {
                 self.blobs.read(blob, "persist", &mut cx.oracle);
                 let at = self.writer.log_busy_until().max(cx.now()) + cx.rng.around(2 * cx.costs.sync);
-                let at = at + cx.sync_delay(self.life.host);
+                let at = at + cx.sync_delay(self.incarnation.host);
                 let ticket = self.blobs.begin_persisting(blob);
-                if matches!(output, Output::MirrorBlob(_)) {
-                    cx.after_about(cx.costs.turn, Event::Host(self.life, HostEvent::BlobMirrored(blob, ticket)));
+                if matches!(output, Output::ReplicateBlob(_)) {
+                    cx.after_about(
+                        cx.costs.turn,
+                        Event::Host(self.incarnation, HostEvent::BlobReplicated(blob, ticket)),
+                    );
                 }
-                cx.agenda.add(at, Event::Host(self.life, HostEvent::BlobWritten(blob, ticket)));
+                cx.agenda.add(at, Event::Host(self.incarnation, HostEvent::BlobWritten(blob, ticket)));
             }
             Output::CopyBlob { from, to } => {
                 if let Some(bytes) = self.blobs.read(from, "copy", &mut cx.oracle) {
-                    cx.after_about(cx.costs.turn, Event::Host(self.life, HostEvent::BlobCopied(to, bytes)));
+                    cx.after_about(cx.costs.turn, Event::Host(self.incarnation, HostEvent::BlobCopied(to, bytes)));
                 }
             }
             Output::RemoveBlob(blob) => {
@@ -351,7 +362,7 @@ impl Process {
                 disk.remove_blob(blob);
             }
             Output::StartWorker(variables) => {
-                cx.after_about(cx.costs.worker_start, Event::Host(self.life, HostEvent::WorkerUp(variables)))
+                cx.after_about(cx.costs.worker_start, Event::Host(self.incarnation, HostEvent::WorkerUp(variables)))
             }
             Output::Reply { reply: Reply::Terminated(reason), .. } if !reason.contains(PLANTED) => {
                 cx.oracle.flag(Promise::Contract, reason)
@@ -379,19 +390,19 @@ impl Process {
     }
 
     fn send(&mut self, to: usize, cargo: Cargo, cx: &mut Context) {
-        if to == self.life.host {
+        if to == self.incarnation.host {
             cx.oracle.flag(Promise::Contract, format!("n{to} sent itself {cargo:?}"));
         }
-        cx.transmit(Packet { from: self.life.host, to, cargo });
+        cx.transmit(Packet { from: self.incarnation.host, to, cargo });
     }
 
     fn reply(&mut self, id: SessionId, reply: Reply, cx: &mut Context) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let blobs = reply.values().filter_map(|value| value.blob());
-        let loans = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
-        let delivery = Delivery { loans: loans.collect(), reply };
+        let pins = blobs.filter_map(|blob| Some((blob.id, self.blobs.read(blob.id, "lend", &mut cx.oracle)?)));
+        let delivery = Delivery { pins: pins.collect(), reply };
         let event = match session.client {
-            Client::Worker(_) => Event::Host(self.life, HostEvent::ToWorker(id, delivery)),
+            Client::Worker(_) => Event::Host(self.incarnation, HostEvent::ToWorker(id, delivery)),
             Client::Driver(driver) => Event::Driver(driver, DriverEvent::Heard(id, Box::new(delivery))),
         };
         cx.in_order(&mut session.last_reply, event);

@@ -11,9 +11,9 @@ const LISTED: u32 = 8;
 pub fn look_at(node: &Node, now: Time) {
     if now.0.is_multiple_of(RARITY) {
         let query = Query { spans: 1, incidents: 1, errors: 1, tasks: LISTED, actors: LISTED, ..Query::default() };
-        for job in node.account(now, &query).jobs {
-            let found = node.account(now, &Query { about: Some(job.id), ..Query::default() }).jobs;
-            assert!(found.iter().any(|it| it.id == job.id), "{job:?} is listed, and cannot be explained");
+        for work_item in node.account(now, &query).work_items {
+            let found = node.account(now, &Query { about: Some(work_item.id), ..Query::default() }).work_items;
+            assert!(found.iter().any(|it| it.id == work_item.id), "{work_item:?} is listed, and cannot be explained");
         }
     }
 }

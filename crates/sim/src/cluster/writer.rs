@@ -1,4 +1,4 @@
-//! One life's writes to its disk: how long they take, and whether they keep to the rules.
+//! One incarnation's writes to its disk: how long they take, and whether they keep to the rules.
 
 use std::collections::BTreeSet;
 
@@ -6,24 +6,30 @@ use upwell_protocol::{DiskImage, DiskOp, Time, Volume};
 
 use super::disk::Disk;
 use super::events::HostEvent;
-use crate::context::{Context, Event, Life};
+use crate::context::{Context, Event, HostIncarnation};
 use crate::oracle::Promise;
 
 pub struct Writer {
-    life: Life,
+    incarnation: HostIncarnation,
     /// When each volume's latest sync completes.
     busy_until: [Time; 2],
-    /// The files that this life found, and those that it has appended to.
+    /// The files that this incarnation found, and those that it has appended to.
     found: BTreeSet<(Volume, String)>,
     pub appended: BTreeSet<(Volume, String)>,
     pub is_failing: bool,
 }
 
 impl Writer {
-    pub fn new(now: Time, life: Life, image: &DiskImage) -> Self {
+    pub fn new(now: Time, incarnation: HostIncarnation, image: &DiskImage) -> Self {
         let volumes = [(Volume::Log, &image.log), (Volume::Coordinator, &image.coordinator)];
         let found = volumes.iter().flat_map(|(volume, files)| files.keys().map(|name| (*volume, name.clone())));
-        Writer { life, busy_until: [now; 2], found: found.collect(), appended: BTreeSet::new(), is_failing: false }
+        Writer {
+            incarnation,
+            busy_until: [now; 2],
+            found: found.collect(),
+            appended: BTreeSet::new(),
+            is_failing: false,
+        }
     }
 
     pub fn log_busy_until(&self) -> Time {
@@ -50,8 +56,8 @@ impl Writer {
             DiskOp::Sync { ticket } => {
                 let busy_until = &mut self.busy_until[volume as usize];
                 *busy_until =
-                    (cx.now() + cx.rng.around(cx.costs.sync) + cx.sync_delay(self.life.host)).max(*busy_until);
-                cx.agenda.add(*busy_until, Event::Host(self.life, HostEvent::Synced(volume, *ticket)));
+                    (cx.now() + cx.rng.around(cx.costs.sync) + cx.sync_delay(self.incarnation.host)).max(*busy_until);
+                cx.agenda.add(*busy_until, Event::Host(self.incarnation, HostEvent::Synced(volume, *ticket)));
             }
         }
         disk.write(volume, op);

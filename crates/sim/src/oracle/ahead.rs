@@ -58,7 +58,7 @@ impl Ahead {
     }
 
     /// A driver has read a result of this submission. Returns those that must be saved for that: it, and all before it.
-    pub fn vouch_for(&mut self, id: TaskId) -> Vec<TaskId> {
+    pub fn report_alive(&mut self, id: TaskId) -> Vec<TaskId> {
         match self.provisional.contains(&id) {
             true => self.provisional.extract_if(TaskId { position: 0, ..id }..=id, |_| true).collect(),
             false => Vec::new(),

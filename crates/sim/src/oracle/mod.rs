@@ -1,26 +1,26 @@
 //! The judge. It hears all that clients send and get, knows nothing of the engine's insides, and keeps the first
 //! promise that it sees broken.
 //!
-//! A value is *shown* when a driver or an undeclared step reads it. A declared step only *glimpses* values, since
+//! A value is *shown* when a driver or an undeclared step reads it. A deterministic step only *glimpses* values, since
 //! nothing that it does counts until it is saved. What it glimpsed is shown when its own result is. Even so, every read
 //! of one object must agree, since a step has side effects.
 //!
 //! A program that runs [`ahead`] only glimpses its own values, and is shown all others as strictly as anyone.
 //!
 //! With `memory` durability the judge is as strict, until [`power_cuts`] finds that a shard may have lost its tail. It
-//! then forgets what only that shard's steps have read, and its submissions that were only mirrored.
+//! then forgets what only that shard's steps have read, and its submissions that were only replicated.
 
 mod actors;
 mod ahead;
+mod bundle_slots;
 mod glimpses;
-mod ledger;
 mod notebook;
 mod power_cuts;
 mod reruns;
-mod seats;
 mod shortages;
 mod shown;
 mod streams;
+mod submission_log;
 mod violation;
 
 use std::collections::BTreeSet;
@@ -36,31 +36,31 @@ use upwell_protocol::{
 
 pub use actors::Applied;
 pub use ahead::Cohort;
-pub use ledger::{Origin, Product, Reading};
 pub use power_cuts::Audience;
+pub use submission_log::{Origin, Product, Reading};
 pub use violation::{Promise, Violation};
 
-use crate::context::{HostId, Life};
+use crate::context::{HostId, HostIncarnation};
 use crate::workload::{BLOB_BYTES, Checkpoints, Datum, Function, FunctionId, Library};
 use actors::Actors;
 use ahead::Ahead;
+use bundle_slots::{BundleSlots, Stay};
 use glimpses::Glimpses;
-use ledger::{Entry, Ledger};
 use notebook::Notebook;
 use power_cuts::PowerCuts;
 use reruns::Reruns;
-use seats::{Seats, Stay};
 use shortages::Shortages;
 use shown::{Showing, Shown};
 use streams::Streams;
+use submission_log::{Entry, SubmissionLog};
 
 pub struct Oracle {
     library: Rc<Library>,
-    ledger: Ledger,
+    submission_log: SubmissionLog,
     actors: Actors,
     ahead: Ahead,
     reruns: Reruns,
-    seats: Seats,
+    bundle_slots: BundleSlots,
     streams: Streams,
     cancels: Map<TaskId, Cancel>,
     /// Their drivers went without hearing that these cancellations were saved.
@@ -70,10 +70,10 @@ pub struct Oracle {
     /// Every read, to be judged again without those that a lost tail takes with it.
     reads: Vec<(Audience, Reading)>,
     /// Submissions that have returned, and that nobody has yet been told are on the disks.
-    only_mirrored: BTreeSet<TaskId>,
+    only_replicated: BTreeSet<TaskId>,
     pub(crate) power_cuts: PowerCuts,
     glimpses: Glimpses,
-    /// What each declared step's first attempt got from each of its reads.
+    /// What each deterministic step's first attempt got from each of its reads.
     first_glimpses: Map<(TaskId, usize), u64>,
     pub(crate) notebook: Notebook,
     /// A function has been caught making a false claim to be deterministic.
@@ -91,18 +91,18 @@ impl Oracle {
     pub(crate) fn new(library: Rc<Library>) -> Self {
         Oracle {
             library,
-            ledger: Ledger::default(),
+            submission_log: SubmissionLog::default(),
             actors: Actors::default(),
             ahead: Ahead::default(),
             reruns: Reruns::default(),
-            seats: Seats::default(),
+            bundle_slots: BundleSlots::default(),
             streams: Streams::default(),
             cancels: Map::default(),
             doubtful_cancels: Set::default(),
             callers: Set::default(),
             shown: Shown::default(),
             reads: Vec::new(),
-            only_mirrored: BTreeSet::new(),
+            only_replicated: BTreeSet::new(),
             power_cuts: PowerCuts::default(),
             glimpses: Glimpses::default(),
             first_glimpses: Map::default(),
@@ -150,7 +150,7 @@ impl Oracle {
     }
 
     pub(crate) fn submissions(&self) -> impl Iterator<Item = &Spec> {
-        self.ledger.specs()
+        self.submission_log.specs()
     }
 
     pub(crate) fn accept_loss(&mut self) {
@@ -175,7 +175,7 @@ impl Oracle {
         let mut entry = Entry::new(None, Origin { step, instruction, digest, token: datum.number, function: None });
         self.proposed(&entry.origin);
         entry.products.push(Product { outcomes: vec![Ok(datum)], readings: Vec::new(), applied: Vec::new() });
-        self.ledger.enter(id, entry);
+        self.submission_log.enter(id, entry);
     }
 
     pub(crate) fn submitted(&mut self, spec: Spec, origin: Origin) {
@@ -184,16 +184,16 @@ impl Oracle {
         if spec.runs_ahead && origin.step.is_none() {
             self.ahead.submitted_by_driver(spec.id);
         }
-        if spec.extras.as_ref().is_some_and(|extras| extras.max_restarts.is_some()) {
+        if spec.extra_options.as_ref().is_some_and(|extra_options| extra_options.max_restarts.is_some()) {
             self.actors.doom(spec.id.actor());
         }
         if origin.function.map(|id| &self.library[id]).is_some_and(|it| it.may_be_cancelled || it.crashes()) {
             self.actors.excuse(origin.token);
         }
-        self.ledger.enter(spec.id, Entry::new(Some(spec), origin));
+        self.submission_log.enter(spec.id, Entry::new(Some(spec), origin));
     }
 
-    /// How often a shard may have lost what was mirrored.
+    /// How often a shard may have lost what was replicated.
     pub fn tails_lost(&self) -> usize {
         self.power_cuts.count()
     }
@@ -203,8 +203,8 @@ impl Oracle {
     }
 
     fn forget_tail_of(&mut self, shard: ShardId) {
-        for id in self.only_mirrored.extract_if(.., |id| id.caller.shard == shard) {
-            if let Some(origin) = self.ledger.unsave(id) {
+        for id in self.only_replicated.extract_if(.., |id| id.caller.shard == shard) {
+            if let Some(origin) = self.submission_log.unsave(id) {
                 self.actors.unsave(id, origin.token);
                 self.reruns.unsave(id);
             }
@@ -221,32 +221,32 @@ impl Oracle {
         self.failures_shown.truncate(failures);
     }
 
-    pub(crate) fn mirrored(&mut self, id: TaskId) {
-        if self.ledger.get(id).is_some_and(|entry| !entry.is_saved) {
-            self.only_mirrored.insert(id);
+    pub(crate) fn replicated(&mut self, id: TaskId) {
+        if self.submission_log.get(id).is_some_and(|entry| !entry.is_saved) {
+            self.only_replicated.insert(id);
         }
         self.confirmed(id);
     }
 
     pub(crate) fn saved(&mut self, id: TaskId) {
-        self.only_mirrored.remove(&id);
+        self.only_replicated.remove(&id);
         self.confirmed(id);
     }
 
     fn confirmed(&mut self, id: TaskId) {
-        let verdict = self.ledger.saved(id);
+        let verdict = self.submission_log.saved(id);
         self.judge(verdict);
-        if let Some(Entry { spec: Some(spec), origin, .. }) = self.ledger.get(id) {
+        if let Some(Entry { spec: Some(spec), origin, .. }) = self.submission_log.get(id) {
             self.actors.saved(spec, origin);
             let verdict = self.reruns.saved(spec, origin);
             self.judge(verdict);
         }
     }
 
-    /// A replaying step proposed one ID, and was told to use `given`. Returns their tokens if those differ: a call may be
-    /// taken for the one that its instruction made before, with other arguments.
+    /// A replaying step proposed one ID, and was told to use `given`. Returns their tokens if those differ: a call may
+    /// be taken for the one that its instruction made before, with other arguments.
     pub(crate) fn identified(&mut self, proposed: TaskId, given: TaskId, may_be_unsaved: bool) -> Option<(u64, u64)> {
-        let (own, logged) = (self.ledger.get(proposed)?, self.ledger.get(given));
+        let (own, logged) = (self.submission_log.get(proposed)?, self.submission_log.get(given));
         let site = |entry: &Entry| entry.origin.site(entry.spec.as_ref()?);
         let is_same =
             |it: &&Entry| it.origin.digest == own.origin.digest || (site(it).is_some() && site(it) == site(own));
@@ -257,7 +257,7 @@ impl Oracle {
         let tokens = Some((own.origin.token, logged.token)).filter(|(own, logged)| own != logged);
         self.reruns.note_guess(logged.step.filter(|_| tokens.is_some()));
         if !may_be_unsaved {
-            self.mirrored(given);
+            self.replicated(given);
         }
         tokens
     }
@@ -265,17 +265,17 @@ impl Oracle {
     pub(crate) fn started(&mut self, run: &Run, host: HostId) {
         let spec = &run.spec;
         let same = |asked: &Spec| (&asked.args, &asked.needs, &asked.refs) == (&spec.args, &spec.needs, &spec.refs);
-        // The engine may run a declared task again under an ID of its own, to rebuild a result.
+        // The engine may run a deterministic task again under an ID of its own, to rebuild a result.
         let is_rerun = |entry: &&Entry| entry.spec.as_ref().is_some_and(|asked| asked.deterministic && same(asked));
-        let asked = self.ledger.get(spec.id).filter(|entry| entry.spec.as_ref().is_some_and(same));
-        let Some(entry) = asked.or_else(|| self.ledger.finished_entries().find(is_rerun)) else {
+        let asked = self.submission_log.get(spec.id).filter(|entry| entry.spec.as_ref().is_some_and(same));
+        let Some(entry) = asked.or_else(|| self.submission_log.finished_entries().find(is_rerun)) else {
             return self.flag(Promise::Contract, format!("nobody submitted {spec:?}"));
         };
         if let Some(function) = entry.origin.function {
             self.has_liar |= self.library[function].lies() && !entry.products.is_empty();
             self.starts.entry(function.0).or_default().push(host);
         }
-        if run.implied && !spec.deterministic {
+        if run.derivable && !spec.deterministic {
             self.flag(Promise::Contract, format!("{:?} is undeclared, but was run as implied", spec.id));
         }
         self.count_start(run, NodeId(host as u32).shard());
@@ -290,14 +290,15 @@ impl Oracle {
         if spec.runs_ahead && spec.id.owner() != worker.shard {
             self.saved(spec.id);
         } else if spec.runs_ahead && spec.program_ahead() != program {
-            self.mirrored(spec.id);
+            self.replicated(spec.id);
         }
     }
 
     fn count_start(&mut self, Run { spec, replaying, .. }: &Run, shard: ShardId) {
         let starts = self.reruns.started(spec.id, shard);
         let actor = self.restarting_callee(spec.id);
-        if actor.and_then(|it| it.extras.as_ref()?.max_call_retries).is_some_and(|retries| starts - 1 > retries) {
+        if actor.and_then(|it| it.extra_options.as_ref()?.max_call_retries).is_some_and(|retries| starts - 1 > retries)
+        {
             self.flag(Promise::ActorCalls, format!("{:?} was begun more often than its retries allow", spec.id));
         }
         // A replay of unseeded code that differs may end its own actor, unless that is to go on.
@@ -323,8 +324,8 @@ impl Oracle {
 
     /// The spec of the call's actor, if that keeps no history, and so promises nothing about its state.
     fn restarting_callee(&self, call: TaskId) -> Option<&Spec> {
-        let actor = self.ledger.get(call)?.spec.as_ref()?.callee()?;
-        self.ledger.get(actor.task)?.spec.as_ref().filter(|spec| spec.keeps_no_history())
+        let actor = self.submission_log.get(call)?.spec.as_ref()?.callee()?;
+        self.submission_log.get(actor.task)?.spec.as_ref().filter(|spec| spec.keeps_no_history())
     }
 
     /// Whether the task is to fail rather than differ from an earlier run, and may well differ.
@@ -338,38 +339,43 @@ impl Oracle {
 
     /// A driver is given a result of this submission, and it is no error.
     pub(crate) fn handed(&mut self, driver: CallerId, task: TaskId) {
-        let spec = self.ledger.get(task).and_then(|entry| entry.spec.as_ref());
+        let spec = self.submission_log.get(task).and_then(|entry| entry.spec.as_ref());
         let own = spec.filter(|it| task.caller == driver && matches!(it.kind, Kind::Task(_)) && !it.deterministic);
         self.judge(own.map_or(Ok(()), |spec| self.reruns.handed(spec)));
     }
 
     /// An actor whose state has `applied` in it is about to apply `call`.
     pub(crate) fn applying(&mut self, call: TaskId, follows: Option<u64>, applied: &[Applied]) {
-        if let Some(entry) = self.ledger.get(call).filter(|_| self.restarting_callee(call).is_none()) {
+        if let Some(entry) = self.submission_log.get(call).filter(|_| self.restarting_callee(call).is_none()) {
             let verdict = self.actors.applying(call, entry.origin.token, follows, applied);
             self.judge(verdict);
         }
     }
 
     pub(crate) fn finished(&mut self, id: TaskId, product: Product) {
-        if self.ledger.get(id).is_some_and(|entry| entry.products.iter().any(|it| it.outcomes != product.outcomes)) {
+        if self
+            .submission_log
+            .get(id)
+            .is_some_and(|entry| entry.products.iter().any(|it| it.outcomes != product.outcomes))
+        {
             self.differed(id);
         }
-        self.ledger.finished(id, product);
+        self.submission_log.finished(id, product);
     }
 
     /// A step has run from start to finish.
-    pub(crate) fn stayed(&mut self, spec: &Spec, life: Life, during: Range<Time>) {
-        let Some(seat) = spec.demand().and_then(|demand| demand.terms.seat) else { return };
-        let Some(Kind::Actor(_, options)) = self.ledger.kind(seat.group.task) else { return };
+    pub(crate) fn stayed(&mut self, spec: &Spec, incarnation: HostIncarnation, during: Range<Time>) {
+        let Some(bundle_slot) = spec.demand().and_then(|demand| demand.constraints.bundle_slot) else { return };
+        let Some(Kind::Actor(_, options)) = self.submission_log.kind(bundle_slot.group.task) else { return };
         let is_spread = options.group.as_ref().is_some_and(|group| group.strategy == Strategy::StrictSpread);
-        let counts = |stay: &Stay| !self.actors.is_doomed(stay.seat.group.actor());
-        let verdict = self.seats.admit(life, Stay { task: spec.id, seat, during }, is_spread, counts);
+        let counts = |stay: &Stay| !self.actors.is_doomed(stay.bundle_slot.group.actor());
+        let verdict =
+            self.bundle_slots.admit(incarnation, Stay { task: spec.id, bundle_slot, during }, is_spread, counts);
         self.judge(verdict);
     }
 
     fn has_doomed_group(&self, kind: &Kind) -> bool {
-        matches!(kind, Kind::Task(demand) if demand.terms.seat.is_some_and(|seat| self.actors.is_doomed(seat.group.actor())))
+        matches!(kind, Kind::Task(demand) if demand.constraints.bundle_slot.is_some_and(|bundle_slot| self.actors.is_doomed(bundle_slot.group.actor())))
     }
 
     pub(crate) fn cancelled(&mut self, cancel: Cancel) {
@@ -382,7 +388,7 @@ impl Oracle {
 
     /// The task's own cancellation, and those of its ancestors that reach it.
     fn cancels_of(&self, task: TaskId) -> impl Iterator<Item = &Cancel> {
-        let line = std::iter::successors(Some(task), |task| self.ledger.get(*task)?.origin.step);
+        let line = std::iter::successors(Some(task), |task| self.submission_log.get(*task)?.origin.step);
         line.filter_map(|it| self.cancels.get(&it)).filter(move |cancel| cancel.task == task || cancel.recursive)
     }
 
@@ -395,16 +401,16 @@ impl Oracle {
     }
 
     pub(crate) fn stream_part(&self, object: ObjectId) -> Option<StreamPart> {
-        self.ledger.get(object.task)?.spec.as_ref()?.stream().and(object.stream_part())
+        self.submission_log.get(object.task)?.spec.as_ref()?.stream().and(object.stream_part())
     }
 
     fn function_of(&self, task: TaskId) -> Option<&Function> {
-        Some(&self.library[self.ledger.get(task)?.origin.function?])
+        Some(&self.library[self.submission_log.get(task)?.origin.function?])
     }
 
     /// Whether the generator's stream is to end, rather than go on with the items of another run.
     fn is_one_run(&self, task: TaskId) -> bool {
-        self.function_of(task).is_some_and(|it| it.declared || it.on_divergence == Some(Fail))
+        self.function_of(task).is_some_and(|it| it.deterministic || it.on_divergence == Some(Fail))
     }
 
     fn may_diverge(&self, task: TaskId) -> bool {
@@ -438,7 +444,7 @@ impl Oracle {
 
     /// Kills, lookups and claims of names have results that no program made.
     pub(crate) fn is_answered_by_engine(&self, object: ObjectId) -> bool {
-        matches!(self.ledger.kind(object.task), Some(Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_)))
+        matches!(self.submission_log.kind(object.task), Some(Kind::Actor(..) | Kind::Kill { .. } | Kind::Lookup(_)))
     }
 
     fn glimpsed(&mut self, reading: &Reading) {
@@ -466,7 +472,7 @@ impl Oracle {
     fn judge_origin(&mut self, reading: &Reading) {
         let Reading { object, outcome } = reading;
         match outcome {
-            _ if self.ledger.product(reading).is_some() => {}
+            _ if self.submission_log.product(reading).is_some() => {}
             Ok(datum) if let Some(part) = self.stream_part(*object) => {
                 let verdict = self.judge_stream(object.task, part, datum);
                 self.judge(verdict);
@@ -479,8 +485,8 @@ impl Oracle {
         }
     }
 
-    /// A declared step's `nth` read gives the same in every attempt, saved or not, unless something that the engine
-    /// cannot replay has interfered: a false claim, or a kill that came before a call that had to be made anew.
+    /// A deterministic step's `nth` read gives the same in every attempt, saved or not, unless something that the
+    /// engine cannot replay has interfered: a false claim, or a kill that came before a call that had to be made anew.
     fn reread(&mut self, step: TaskId, nth: usize, reading: &Reading) {
         let Ok(datum) = &reading.outcome else { return };
         let first = *self.first_glimpses.entry((step, nth)).or_insert(datum.number);
@@ -490,13 +496,13 @@ impl Oracle {
     }
 
     fn is_earned(&self, object: ObjectId, failure: &Failure) -> bool {
-        match (failure, self.ledger.kind(object.task)) {
+        match (failure, self.submission_log.kind(object.task)) {
             (Failure::Expired, _) => self.notebook.may_expire(object),
             (&Failure::OutOfDisk { node, size_bytes, .. }, _) => {
                 self.shortages.has_lacked(node, size_bytes) && self.may_need_room(object.task, size_bytes)
             }
             (Failure::Lost, _) => self.has_loss,
-            // Declared code that reads a loss in place of a value goes on differently.
+            // Deterministic code that reads a loss in place of a value goes on differently.
             (Failure::Diverged { .. }, _) => self.has_liar || self.has_loss,
             (Failure::WorkerCrashed { .. } | Failure::CallCrashed { .. }, _) => self.crashes(object.task),
             (Failure::ReplayDiffered { .. }, _) => self.may_fail_for_differing(object.task),
@@ -518,7 +524,7 @@ impl Oracle {
 
     /// Only a put, the arguments of a task or a call, and a large result or item are ever refused.
     fn may_need_room(&self, id: TaskId, size_bytes: u64) -> bool {
-        let Some(entry) = self.ledger.get(id) else { return false };
+        let Some(entry) = self.submission_log.get(id) else { return false };
         let Some(spec) = &entry.spec else { return true };
         let makes_blob = self.function_of(id).is_some_and(Function::makes_large_value);
         matches!(spec.kind, Kind::Task(_) | Kind::Call(_))
@@ -526,22 +532,22 @@ impl Oracle {
     }
 
     fn crashes(&self, id: TaskId) -> bool {
-        self.ledger.get(id).and_then(|entry| entry.origin.function).is_some_and(|id| self.library[id].crashes())
+        self.submission_log.get(id).and_then(|entry| entry.origin.function).is_some_and(|id| self.library[id].crashes())
     }
 
     pub(crate) fn read(&mut self, audience: Audience, reading: Reading) {
         let maker = reading.object.task;
         match audience {
             Audience::Driver => {
-                let vouched = if reading.outcome.is_ok() { self.ahead.vouch_for(maker) } else { Vec::new() };
+                let vouched = if reading.outcome.is_ok() { self.ahead.report_alive(maker) } else { Vec::new() };
                 vouched.into_iter().for_each(|id| self.saved(id));
                 self.shown(&reading)
             }
-            Audience::Ahead(cohort) if self.ahead.is_own(cohort, maker, self.ledger.kind(maker).is_none()) => {
+            Audience::Ahead(cohort) if self.ahead.is_own(cohort, maker, self.submission_log.kind(maker).is_none()) => {
                 self.glimpsed_ahead(cohort, &reading)
             }
             Audience::Ahead(_) | Audience::Undeclared { .. } => self.shown(&reading),
-            Audience::Declared { step, nth, .. } => {
+            Audience::Deterministic { step, nth, .. } => {
                 self.glimpsed(&reading);
                 self.reread(step, nth, &reading);
             }
@@ -555,7 +561,7 @@ impl Oracle {
         while let Some(showing) = showings.pop() {
             let Reading { object, outcome } = &showing.reading;
             self.failures_shown.extend(outcome.clone().err());
-            if matches!((self.ledger.kind(object.task), outcome), (Some(Kind::Actor(..)), Err(Failure::Lost))) {
+            if matches!((self.submission_log.kind(object.task), outcome), (Some(Kind::Actor(..)), Err(Failure::Lost))) {
                 self.actors.doom(object.task.actor());
             }
             // None of these stands in for a value, and each was judged when it was glimpsed.
@@ -563,12 +569,13 @@ impl Oracle {
                 continue;
             }
             match self.shown.add(&showing) {
-                Ok(true) => showings.extend(self.ledger.sources(&showing)),
+                Ok(true) => showings.extend(self.submission_log.sources(&showing)),
                 Ok(false) => continue,
                 Err(violation) => return self.judge(Err(violation)),
             }
-            let pasts: Vec<_> = self.ledger.products(&showing.reading).map(|product| &product.applied[..]).collect();
-            let verdict = match (self.ledger.kind(object.task), &pasts[..], outcome) {
+            let pasts: Vec<_> =
+                self.submission_log.products(&showing.reading).map(|product| &product.applied[..]).collect();
+            let verdict = match (self.submission_log.kind(object.task), &pasts[..], outcome) {
                 // The engine may have said so itself, whatever an attempt that was never saved said.
                 (_, _, Err(Failure::Cancelled { .. })) if self.is_cancelled(object.task) => Ok(()),
                 _ if self.restarting_callee(object.task).is_some() => Ok(()),
@@ -597,17 +604,19 @@ impl Oracle {
         let keeps_log = |entry: &&Entry| {
             entry.origin.function.is_some_and(|method| self.library[method].checkpoints == Checkpoints::Never)
         };
-        let calls = self.ledger.finished_entries().filter(keeps_log).flat_map(|entry| &entry.spec);
+        let calls = self.submission_log.finished_entries().filter(keeps_log).flat_map(|entry| &entry.spec);
         let given_refs = calls.filter(|spec| !spec.needs.is_empty());
         let actors = given_refs.filter_map(|spec| if let Kind::Call(actor) = spec.kind { Some(actor) } else { None });
         // One that a driver made ends after that driver, whatever holds it.
-        actors.filter(|actor| self.ledger.get(actor.task).is_none_or(|entry| entry.origin.step.is_some())).collect()
+        actors
+            .filter(|actor| self.submission_log.get(actor.task).is_none_or(|entry| entry.origin.step.is_some()))
+            .collect()
     }
 
     /// Nobody has been told that it is saved, but it may be, and then it has as much right to run as any. So
     /// has a task whose cancellation may have been lost with its driver.
     pub(crate) fn may_run_unconfirmed(&self, task: TaskId) -> bool {
-        let is_in_doubt = self.is_cancelled(task) || self.ledger.get(task).is_some_and(|entry| !entry.is_saved);
+        let is_in_doubt = self.is_cancelled(task) || self.submission_log.get(task).is_some_and(|entry| !entry.is_saved);
         is_in_doubt && self.cancels_of(task).all(|cancel| self.doubtful_cancels.contains(&cancel.task))
     }
 
@@ -618,7 +627,7 @@ impl Oracle {
             let may_fail = self.may_fail_for_differing(spec.id) || self.restarting_callee(spec.id).is_some();
             !may_fail && !self.is_cancelled(spec.id) && !self.may_diverge(spec.id) && spec.stream() != Some(Flow::Paced)
         };
-        self.ledger.saved_but_unfinished().filter(must_end).filter(|spec| match &spec.kind {
+        self.submission_log.saved_but_unfinished().filter(must_end).filter(|spec| match &spec.kind {
             Kind::Task(_) => {
                 !has_hard_affinity(&spec.kind) && !self.has_doomed_group(&spec.kind) && !self.crashes(spec.id)
             }

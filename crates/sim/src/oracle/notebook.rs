@@ -10,7 +10,7 @@ pub struct Notebook {
     /// Those that nothing is known to hold.
     may_expire: Set<ObjectId>,
     /// Those that are held by a request which may not be on its shard's disks.
-    only_mirrored: Vec<(ShardId, ObjectId)>,
+    only_replicated: Vec<(ShardId, ObjectId)>,
 }
 
 impl Notebook {
@@ -23,14 +23,14 @@ impl Notebook {
     }
 
     /// Call before [`Notebook::write`].
-    pub fn note_only_mirrored(&mut self, object: ObjectId, by: ShardId) {
+    pub fn note_only_replicated(&mut self, object: ObjectId, by: ShardId) {
         if !self.written_at.contains_key(&object) {
-            self.only_mirrored.push((by, object));
+            self.only_replicated.push((by, object));
         }
     }
 
     pub fn forget_tail_of(&mut self, shard: ShardId) {
-        self.may_expire.extend(self.only_mirrored.extract_if(.., |(by, _)| *by == shard).map(|(_, object)| object));
+        self.may_expire.extend(self.only_replicated.extract_if(.., |(by, _)| *by == shard).map(|(_, object)| object));
     }
 
     pub fn since(&self, time: Time) -> Vec<ObjectId> {

@@ -1,7 +1,8 @@
-//! When `memory` durability may lose what was mirrored.
+//! When `memory` durability may lose what was replicated.
 //!
 //! That is only when a shard goes on from its copies' disks, and every one of those copies has lost its page cache with
-//! some of the log or of its attachments in it, or its disk. Killing a process is no excuse, and nor is a power cut that finds all synced.
+//! some of the log or of its attachments in it, or its disk. Killing a process is no excuse, and nor is a power cut
+//! that finds all synced.
 
 use std::collections::BTreeSet;
 
@@ -9,49 +10,51 @@ use upwell_protocol::{Durability, Epoch, Incarnation, Set, ShardId, TaskId, View
 
 use super::Cohort;
 
-/// Who has read a value. A step may read what its own node's shard has only mirrored, and nothing else that is unsaved.
+/// Who has read a value. A step may read what its own node's shard has only replicated, and nothing else that is
+/// unsaved.
 #[derive(Clone, Copy, Debug)]
 pub enum Audience {
     Driver,
     Undeclared {
         shard: ShardId,
     },
-    Declared {
+    Deterministic {
         shard: ShardId,
         step: TaskId,
         nth: usize,
     },
-    /// It may also read what is not even mirrored, if that is its cohort's own.
+    /// It may also read what is not even replicated, if that is its cohort's own.
     Ahead(Cohort),
 }
 
 impl Audience {
     pub fn may_see_tail_of(self, cut: ShardId) -> bool {
-        matches!(self, Audience::Undeclared { shard } | Audience::Declared { shard, .. } if shard == cut)
+        matches!(self, Audience::Undeclared { shard } | Audience::Deterministic { shard, .. } if shard == cut)
             || matches!(self, Audience::Ahead(cohort) if cohort.shard == cut)
     }
 }
 
 #[derive(Default)]
 pub struct PowerCuts {
-    /// The lives whose last writes may be gone.
+    /// The incarnations whose last writes may be gone.
     tailless: Set<Incarnation>,
     /// The epochs that have ended so on every copy.
     excused: BTreeSet<(ShardId, Epoch)>,
 }
 
 impl PowerCuts {
-    pub fn note_tails_lost<'a>(&mut self, lives: impl IntoIterator<Item = &'a Incarnation>) {
-        self.tailless.extend(lives.into_iter().copied());
+    pub fn note_tails_lost<'a>(&mut self, incarnations: impl IntoIterator<Item = &'a Incarnation>) {
+        self.tailless.extend(incarnations.into_iter().copied());
     }
 
     /// The shards that this view shows for the first time to have an excuse.
     pub fn note_view(&mut self, view: &View) -> Vec<ShardId> {
-        if view.charter.durability != Durability::Memory {
+        if view.cluster_config.durability != Durability::Memory {
             return Vec::new();
         }
-        let orphans = view.shards.iter().filter(|(_, it)| it.primary.is_none() && !it.last_proven.is_empty());
-        let cut = orphans.filter(|(_, it)| it.last_proven.values().all(|life| self.tailless.contains(life)));
+        let orphans = view.shards.iter().filter(|(_, it)| it.primary.is_none() && !it.last_in_sync.is_empty());
+        let cut =
+            orphans.filter(|(_, it)| it.last_in_sync.values().all(|incarnation| self.tailless.contains(incarnation)));
         cut.filter(|(shard, it)| self.excused.insert((**shard, it.epoch))).map(|(shard, _)| *shard).collect()
     }
 

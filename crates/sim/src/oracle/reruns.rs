@@ -72,8 +72,8 @@ impl Reruns {
         self.warnings.insert((driver, key.into()));
     }
 
-    /// A driver is given the result of its own task. If the run that differed is the one that made it, the warning came the
-    /// same way, and first. A node may have begun it several times, since it guesses only for a cold process.
+    /// A driver is given the result of its own task. If the run that differed is the one that made it, the warning came
+    /// the same way, and first. A node may have begun it several times, since it guesses only for a cold process.
     pub fn handed(&self, task: &Spec) -> Result<(), Violation> {
         let is_one_rerun =
             |starts: &Vec<ShardId>| matches!(starts[..], [_, _]) || matches!(starts[..], [_, a, b] if a == b);

@@ -1,6 +1,6 @@
 //! Scripts that cannot be replayed, and actors that ask not to be.
 
-use upwell_protocol::{Duration, Extras, OnDivergence, Placement};
+use upwell_protocol::{Duration, ExtraOptions, OnDivergence, Placement};
 
 use super::Instruction::{self, *};
 use super::scenes::Scene;
@@ -57,8 +57,14 @@ pub fn restarting_actor(
     pause: Duration,
     placement: Placement,
 ) -> Scene {
-    let extras = Extras { keeps_no_history: true, max_restarts, max_call_retries: Some(retries), ..Extras::default() };
-    let class = library.add(Function { extras, checkpoints: Checkpoints::Never, retried: true, ..Function::default() });
+    let extra_options = ExtraOptions {
+        keeps_no_history: true,
+        max_restarts,
+        max_call_retries: Some(retries),
+        ..ExtraOptions::default()
+    };
+    let class =
+        library.add(Function { extra_options, checkpoints: Checkpoints::Never, retried: true, ..Function::default() });
     let star = library.add(Function::of([Compute(pause)]));
     let make = [Put { large: true, export: None }, Actor(class.with(&[0], &[]), placement, None), Release(0)];
     let calls = waves(1, star, 2, Duration::ZERO);

@@ -6,7 +6,7 @@ use upwell_protocol::{Duration, NodeId, OnDivergence, Placement};
 
 use super::scenes::{self, Rollout};
 use super::{Checkpoints, Function, FunctionId, Instruction, Invocation, Library, Slot, brood, stepping};
-use super::{divergence, extras, groups, overtaking};
+use super::{divergence, extra_options, groups, overtaking};
 use crate::rng::Rng;
 
 /// Enough to outlast every crash that a run can cause.
@@ -73,7 +73,7 @@ struct Generator {
     nodes: usize,
     /// Each run favours some moves and leaves others out, since an even mix seldom goes deep into anything.
     moves: Vec<Move>,
-    declared_percent: usize,
+    deterministic_percent: usize,
     large_percent: usize,
     longest_compute_ms: usize,
 }
@@ -83,8 +83,8 @@ impl Workload {
     pub fn add_scenes_for_running_ahead(&mut self, seed: u64, nodes: usize) {
         let mut rng = Rng::new(seed, "neighbours");
         let placement = Placement::Node { node: NodeId(rng.below(nodes) as u32), soft: true };
-        let (steps, declared, pause) = (rng.within(10..=80), rng.percent(40), rng.span_ms(1..=40));
-        let script = scenes::neighbour(&mut self.library, steps, declared, pause, placement).script;
+        let (steps, deterministic, pause) = (rng.within(10..=80), rng.percent(40), rng.span_ms(1..=40));
+        let script = scenes::neighbour(&mut self.library, steps, deterministic, pause, placement).script;
         self.scripts.extend(std::iter::repeat_n(script, rng.pick(&[0, 1, 2, 3])));
         if self.library.max_retries > 0 {
             let write = |library: &mut _| stepping::busy_simulator(library, &mut rng, Function::default(), placement);
@@ -107,7 +107,7 @@ impl Workload {
         library.max_retries = if workers_crash { AMPLE_RETRIES } else { 0 };
         library.padding_bytes = rng.pick(&[0, 0, 0, 300]);
         let mut generator = Generator {
-            declared_percent: rng.pick(&[0, 50, 50, 100]),
+            deterministic_percent: rng.pick(&[0, 50, 50, 100]),
             large_percent: rng.pick(&[0, 20, 70]),
             longest_compute_ms: rng.pick(&[10, 100, 700]),
             rng,
@@ -141,7 +141,7 @@ impl Workload {
         let mut rng = Rng::new(seed, "extras");
         for _ in 0..rng.pick(&[0, 0, 1, 3]) {
             let placement = generator.soft_placement();
-            scripts.push(extras::draw(&mut generator.library, &mut rng, placement, workers_crash).script);
+            scripts.push(extra_options::draw(&mut generator.library, &mut rng, placement, workers_crash).script);
         }
         let mut rng = Rng::new(seed, "overtaking");
         for _ in 0..rng.pick(&[0, 0, 1, 3]) {
@@ -208,15 +208,15 @@ impl Generator {
 
     fn scene(&mut self, workers_crash: bool) -> FunctionId {
         let (placement, pause) = (self.soft_placement(), self.rng.span_ms(500..=6_000));
-        let (declared, large) = (self.rng.percent(60), self.rng.percent(80));
+        let (deterministic, large) = (self.rng.percent(60), self.rng.percent(80));
         let compute = Instruction::Compute(self.compute_time());
         let scene = match self.rng.below(12) {
             0 | 1 => {
-                let link = Function { declared, large, ..Function::of([compute]) };
+                let link = Function { deterministic, large, ..Function::of([compute]) };
                 scenes::chain(&mut self.library, self.rng.within(2..=10), link, placement, pause)
             }
             2 => {
-                let maker = Function { declared, large, ..Function::of([Instruction::Unseeded]) };
+                let maker = Function { deterministic, large, ..Function::of([Instruction::Unseeded]) };
                 scenes::reread(&mut self.library, maker, placement, pause)
             }
             3 | 4 => {
@@ -224,15 +224,15 @@ impl Generator {
             }
             6 => {
                 let (size, placement) = (self.rng.within(15..=25), self.affinity(true));
-                scenes::crowd(&mut self.library, size, declared, placement, pause / 2)
+                scenes::crowd(&mut self.library, size, deterministic, placement, pause / 2)
             }
             9 | 10 => {
                 let (size, run_time) = (self.rng.within(20..=80), Duration::from_micros(self.rng.below(150) as u64));
-                scenes::flurry(&mut self.library, size, declared, run_time, placement)
+                scenes::flurry(&mut self.library, size, deterministic, run_time, placement)
             }
             11 => {
-                let body = if declared { vec![] } else { vec![Instruction::Unseeded] };
-                let task = Function { declared, large: self.rng.percent(30), ..Function::of(body) };
+                let body = if deterministic { vec![] } else { vec![Instruction::Unseeded] };
+                let task = Function { deterministic, large: self.rng.percent(30), ..Function::of(body) };
                 scenes::large_arguments(&mut self.library, task, placement, pause / 4)
             }
             5 if workers_crash => scenes::crasher(&mut self.library),
@@ -240,7 +240,7 @@ impl Generator {
                 let rollout = Rollout {
                     steps: self.rng.within(5..=30),
                     step_time: self.rng.span_ms(5..=300),
-                    declared,
+                    deterministic,
                     seeded: self.rng.percent(60),
                     checkpoints: self.checkpoints(),
                     placement,
@@ -334,11 +334,11 @@ impl Generator {
     }
 
     fn tasks(&mut self, draft: &mut Draft, count: usize) {
-        let declared = self.rng.percent(self.declared_percent);
+        let deterministic = self.rng.percent(self.deterministic_percent);
         let (refs, pair) = (self.some(&draft.filled(), 3), self.rng.percent(15));
         let depth = draft.depth + if count > 1 { 2 } else { 1 };
-        let child = Draft::new(Role::Task, depth, !declared, draft.contents(&refs));
-        let (function, result) = self.finish(child, Function { declared, pair, ..Function::default() });
+        let child = Draft::new(Role::Task, depth, !deterministic, draft.contents(&refs));
+        let (function, result) = self.finish(child, Function { deterministic, pair, ..Function::default() });
         for _ in 0..count {
             let invocation = Invocation { function, needs: self.some(&draft.values(), 2), refs: refs.clone() };
             let placement = if self.rng.percent(4) { self.affinity(false) } else { self.soft_placement() };
@@ -347,12 +347,12 @@ impl Generator {
     }
 
     fn actor(&mut self, draft: &mut Draft) {
-        let (declared, checkpoints) = (self.rng.percent(self.declared_percent), self.checkpoints());
+        let (deterministic, checkpoints) = (self.rng.percent(self.deterministic_percent), self.checkpoints());
         let elders = self.some(&draft.actors(), 2);
         // Only a checkpoint can bring back a state that a replay would not reach.
-        let may_be_unseeded = !declared && checkpoints == Checkpoints::WithEveryReply;
+        let may_be_unseeded = !deterministic && checkpoints == Checkpoints::WithEveryReply;
         let on_divergence = may_be_unseeded.then_some(OnDivergence::GoOn);
-        let traits = Function { declared, checkpoints, on_divergence, ..Function::default() };
+        let traits = Function { deterministic, checkpoints, on_divergence, ..Function::default() };
         let constructor = Draft::new(Role::Constructor, MAX_DEPTH - 1, may_be_unseeded, draft.contents(&elders));
         let (function, _) = self.finish(constructor, traits.clone());
         let methods = (0..self.rng.within(1..=3))

@@ -16,8 +16,9 @@ pub const SIDE_LABEL: &str = "side";
 /// What a script asks for the tasks and actors that it submits next.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Wish {
-    /// A group, and perhaps one bundle. The job takes a desk there, and nothing else.
-    pub seat: Option<(Slot, Option<u32>)>,
+    /// A group, and perhaps one bundle. The work item takes a desk there, and nothing else.
+    #[serde(rename = "seat")]
+    pub bundle_slot: Option<(Slot, Option<u32>)>,
     /// Whether it would rather be on the left.
     pub left: bool,
     pub priority: i8,
@@ -32,7 +33,7 @@ pub fn side_of(host: usize) -> &'static str {
 }
 
 impl Wish {
-    /// With a fallback, since every node on the left may have gone for good.
+    /// With a retained log, since every node on the left may have gone for good.
     pub fn selectors(self) -> Vec<Selector> {
         let left = Constraint { key: SIDE_LABEL.to_owned(), values: Some(vec![side_of(0).to_owned()]), negated: false };
         if self.left { vec![Selector(vec![left]), Selector::default()] } else { Vec::new() }
@@ -50,14 +51,14 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
         _ => 2,
     };
     let spec = GroupSpec { strategy, bundles: vec![Bundle { resources: desks(1), ..Bundle::default() }; bundles] };
-    let (declared, large) = (rng.percent(50), rng.percent(30));
-    let task = library.add(Function { declared, large, ..Function::of([Compute(rng.span_ms(5..=400))]) });
+    let (deterministic, large) = (rng.percent(50), rng.percent(30));
+    let task = library.add(Function { deterministic, large, ..Function::of([Compute(rng.span_ms(5..=400))]) });
     let (class, method) = (library.add(Function::default()), library.add(Function::default()));
 
     let has_actor = bundles > 1 && rng.percent(50);
     let mut body = vec![Compute(rng.span_ms(1..=2_000)), Group(spec)];
     if has_actor {
-        let wish = Wish { seat: Some((0, Some(0))), ..Wish::default() };
+        let wish = Wish { bundle_slot: Some((0, Some(0))), ..Wish::default() };
         body.extend([Ask(wish), Actor(class.with(&[], &[]), Placement::Anywhere, None)]);
     }
     let first = 1 + usize::from(has_actor);
@@ -66,9 +67,9 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
         body.extend([Get((first..slots).collect()), Compute(rng.span_ms(20..=4_000))]);
         for _ in 0..rng.within(2..=8) {
             let bundle = rng.percent(60).then(|| rng.within(usize::from(has_actor)..=bundles - 1) as u32);
-            let (seat, priority) = (rng.percent(80).then_some((0, bundle)), rng.pick(&[-1, 0, 0, 1]));
+            let (bundle_slot, priority) = (rng.percent(80).then_some((0, bundle)), rng.pick(&[-1, 0, 0, 1]));
             body.extend([
-                Ask(Wish { seat, left: seat.is_none(), priority }),
+                Ask(Wish { bundle_slot, left: bundle_slot.is_none(), priority }),
                 Task(task.with(&[], &[]), Placement::Anywhere),
             ]);
             slots += 1;
@@ -79,7 +80,7 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
     if rng.percent(50) {
         body.extend([Compute(rng.span_ms(1..=500)), Kill { actor: 0, restart: false }]);
         body.extend([
-            Ask(Wish { seat: Some((0, None)), ..Wish::default() }),
+            Ask(Wish { bundle_slot: Some((0, None)), ..Wish::default() }),
             Task(task.with(&[], &[]), Placement::Anywhere),
         ]);
         slots += 2;
@@ -96,14 +97,14 @@ pub fn script(rng: &mut Rng, library: &mut Library, nodes: usize) -> FunctionId 
 pub fn rivals(library: &mut Library, nodes: usize, pause: Duration) -> Scene {
     let bundles = vec![Bundle { resources: desks(DESKS_PER_NODE / 2), ..Bundle::default() }; nodes];
     let [star, class, method] = [(); 3].map(|()| library.add(Function::default()));
-    let seat = |bundle: usize| Ask(Wish { seat: Some((0, Some(bundle as u32))), ..Wish::default() });
-    let mut body = vec![Group(GroupSpec { strategy: Strategy::Spread, bundles }), seat(0)];
+    let bundle_slot = |bundle: usize| Ask(Wish { bundle_slot: Some((0, Some(bundle as u32))), ..Wish::default() });
+    let mut body = vec![Group(GroupSpec { strategy: Strategy::Spread, bundles }), bundle_slot(0)];
     body.extend([
         Actor(class.with(&[], &[]), Placement::Anywhere, None),
         Call(1, method.with(&[], &[])),
         Compute(pause),
     ]);
-    body.extend((1..nodes).flat_map(|bundle| [seat(bundle), Task(star.with(&[], &[]), Placement::Anywhere)]));
+    body.extend((1..nodes).flat_map(|bundle| [bundle_slot(bundle), Task(star.with(&[], &[]), Placement::Anywhere)]));
     body.extend([Get((2..nodes + 2).collect()), Call(1, method.with(&[], &[])), Get(vec![nodes + 2])]);
     body.push(Kill { actor: 0, restart: false });
     let rival = Task(library.add(Function::of(body)).with(&[], &[]), Placement::Anywhere);

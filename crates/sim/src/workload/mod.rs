@@ -3,7 +3,7 @@
 pub mod brood;
 mod datum;
 pub mod divergence;
-pub mod extras;
+pub mod extra_options;
 mod generator;
 pub mod groups;
 pub mod overtaking;

@@ -1,4 +1,4 @@
-//! Kills and cancellations that are aimed at results which declared code may have read before they were saved.
+//! Kills and cancellations that are aimed at results which deterministic code may have read before they were saved.
 
 use upwell_protocol::{Bundle, Duration, GroupSpec, Placement, Strategy};
 
@@ -46,8 +46,9 @@ pub fn draw(library: &mut Library, rng: &mut Rng, placement: Placement) -> Scene
 /// The star takes `work`, and the kill or the cancellation comes after `pause`.
 pub fn overtaken(library: &mut Library, plot: Plot, placement: Placement, work: Duration, pause: Duration) -> Scene {
     let work = if matches!(plot, Plot::Chain) { work / LINKS as u32 } else { work };
-    let mut declare =
-        |body: Vec<Instruction>| library.add(Function { declared: true, may_be_cancelled: true, ..Function::of(body) });
+    let mut declare = |body: Vec<Instruction>| {
+        library.add(Function { deterministic: true, may_be_cancelled: true, ..Function::of(body) })
+    };
     let (star, consumer, class) = (declare(vec![Compute(work)]), declare(vec![]), declare(vec![Compute(work)]));
     let (task, call) = (Task(star.with(&[], &[]), placement), Call(0, star.with(&[], &[])));
     let (actor, kill) = (Actor(class.with(&[], &[]), placement, None), Kill { actor: 0, restart: false });
@@ -80,7 +81,8 @@ pub fn overtaken(library: &mut Library, plot: Plot, placement: Placement, work: 
             vec![actor, call, reader, Compute(pause), kill, Get(vec![1, 2, 3])]
         }
         Plot::HandOver => {
-            let caller = library.add(Function { declared: true, export: Some(2), ..Function::of([call, consume(1)]) });
+            let caller =
+                library.add(Function { deterministic: true, export: Some(2), ..Function::of([call, consume(1)]) });
             vec![actor, Task(caller.with(&[], &[0]), placement), Compute(pause), kill, Open(1), Get(vec![2, 3])]
         }
         Plot::CancelledCaller => {
@@ -89,10 +91,11 @@ pub fn overtaken(library: &mut Library, plot: Plot, placement: Placement, work: 
         }
         Plot::Group => {
             let bundles = vec![Bundle { resources: desks(1), ..Bundle::default() }];
-            let seated = Ask(Wish { seat: Some((0, None)), ..Wish::default() });
+            let in_bundles = Ask(Wish { bundle_slot: Some((0, None)), ..Wish::default() });
             let caller = Task(declare(vec![call, Get(vec![1])]).with(&[], &[1]), Placement::Anywhere);
             let actor = Actor(class.with(&[], &[]), Placement::Anywhere, None);
-            let make = [Group(GroupSpec { strategy: Strategy::Pack, bundles }), seated, actor, Ask(Wish::default())];
+            let make =
+                [Group(GroupSpec { strategy: Strategy::Pack, bundles }), in_bundles, actor, Ask(Wish::default())];
             make.into_iter().chain([caller, Compute(pause), kill, Get(vec![2, 3])]).collect()
         }
     };

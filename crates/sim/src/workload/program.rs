@@ -4,7 +4,7 @@
 //! Its submissions and its result depend on that number, so a difference anywhere shows in everything downstream.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Duration, Extras, GroupSpec, ObjectId, OnDivergence, Placement};
+use upwell_protocol::{Duration, ExtraOptions, GroupSpec, ObjectId, OnDivergence, Placement};
 
 use super::groups::Wish;
 
@@ -20,7 +20,7 @@ pub struct FunctionId(pub usize);
 pub struct Function {
     pub body: Vec<Instruction>,
     /// Claims to be deterministic. The claim is false if the body has [`Instruction::Unseeded`].
-    pub declared: bool,
+    pub deterministic: bool,
     /// Its results are blobs. For a constructor, its checkpoints are.
     pub large: bool,
     /// It may be retried even in a run that allows no other function to be.
@@ -31,7 +31,7 @@ pub struct Function {
     pub export: Option<Slot>,
     pub checkpoints: Checkpoints,
     /// With a stream, submitting it adds a slot for the first link.
-    pub extras: Extras,
+    pub extra_options: ExtraOptions,
     /// Nothing that depends on its having run is checked.
     pub may_be_cancelled: bool,
     /// Its worker takes no more tasks.
@@ -181,7 +181,7 @@ impl Function {
     }
 
     pub fn lies(&self) -> bool {
-        self.declared && self.is_unseeded()
+        self.deterministic && self.is_unseeded()
     }
 }
 
@@ -199,7 +199,7 @@ impl Library {
     /// Adds what `write` does, but with no claim of determinism.
     pub fn undeclared<T>(&mut self, write: impl FnOnce(&mut Library) -> T) -> T {
         let (first, written) = (self.functions.len(), write(self));
-        self.functions[first..].iter_mut().for_each(|function| function.declared = false);
+        self.functions[first..].iter_mut().for_each(|function| function.deterministic = false);
         written
     }
 

@@ -16,7 +16,7 @@ pub struct Scene {
 pub struct Rollout {
     pub steps: usize,
     pub step_time: Duration,
-    pub declared: bool,
+    pub deterministic: bool,
     /// Whether the rollout's actions depend on its arguments and replies alone.
     pub seeded: bool,
     pub checkpoints: Checkpoints,
@@ -25,14 +25,14 @@ pub struct Rollout {
 
 /// A task steps a simulator, and then the driver steps it once more. The star is the step.
 pub fn rollout(library: &mut Library, rollout: Rollout) -> Scene {
-    let Rollout { steps, step_time, declared, seeded, checkpoints, placement } = rollout;
-    let simulator = library.add(Function { declared, checkpoints, ..Function::default() });
-    let step = library.add(Function { declared, ..Function::of([Compute(step_time)]) });
+    let Rollout { steps, step_time, deterministic, seeded, checkpoints, placement } = rollout;
+    let simulator = library.add(Function { deterministic, checkpoints, ..Function::default() });
+    let step = library.add(Function { deterministic, ..Function::of([Compute(step_time)]) });
     let body = (1..=steps).flat_map(|reply| {
         let explore = (!seeded && reply > 1).then_some(Unseeded);
         explore.into_iter().chain([Call(0, step.with(&[], &[])), Get(vec![reply])])
     });
-    let task = library.add(Function { declared: declared && seeded, ..Function::of(body) });
+    let task = library.add(Function { deterministic: deterministic && seeded, ..Function::of(body) });
     let script = library.add(Function::of([
         Actor(simulator.with(&[], &[]), placement, None),
         Task(task.with(&[], &[0]), Placement::Anywhere),
@@ -43,7 +43,8 @@ pub fn rollout(library: &mut Library, rollout: Rollout) -> Scene {
     Scene { script, star: step }
 }
 
-/// A declared rollout steps a declared simulator, which the driver also steps now and then. The star is the step.
+/// A deterministic rollout steps a deterministic simulator, which the driver also steps now and then. The star is the
+/// step.
 pub fn shared_simulator(library: &mut Library, constructor: Function, placement: Placement) -> Scene {
     share_simulator(library, constructor, placement, &[])
 }
@@ -55,11 +56,13 @@ pub fn paced_rollout(library: &mut Library, placement: Placement) -> Scene {
 
 fn share_simulator(library: &mut Library, constructor: Function, placement: Placement, aside: &[Instruction]) -> Scene {
     let (steps, step_time) = (200, Duration::from_millis(2));
-    let declared = |body: Vec<_>| Function { declared: true, ..Function::of(body) };
-    let (simulator, step) =
-        (library.add(Function { declared: true, ..constructor }), library.add(declared(vec![Compute(step_time)])));
+    let deterministic = |body: Vec<_>| Function { deterministic: true, ..Function::of(body) };
+    let (simulator, step) = (
+        library.add(Function { deterministic: true, ..constructor }),
+        library.add(deterministic(vec![Compute(step_time)])),
+    );
     let turn = |reply| [&[Call(0, step.with(&[], &[]))], aside, &[Get(vec![reply])]].concat();
-    let task = library.add(declared((1..=steps).flat_map(turn).collect()));
+    let task = library.add(deterministic((1..=steps).flat_map(turn).collect()));
     let mut body = vec![Actor(simulator.with(&[], &[]), placement, None), Task(task.with(&[], &[0]), placement)];
     let interruptions = (2..2 + steps / 20).flat_map(|reply| [Compute(step_time * 30)].into_iter().chain(turn(reply)));
     body.extend(interruptions.chain([Get(vec![1])]));
@@ -114,10 +117,16 @@ pub fn named_actor(library: &mut Library, name: &str, pause: Duration, kill: boo
 }
 
 /// For several drivers at once. Each has a task step the same named actor, all on one node. The star is the method.
-pub fn neighbour(library: &mut Library, steps: usize, declared: bool, pause: Duration, placement: Placement) -> Scene {
+pub fn neighbour(
+    library: &mut Library,
+    steps: usize,
+    deterministic: bool,
+    pause: Duration,
+    placement: Placement,
+) -> Scene {
     let name = || "neighbour".to_owned();
     let draw = Task(library.add(Function::of([Unseeded])).with(&[], &[]), placement);
-    let mut add = |body: Vec<Instruction>| library.add(Function { declared, ..Function::of(body) });
+    let mut add = |body: Vec<Instruction>| library.add(Function { deterministic, ..Function::of(body) });
     let (class, star) = (add(vec![]), add(vec![draw, Get(vec![1])]));
     let step = |nth| [Call(0, star.with(&[], &[])), Get(vec![nth]), Compute(pause)];
     let stepper = add((1..=steps).flat_map(step).collect());
@@ -127,10 +136,10 @@ pub fn neighbour(library: &mut Library, steps: usize, declared: bool, pause: Dur
 }
 
 /// More tasks wait for one result than a node will start processes for, so they share workers. The star is the waiter.
-pub fn crowd(library: &mut Library, size: usize, declared: bool, placement: Placement, pause: Duration) -> Scene {
+pub fn crowd(library: &mut Library, size: usize, deterministic: bool, placement: Placement, pause: Duration) -> Scene {
     let slow = library.add(Function::of([Compute(pause), Unseeded]));
     let body = [Put { large: false, export: None }, Get(vec![0]), Put { large: false, export: Some(1) }];
-    let star = library.add(Function { declared, export: Some(2), ..Function::of(body) });
+    let star = library.add(Function { deterministic, export: Some(2), ..Function::of(body) });
     let mut body = vec![Task(slow.with(&[], &[]), Placement::Anywhere), BeginBatch];
     body.extend((0..size).map(|_| Task(star.with(&[], &[0]), placement)));
     body.extend([EndBatch, Get((0..=size).collect())]);
@@ -139,10 +148,16 @@ pub fn crowd(library: &mut Library, size: usize, declared: bool, placement: Plac
 
 /// Many tasks of one function at once, which are bundled while they are brief. Those of the second wave wait for a slow
 /// result, so their bundles are cut short.
-pub fn flurry(library: &mut Library, size: usize, declared: bool, run_time: Duration, placement: Placement) -> Scene {
+pub fn flurry(
+    library: &mut Library,
+    size: usize,
+    deterministic: bool,
+    run_time: Duration,
+    placement: Placement,
+) -> Scene {
     let [quick, slow] = [1, 300].map(|ms| library.add(Function::of([Compute(Duration::from_millis(ms))])));
-    let star = library.add(Function { declared, ..Function::of([Compute(run_time)]) });
-    let reader = library.add(Function { declared, ..Function::of([Get(vec![0]), AwaitRoom(size as u64)]) });
+    let star = library.add(Function { deterministic, ..Function::of([Compute(run_time)]) });
+    let reader = library.add(Function { deterministic, ..Function::of([Get(vec![0]), AwaitRoom(size as u64)]) });
     let mut body = vec![Task(quick.with(&[], &[]), placement), Get(vec![0]), BeginBatch];
     body.extend((0..size).map(|_| Task(star.with(&[0], &[]), placement)));
     body.extend((0..size / 4).map(|_| Task(reader.with(&[], &[0]), placement)));
@@ -187,10 +202,10 @@ pub fn poller(library: &mut Library, rounds: usize) -> Scene {
 /// A task that takes its worker down every time, and another that needs its result.
 pub fn crasher(library: &mut Library) -> Scene {
     let star = library.add(Function::of([Compute(Duration::from_millis(5)), Crash]));
-    let heir = library.add(Function::default());
+    let successor = library.add(Function::default());
     let body = [
         Task(star.with(&[], &[]), Placement::Spread),
-        Task(heir.with(&[0], &[]), Placement::Anywhere),
+        Task(successor.with(&[0], &[]), Placement::Anywhere),
         Get(vec![0, 1]),
     ];
     Scene { script: library.add(Function::of(body)), star }

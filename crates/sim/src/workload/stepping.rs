@@ -1,4 +1,4 @@
-//! Declared rollouts that step a declared simulator quickly, amid other callers, kills and cancellations.
+//! Deterministic rollouts that step a deterministic simulator quickly, amid other callers, kills and cancellations.
 
 use upwell_protocol::{Duration, Placement};
 
@@ -12,10 +12,10 @@ pub const FEW_STEPS: usize = 24;
 /// A rollout has a simulator to itself, but for one call of the driver's after a pause. The star is the step.
 pub fn interrupted_once(library: &mut Library, placement: Placement, pause: Duration) -> Scene {
     library.max_retries = 1;
-    let declared = |body: Vec<Instruction>| Function { declared: true, ..Function::of(body) };
-    let [simulator, star] = [vec![], vec![Compute(pause / 200)]].map(|body| library.add(declared(body)));
+    let deterministic = |body: Vec<Instruction>| Function { deterministic: true, ..Function::of(body) };
+    let [simulator, star] = [vec![], vec![Compute(pause / 200)]].map(|body| library.add(deterministic(body)));
     let turn = |reply| [Call(0, star.with(&[], &[])), Get(vec![reply])];
-    let rollout = library.add(declared((1..=400).flat_map(turn).collect()));
+    let rollout = library.add(deterministic((1..=400).flat_map(turn).collect()));
     let start = [Actor(simulator.with(&[], &[]), placement, None), Task(rollout.with(&[], &[0]), placement)];
     let body = start.into_iter().chain([Compute(pause)]).chain(turn(2)).chain([Get(vec![1])]);
     Scene { script: library.add(Function::of(body)), star }
@@ -32,11 +32,11 @@ pub fn killed_late(
 ) -> Scene {
     library.max_retries = 1;
     let [simulator, star, last] = [start, pause / 800, last_step].map(|time| {
-        library.add(Function { declared: true, checkpoints: Checkpoints::Never, ..Function::of([Compute(time)]) })
+        library.add(Function { deterministic: true, checkpoints: Checkpoints::Never, ..Function::of([Compute(time)]) })
     });
     let turn = |method: FunctionId, reply| [Call(0, method.with(&[], &[])), Get(vec![reply])];
     let steps = (1..FEW_STEPS).flat_map(|reply| turn(star, reply)).chain(turn(last, FEW_STEPS));
-    let rollout = library.add(Function { declared: true, ..Function::of(steps) });
+    let rollout = library.add(Function { deterministic: true, ..Function::of(steps) });
     let body = [Actor(simulator.with(&[], &[]), placement, None)].into_iter().chain(turn(star, 1)).chain([
         Task(rollout.with(&[], &[0]), placement),
         Compute(pause),
@@ -49,11 +49,15 @@ pub fn killed_late(
 /// A rollout's one call is queued behind one of the driver's, which is the star. The simulator has no checkpoints and
 /// takes `start` to construct. The driver cancels its call this long after that.
 pub fn cancelled_ahead(library: &mut Library, placement: Placement, start: Duration, after: Duration) -> Scene {
-    let declared =
-        |body: Vec<Instruction>| Function { declared: true, checkpoints: Checkpoints::Never, ..Function::of(body) };
-    let [simulator, step] = [vec![Compute(start)], vec![]].map(|body| library.add(declared(body)));
-    let star = library.add(Function { may_be_cancelled: true, ..declared(vec![Compute(Duration::from_millis(300))]) });
-    let rollout = library.add(declared(vec![Compute(start / 2), Call(0, step.with(&[], &[])), Get(vec![1])]));
+    let deterministic = |body: Vec<Instruction>| Function {
+        deterministic: true,
+        checkpoints: Checkpoints::Never,
+        ..Function::of(body)
+    };
+    let [simulator, step] = [vec![Compute(start)], vec![]].map(|body| library.add(deterministic(body)));
+    let star =
+        library.add(Function { may_be_cancelled: true, ..deterministic(vec![Compute(Duration::from_millis(300))]) });
+    let rollout = library.add(deterministic(vec![Compute(start / 2), Call(0, step.with(&[], &[])), Get(vec![1])]));
     let body = [
         Actor(simulator.with(&[], &[]), placement, None),
         Call(0, step.with(&[], &[])),
@@ -70,13 +74,14 @@ pub fn cancelled_ahead(library: &mut Library, placement: Placement, start: Durat
 /// A rollout cancels its last call, once that has begun. The star is that call.
 pub fn cancelled_step(library: &mut Library, placement: Placement) -> Scene {
     library.max_retries = 1;
-    let declared = |body: Vec<Instruction>| Function { declared: true, ..Function::of(body) };
-    let [simulator, step] = [vec![], vec![]].map(|body| library.add(declared(body)));
-    let star = library.add(Function { may_be_cancelled: true, ..declared(vec![Compute(Duration::from_millis(300))]) });
+    let deterministic = |body: Vec<Instruction>| Function { deterministic: true, ..Function::of(body) };
+    let [simulator, step] = [vec![], vec![]].map(|body| library.add(deterministic(body)));
+    let star =
+        library.add(Function { may_be_cancelled: true, ..deterministic(vec![Compute(Duration::from_millis(300))]) });
     let steps = (1..FEW_STEPS).flat_map(|reply| [Call(0, step.with(&[], &[])), Get(vec![reply])]);
     let cancel = Cancel { slot: FEW_STEPS, force: false, recursive: false };
     let last = [Call(0, star.with(&[], &[])), Compute(Duration::from_millis(20)), cancel, Get(vec![FEW_STEPS])];
-    let rollout = library.add(declared(steps.chain(last).collect()));
+    let rollout = library.add(deterministic(steps.chain(last).collect()));
     let body =
         [Actor(simulator.with(&[], &[]), placement, None), Task(rollout.with(&[], &[0]), placement), Get(vec![1])];
     Scene { script: library.add(Function::of(body)), star }
@@ -88,9 +93,9 @@ pub fn cancelled_step(library: &mut Library, placement: Placement) -> Scene {
 pub fn restarted_late(library: &mut Library, placement: Placement, slow_step: Duration, pause: Duration) -> Scene {
     library.max_retries = 1;
     let [simulator, other, star, slow] = [Duration::ZERO, Duration::ZERO, pause / 400, slow_step]
-        .map(|time| library.add(Function { declared: true, ..Function::of([Compute(time)]) }));
+        .map(|time| library.add(Function { deterministic: true, ..Function::of([Compute(time)]) }));
     let turn = |reply| [Call(0, if reply == FEW_STEPS / 2 { slow } else { star }.with(&[], &[])), Get(vec![reply])];
-    let rollout = library.add(Function { declared: true, ..Function::of((1..=FEW_STEPS).flat_map(turn)) });
+    let rollout = library.add(Function { deterministic: true, ..Function::of((1..=FEW_STEPS).flat_map(turn)) });
     let body = [
         Actor(simulator.with(&[], &[]), placement, None),
         Task(rollout.with(&[], &[0]), placement),
@@ -119,26 +124,26 @@ pub fn noisy_simulator(library: &mut Library, rng: &mut Rng, placement: Placemen
 /// The star is the plain step.
 pub fn busy_simulator(library: &mut Library, rng: &mut Rng, class: Function, placement: Placement) -> Scene {
     let step_time = Duration::from_micros(rng.pick(&[20, 300, 2_000, 10_000]));
-    let declared =
-        |body: Vec<Instruction>| Function { declared: true, checkpoints: class.checkpoints, ..Function::of(body) };
-    let star = library.add(declared(vec![Compute(step_time)]));
-    let unwanted = library.add(Function { may_be_cancelled: true, ..declared(vec![Compute(step_time)]) });
-    let reward = library.add(Function { declared: rng.percent(50), ..Function::default() });
+    let deterministic =
+        |body: Vec<Instruction>| Function { deterministic: true, checkpoints: class.checkpoints, ..Function::of(body) };
+    let star = library.add(deterministic(vec![Compute(step_time)]));
+    let unwanted = library.add(Function { may_be_cancelled: true, ..deterministic(vec![Compute(step_time)]) });
+    let reward = library.add(Function { deterministic: rng.percent(50), ..Function::default() });
     // A method's slot 0 is the one that it last kept.
     let odd_steps = [
-        Function { large: true, ..declared(vec![]) },
-        Function { export: Some(1), ..declared(vec![Put { large: false, export: None }]) },
-        declared(vec![Put { large: true, export: None }]),
-        declared(vec![Task(reward.with(&[], &[]), Placement::Anywhere), Get(vec![1])]),
+        Function { large: true, ..deterministic(vec![]) },
+        Function { export: Some(1), ..deterministic(vec![Put { large: false, export: None }]) },
+        deterministic(vec![Put { large: true, export: None }]),
+        deterministic(vec![Task(reward.with(&[], &[]), Placement::Anywhere), Get(vec![1])]),
     ];
     let odd_steps = odd_steps.map(|step| library.add(step));
-    let simulator = library.add(Function { declared: true, ..class.clone() });
-    let successor = library.add(declared(vec![Call(0, star.with(&[], &[])), Get(vec![1])]));
+    let simulator = library.add(Function { deterministic: true, ..class.clone() });
+    let successor = library.add(deterministic(vec![Call(0, star.with(&[], &[])), Get(vec![1])]));
 
     let (steps, rollouts) = (rng.within(20..=120), rng.pick(&[1, 1, 2]));
     let mut body = vec![Actor(simulator.with(&[], &[]), placement, None)];
     for _ in 0..rollouts {
-        let rollout = library.add(declared(rollout(rng, steps, star, &odd_steps, reward, successor)));
+        let rollout = library.add(deterministic(rollout(rng, steps, star, &odd_steps, reward, successor)));
         body.push(Task(rollout.with(&[], &[0]), Placement::Anywhere));
     }
     let interruptions = rng.within(0..=6);

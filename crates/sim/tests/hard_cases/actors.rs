@@ -1,18 +1,18 @@
 //! Actors, and the rollouts that step them.
 
-use upwell_protocol::{Duration, Extras, Failure};
+use upwell_protocol::{Duration, ExtraOptions, Failure};
 use upwell_sim::workload::scenes::{self, Scene};
 use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library, brood, stepping};
 use upwell_sim::{Death, Fault, Simulation, finish_work};
 
 use crate::{
-    AWAY, GO_AWAY, HOME, MACHINES, PATIENCE, PAUSE, STEPS, destroy, kill_half_way, rollout, run_until_started, stage,
+    AWAY, GO_AWAY, HOME, MACHINES, PAUSE, STEPS, TIMEOUT, destroy, kill_half_way, rollout, run_until_started, stage,
 };
 
 #[test]
 fn a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice() {
-    for declared in [false, true] {
-        stage(rollout(declared, true, Checkpoints::OnRequest), |sim, step| {
+    for deterministic in [false, true] {
+        stage(rollout(deterministic, true, Checkpoints::OnRequest), |sim, step| {
             assert_eq!(kill_half_way(sim, step)?, STEPS + 1);
             Ok(())
         });
@@ -24,14 +24,14 @@ fn kill_a_shared_simulator(write: impl Fn(&mut Library) -> Scene + Copy) {
         stage(write, |sim, step| {
             run_until_started(sim, step, killed_at)?;
             sim.strike(destroy(AWAY));
-            sim.run_for(PATIENCE / 2)?;
+            sim.run_for(TIMEOUT / 2)?;
             finish_work(sim)
         });
     }
 }
 
 #[test]
-fn replies_that_a_declared_rollout_saw_are_the_same_after_a_crash_though_others_call_too() {
+fn replies_that_a_deterministic_rollout_saw_are_the_same_after_a_crash_though_others_call_too() {
     kill_a_shared_simulator(|library| scenes::shared_simulator(library, Function::default(), GO_AWAY));
 }
 
@@ -78,7 +78,7 @@ fn a_kill_changes_no_reply_that_was_read_however_slow_the_actor_is_to_come_back(
         sim.run_for(2 * PAUSE)?;
         run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
         sim.strike(destroy(AWAY));
-        sim.run_for(PATIENCE)?;
+        sim.run_for(TIMEOUT)?;
         finish_work(sim)?;
         assert!(sim.oracle().failures_shown().iter().all(|failure| matches!(failure, Failure::ActorDied { .. })));
         Ok(())
@@ -87,7 +87,7 @@ fn a_kill_changes_no_reply_that_was_read_however_slow_the_actor_is_to_come_back(
 
 #[test]
 fn a_kill_ends_an_actor_that_hangs_after_a_crash() {
-    let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, Duration::ZERO, 100 * PATIENCE, PAUSE);
+    let write = |library: &mut Library| stepping::killed_late(library, GO_AWAY, Duration::ZERO, 100 * TIMEOUT, PAUSE);
     stage(write, |sim, step| {
         run_until_started(sim, step, stepping::FEW_STEPS - 2)?;
         sim.strike(destroy(AWAY));
@@ -130,11 +130,11 @@ fn a_rollouts_call_that_is_running_can_be_cancelled() {
 
 #[test]
 fn replies_stand_although_another_caller_and_a_restart_overtake_a_slow_rerun() {
-    let write = |library: &mut Library| stepping::restarted_late(library, GO_AWAY, 2 * PATIENCE, PAUSE);
+    let write = |library: &mut Library| stepping::restarted_late(library, GO_AWAY, 2 * TIMEOUT, PAUSE);
     stage(write, |sim, step| {
         run_until_started(sim, step, stepping::FEW_STEPS / 2 - 2)?;
         sim.strike(destroy(AWAY));
-        assert!(sim.run_until(5 * PATIENCE, |sim| sim.living_drivers().is_empty())?);
+        assert!(sim.run_until(5 * TIMEOUT, |sim| sim.living_drivers().is_empty())?);
         finish_work(sim)
     });
 }
@@ -152,7 +152,7 @@ fn an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice(
 }
 
 #[test]
-fn an_old_checkpoint_is_deleted_only_once_no_heir_could_need_it() {
+fn an_old_checkpoint_is_deleted_only_once_no_successor_could_need_it() {
     let write = |library: &mut Library| {
         let (class, star) =
             (library.add(Function { large: true, ..Function::default() }), library.add(Function::default()));
@@ -162,8 +162,8 @@ fn an_old_checkpoint_is_deleted_only_once_no_heir_could_need_it() {
     };
     stage(write, |sim, _| {
         let most_blobs = |sim: &Simulation| sim.statuses().map(|status| status.counts.blobs).max();
-        assert!(sim.run_until(PATIENCE, |sim| most_blobs(sim) == Some(2))?, "no second checkpoint was taken");
-        assert!(sim.run_until(PATIENCE, |sim| most_blobs(sim) == Some(1))?, "the first was never deleted");
+        assert!(sim.run_until(TIMEOUT, |sim| most_blobs(sim) == Some(2))?, "no second checkpoint was taken");
+        assert!(sim.run_until(TIMEOUT, |sim| most_blobs(sim) == Some(1))?, "the first was never deleted");
         sim.strike(destroy(AWAY));
         finish_work(sim)
     });
@@ -192,9 +192,9 @@ fn such_an_actor_ends_although_its_calls_were_given_its_own_handle() {
 #[test]
 fn a_replay_of_overlapping_calls_that_stalls_half_way_keeps_the_order_of_the_rest() {
     let write = |library: &mut Library| {
-        let extras = Extras { is_concurrent: true, ..Extras::default() };
+        let extra_options = ExtraOptions { is_concurrent: true, ..ExtraOptions::default() };
         let [class, star, slow] = [vec![], vec![], vec![Compute(Duration::from_millis(100))]]
-            .map(|body| library.add(Function { extras: extras.clone(), ..Function::of(body) }));
+            .map(|body| library.add(Function { extra_options: extra_options.clone(), ..Function::of(body) }));
         let calls = [star.with(&[], &[]), slow.with(&[1], &[]), star.with(&[], &[])];
         let calls = calls.into_iter().zip(2..).flat_map(|(call, reply)| [Call(0, call), Get(vec![reply])]);
         let start = [Actor(class.with(&[], &[]), GO_AWAY, None), Put { large: true, export: None }];

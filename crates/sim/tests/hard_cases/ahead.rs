@@ -4,7 +4,7 @@ use upwell_protocol::{Duration, NodeId, Placement};
 use upwell_sim::workload::{BLOB_BYTES, Function, FunctionId, Instruction::*, Library};
 use upwell_sim::{Detail, Promise, Setup, Simulation};
 
-use crate::{HOME, MACHINES, PATIENCE};
+use crate::{HOME, MACHINES, TIMEOUT};
 
 const AT_HOME: Placement = Placement::Node { node: NodeId(HOME as u32), soft: false };
 const LATENCY: Duration = Duration::from_millis(2);
@@ -24,13 +24,13 @@ fn time(library: Library, scripts: &[(FunctionId, Mode)]) -> Duration {
     (setup.costs.session_latency, setup.costs.sync, setup.costs.turn) = (brief, brief, brief);
     setup.costs.worker_start = brief;
     let mut sim = Simulation::new(setup, library, Detail::Nothing);
-    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).unwrap();
+    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).unwrap();
     sim.run_for(Duration::from_secs(1)).unwrap();
     let run = |(script, mode): &(FunctionId, Mode)| {
         sim.setup.ahead_percent = if *mode == Mode::Ahead { 100 } else { 0 };
         let begin = sim.now();
         sim.start_driver(*script, HOME);
-        assert!(sim.run_until(PATIENCE, |sim| sim.living_drivers().is_empty()).unwrap());
+        assert!(sim.run_until(TIMEOUT, |sim| sim.living_drivers().is_empty()).unwrap());
         sim.now() - begin
     };
     scripts.iter().map(run).collect::<Vec<_>>()[scripts.len() - 1]
@@ -52,9 +52,10 @@ fn a_large_value_that_is_dropped_before_any_save_is_not_copied() {
 fn stepping(maker: Option<Mode>, stepper: Mode) -> f64 {
     let mut library = Library::default();
     library.max_retries = 1;
-    let (class, name) = (library.add(Function { declared: true, ..Function::default() }), || "simulator".to_owned());
+    let (class, name) =
+        (library.add(Function { deterministic: true, ..Function::default() }), || "simulator".to_owned());
     let turn = |reply| [Call(0, class.with(&[], &[])), Get(vec![reply])];
-    let rollout = library.add(Function { declared: true, ..Function::of((1..=REPEATS).flat_map(turn)) });
+    let rollout = library.add(Function { deterministic: true, ..Function::of((1..=REPEATS).flat_map(turn)) });
     let claim = [Actor(class.with(&[], &[]), AT_HOME, Some(name())), Get(vec![1])];
     let step = [Lookup(name()), Open(2), Task(rollout.with(&[], &[3]), AT_HOME), Get(vec![4])];
     let [make, step] = [claim.to_vec(), [&claim[..], &step].concat()].map(|it| library.add(Function::of(it)));

@@ -10,7 +10,7 @@ use upwell_sim::{
     Bottleneck, Congestion, Fault, HostId, Passage, Promise, Setup, Simulation, Trace, finish_work, host_at,
 };
 
-use crate::{AWAY, GO_AWAY, HOME, Outcome, PATIENCE, PAUSE, TIMINGS, destroy, late_submission};
+use crate::{AWAY, GO_AWAY, HOME, Outcome, PAUSE, TIMEOUT, TIMINGS, destroy, late_submission};
 
 const MACHINES: usize = 6;
 /// A blob takes nearly a second.
@@ -23,8 +23,8 @@ struct Traffic {
     arrived_bytes: Map<HostId, u64>,
     relayed_early_bytes: u64,
     purposes: Set<Purpose>,
-    /// How often each letter has been sent.
-    letters: Map<(ShardId, ShardId, u64), u32>,
+    /// How often each shard message has been sent.
+    shard_messages: Map<(ShardId, ShardId, u64), u32>,
 }
 
 impl Traffic {
@@ -39,9 +39,9 @@ impl Traffic {
                 self.purposes.insert(piece.purpose);
                 self.relayed_early_bytes += if from.is_some() { bytes } else { 0 };
             }
-            Passage::Out(Output::Send { message: Message::Mail(mail), .. }) => {
-                for number in (mail.first..).take(mail.letters.len()) {
-                    *self.letters.entry((mail.from, mail.to, number)).or_default() += 1;
+            Passage::Out(Output::Send { message: Message::MessageBatch(message_batch), .. }) => {
+                for number in (message_batch.first..).take(message_batch.shard_messages.len()) {
+                    *self.shard_messages.entry((message_batch.from, message_batch.to, number)).or_default() += 1;
                 }
             }
             _ => {}
@@ -72,10 +72,10 @@ fn stage(
         let tapped = traffic.clone();
         let trace = Trace::tapped(Box::new(move |host, passage| tapped.borrow_mut().note(host, passage)));
         let mut sim = Simulation::new(setup, library, trace);
-        let outcome = sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).and_then(|()| {
-            sim.run_for(PATIENCE / 10)?;
+        let outcome = sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).and_then(|()| {
+            sim.run_for(TIMEOUT / 10)?;
             traffic.take();
-            sim.strike(Fault::Congest(Congestion { at: Bottleneck::Everywhere, mbit: MBIT, queue }, 10 * PATIENCE));
+            sim.strike(Fault::Congest(Congestion { at: Bottleneck::Everywhere, mbit: MBIT, queue }, 10 * TIMEOUT));
             sim.start_driver(script, HOME);
             play(&mut sim, &traffic)
         });
@@ -84,7 +84,7 @@ fn stage(
 }
 
 fn finish(sim: &mut Simulation) -> Outcome {
-    sim.require(Promise::Recovery, 2 * PATIENCE, |sim| sim.living_drivers().is_empty())
+    sim.require(Promise::Recovery, 2 * TIMEOUT, |sim| sim.living_drivers().is_empty())
 }
 
 fn on(host: HostId) -> Placement {
@@ -112,12 +112,12 @@ fn a_value_that_every_node_reads_leaves_its_machine_once_enters_each_other_once_
 }
 
 #[test]
-fn behind_a_long_queue_no_piece_and_no_letter_is_sent_twice() {
+fn behind_a_long_queue_no_piece_and_no_shard_message_is_sent_twice() {
     stage(Duration::from_millis(200), read_everywhere, |sim, traffic| {
         finish(sim)?;
         let traffic = traffic.borrow();
         assert!((0..2 * MACHINES).all(|host| traffic.arrived_at(host) == if host == HOME { 0 } else { BLOB_BYTES }));
-        assert!(traffic.letters.len() > MACHINES && traffic.letters.values().all(|times| *times == 1));
+        assert!(traffic.shard_messages.len() > MACHINES && traffic.shard_messages.values().all(|times| *times == 1));
         Ok(())
     });
 }
@@ -125,7 +125,7 @@ fn behind_a_long_queue_no_piece_and_no_letter_is_sent_twice() {
 #[test]
 fn a_node_that_reads_from_all_others_at_once_keeps_the_queue_of_its_link_short() {
     let write = |library: &mut Library| {
-        let maker = library.add(Function { declared: true, large: true, ..Function::default() });
+        let maker = library.add(Function { deterministic: true, large: true, ..Function::default() });
         let tasks = (0..2 * MACHINES).map(|host| Task(maker.with(&[], &[]), on(host)));
         tasks.chain([Get((0..2 * MACHINES).collect())]).collect()
     };
@@ -139,13 +139,13 @@ fn a_node_that_reads_from_all_others_at_once_keeps_the_queue_of_its_link_short()
 }
 
 /// Destroys the node that the driver's is reading from, half way. Returns how much that node was sent in all.
-fn lose_the_source(declared: bool, check: impl Fn(u64)) {
+fn lose_the_source(deterministic: bool, check: impl Fn(u64)) {
     let write = |library: &mut Library| {
-        let maker = library.add(Function { declared, large: true, ..Function::default() });
+        let maker = library.add(Function { deterministic, large: true, ..Function::default() });
         vec![Task(maker.with(&[], &[]), GO_AWAY), Get(vec![0])]
     };
     stage(Duration::ZERO, write, |sim, traffic| {
-        assert!(sim.run_until(PATIENCE, |_| traffic.borrow().arrived_at(HOME) >= BLOB_BYTES / 2)?);
+        assert!(sim.run_until(TIMEOUT, |_| traffic.borrow().arrived_at(HOME) >= BLOB_BYTES / 2)?);
         let source = traffic.borrow().bytes.keys().find(|(_, to)| *to == HOME).map_or(AWAY, |(from, _)| *from);
         sim.strike(destroy(source));
         finish_work(sim)?;
@@ -168,13 +168,13 @@ fn a_download_starts_again_when_its_value_is_rebuilt_since_the_bytes_may_differ(
 fn a_promoted_backup_restores_replicas_in_the_background() {
     let write = |library: &mut Library| {
         let maker = library.add(Function { large: true, ..Function::default() });
-        vec![Task(maker.with(&[], &[]), GO_AWAY), Get(vec![0]), Compute(PATIENCE)]
+        vec![Task(maker.with(&[], &[]), GO_AWAY), Get(vec![0]), Compute(TIMEOUT)]
     };
     stage(Duration::ZERO, write, |sim, traffic| {
-        sim.run_for(PATIENCE / 6)?;
+        sim.run_for(TIMEOUT / 6)?;
         traffic.take();
         sim.strike(destroy(AWAY));
-        sim.run_for(PATIENCE / 3)?;
+        sim.run_for(TIMEOUT / 3)?;
         assert_eq!(Vec::from_iter(traffic.borrow().purposes.iter().copied()), [Purpose::Repair]);
         Ok(())
     });

@@ -5,7 +5,7 @@ use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{BLOB_BYTES, Checkpoints, Function, Instruction::*, Library};
 use upwell_sim::{Damage, Death, Fault, HostId, Promise, Simulation, finish_work};
 
-use crate::{AWAY, HOME, MACHINES, Outcome, PATIENCE, PAUSE, STEPS, destroy, rollout, run_until_started, stage};
+use crate::{AWAY, HOME, MACHINES, Outcome, PAUSE, STEPS, TIMEOUT, destroy, rollout, run_until_started, stage};
 
 const RESERVE_BYTES: u64 = 1 << 30;
 const AMPLE_BYTES: u64 = 100 * RESERVE_BYTES;
@@ -91,7 +91,7 @@ fn one_disk_that_something_else_has_filled_fails_nothing() {
 fn nothing_is_refused_if_room_is_made_while_it_waits() {
     let make_room = |sim: &mut Simulation| {
         let requests = sim.activity().requests;
-        assert!(sim.run_until(PATIENCE, |sim| sim.activity().requests > requests)?);
+        assert!(sim.run_until(TIMEOUT, |sim| sim.activity().requests > requests)?);
         sim.run_for(PAUSE / 8)?;
         (0..MACHINES).for_each(|host| measure(sim, host, host, AMPLE_BYTES));
         Ok(())
@@ -129,7 +129,7 @@ fn a_node_that_something_else_has_crowded_out_gives_up_its_copies_until_it_has_r
             let view = sim.view().unwrap();
             assert!(view.shards.values().flat_map(|shard| shard.holders()).all(|copy| copy.node.0 as HostId != host));
             measure(sim, host, host, AMPLE_BYTES);
-            sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)
+            sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)
         });
     }
 }
@@ -139,8 +139,8 @@ fn work_ends_while_a_disk_hangs() {
     for host in [0, AWAY] {
         stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
             run_until_started(sim, step, STEPS / 2)?;
-            let until = sim.now() + PATIENCE;
-            sim.strike(Fault::HangDisk(host, PATIENCE));
+            let until = sim.now() + TIMEOUT;
+            sim.strike(Fault::HangDisk(host, TIMEOUT));
             finish_work(sim)?;
             assert!(sim.now() < until);
             Ok(())

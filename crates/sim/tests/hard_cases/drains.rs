@@ -6,21 +6,21 @@ use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library};
 use upwell_sim::{Death, Fault, HostId, Promise, Simulation, finish_work};
 
 use crate::{
-    AWAY, GO_AWAY, HOME, MACHINES, PATIENCE, PAUSE, STEPS, late_submission, rollout, run_until_started, stage,
+    AWAY, GO_AWAY, HOME, MACHINES, PAUSE, STEPS, TIMEOUT, late_submission, rollout, run_until_started, stage,
     stage_unaudited,
 };
 
 #[test]
 fn a_drained_node_hands_over_its_actor_and_its_running_task_and_nothing_runs_twice() {
-    for declared in [false, true] {
-        stage(rollout(declared, true, Checkpoints::OnRequest), |sim, step| {
+    for deterministic in [false, true] {
+        stage(rollout(deterministic, true, Checkpoints::OnRequest), |sim, step| {
             run_until_started(sim, step, STEPS / 2)?;
             sim.strike(Fault::Drain(vec![AWAY], PAUSE));
             finish_work(sim)?;
             let starts = sim.oracle().starts_of(step);
             assert_eq!(starts.len(), STEPS + 1);
             assert_ne!(starts.last(), Some(&AWAY), "the actor never moved");
-            assert!(sim.wait_for(PATIENCE, |sim| sim.trace().story().contains("it has handed everything over"))?);
+            assert!(sim.wait_for(TIMEOUT, |sim| sim.trace().story().contains("it has handed everything over"))?);
             Ok(())
         });
     }
@@ -29,7 +29,7 @@ fn a_drained_node_hands_over_its_actor_and_its_running_task_and_nothing_runs_twi
 #[test]
 fn a_drained_node_copies_the_results_that_had_only_lineage() {
     const LINKS: usize = 6;
-    let link = Function { declared: true, large: true, ..Function::default() };
+    let link = Function { deterministic: true, large: true, ..Function::default() };
     stage(
         |library| scenes::chain(library, LINKS, link.clone(), GO_AWAY, PAUSE),
         |sim, link| {
@@ -51,13 +51,12 @@ fn backups_of_home(sim: &Simulation) -> Vec<HostId> {
 #[test]
 fn nodes_that_drain_with_the_last_good_copies_of_a_value_hand_it_over_however_slowly() {
     let write = |library: &mut Library| {
-        let script =
-            library.add(Function::of([Put { large: true, export: None }, Compute(2 * PATIENCE), Get(vec![0])]));
+        let script = library.add(Function::of([Put { large: true, export: None }, Compute(2 * TIMEOUT), Get(vec![0])]));
         Scene { script, star: script }
     };
     stage(write, |sim, _| {
         sim.run_for(PAUSE / 4)?;
-        sim.strike(Fault::StallBlobs(PATIENCE));
+        sim.strike(Fault::StallBlobs(TIMEOUT));
         sim.strike(Fault::RotBlobs(HOME));
         sim.strike(Fault::Drain(backups_of_home(sim), PAUSE));
         finish_work(sim)?;
@@ -77,30 +76,30 @@ fn lose_the_last_good_copies(stop: impl Fn(Vec<HostId>) -> Fault, expected: &[Fa
         sim.strike(stop(backups_of_home(sim)));
         sim.strike(Fault::RotBlobs(HOME));
         sim.accept_loss_sparing_actors();
-        sim.require(Promise::Completion, 6 * PATIENCE, |sim| sim.living_drivers().is_empty())?;
+        sim.require(Promise::Completion, 6 * TIMEOUT, |sim| sim.living_drivers().is_empty())?;
         assert_eq!(sim.oracle().failures_shown(), expected);
-        sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)
+        sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)
     });
 }
 
 #[test]
 fn a_damaged_value_waits_for_its_last_good_copies_to_return_but_not_for_ever() {
-    lose_the_last_good_copies(|hosts| Fault::Stop { hosts, how: Death::Killed, damage: None, downtime: PATIENCE }, &[]);
+    lose_the_last_good_copies(|hosts| Fault::Stop { hosts, how: Death::Killed, damage: None, downtime: TIMEOUT }, &[]);
     lose_the_last_good_copies(|hosts| Fault::Destroy { hosts, how: Death::Killed }, &[Failure::Lost]);
 }
 
 #[test]
 fn a_value_that_is_damaged_on_every_copy_holds_up_no_drain() {
     let write = |library: &mut Library| {
-        let script = library.add(Function::of([Put { large: true, export: None }, Compute(2 * PATIENCE)]));
+        let script = library.add(Function::of([Put { large: true, export: None }, Compute(2 * TIMEOUT)]));
         Scene { script, star: script }
     };
     stage_unaudited(write, |sim, _| {
         sim.run_for(PAUSE / 4)?;
         (0..MACHINES).for_each(|host| sim.strike(Fault::RotBlobs(host)));
-        sim.strike(Fault::Drain(backups_of_home(sim), PATIENCE));
+        sim.strike(Fault::Drain(backups_of_home(sim), TIMEOUT));
         let drained = |sim: &Simulation| sim.trace().story().matches("it has handed everything over").count();
-        sim.require(Promise::Recovery, PATIENCE / 2, |sim| drained(sim) == 2)
+        sim.require(Promise::Recovery, TIMEOUT / 2, |sim| drained(sim) == 2)
     });
 }
 
@@ -112,11 +111,11 @@ fn a_draining_node_stays_while_a_death_leaves_nobody_to_take_over() {
             sim.strike(drain(vec![HOME], PAUSE));
             for host in [2, 3, 4] {
                 sim.run_for(PAUSE / 4)?;
-                sim.strike(Fault::Stop { hosts: vec![host], how: Death::Killed, damage: None, downtime: PATIENCE });
+                sim.strike(Fault::Stop { hosts: vec![host], how: Death::Killed, damage: None, downtime: TIMEOUT });
             }
-            sim.require(Promise::Completion, PATIENCE / 2, |sim| sim.living_drivers().is_empty())?;
+            sim.require(Promise::Completion, TIMEOUT / 2, |sim| sim.living_drivers().is_empty())?;
             assert!(!sim.trace().story().contains("exits"));
-            sim.require(Promise::Recovery, 2 * PATIENCE, |sim| sim.trace().story().contains("handed everything over"))
+            sim.require(Promise::Recovery, 2 * TIMEOUT, |sim| sim.trace().story().contains("handed everything over"))
         });
     }
 }
@@ -124,8 +123,8 @@ fn a_draining_node_stays_while_a_death_leaves_nobody_to_take_over() {
 #[test]
 fn of_nodes_that_are_all_asked_to_drain_at_once_two_stay_and_work() {
     stage(late_submission(vec![Unseeded]), |sim, _| {
-        sim.strike(Fault::AskToDrain((0..MACHINES).collect(), PATIENCE));
-        sim.run_for(PATIENCE / 2)?;
+        sim.strike(Fault::AskToDrain((0..MACHINES).collect(), TIMEOUT));
+        sim.run_for(TIMEOUT / 2)?;
         let view = sim.view().expect("the cluster is up");
         assert_eq!(sim.trace().story().matches("it has handed everything over").count(), MACHINES - 2);
         assert_eq!((0..MACHINES as u32).filter(|node| view.duty(NodeId(*node)) == Duty::Working).count(), 2);

@@ -9,14 +9,14 @@ use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction::*, Li
 use upwell_sim::{Damage, Death, Fault, Simulation, finish_work};
 
 use crate::{
-    AWAY, HOME, MACHINES, Outcome, PATIENCE, PAUSE, STEPS, destroy, late_submission, rollout, run_until_started, stage,
+    AWAY, HOME, MACHINES, Outcome, PAUSE, STEPS, TIMEOUT, destroy, late_submission, rollout, run_until_started, stage,
 };
 
 /// Cuts the driver's node off, and runs until the driver has made its submission there.
 fn submit_while_cut_off(sim: &mut Simulation) -> Outcome {
     sim.run_for(PAUSE / 8 - Duration::from_millis(10))?;
     sim.strike(Fault::split(vec![HOME], (0..MACHINES).filter(|host| *host != HOME).collect(), None, PAUSE));
-    assert!(sim.run_until(PATIENCE, |sim| sim.activity().requests >= 2)?);
+    assert!(sim.run_until(TIMEOUT, |sim| sim.activity().requests >= 2)?);
     Ok(())
 }
 
@@ -77,7 +77,7 @@ fn hoarder(library: &mut Library, pause: Duration) -> Scene {
     let bundles = vec![Bundle { resources: desks(DESKS_PER_NODE), ..Bundle::default() }; MACHINES];
     let body = [
         Group(GroupSpec { strategy: Strategy::StrictSpread, bundles }),
-        Ask(Wish { seat: Some((0, Some(0))), ..Wish::default() }),
+        Ask(Wish { bundle_slot: Some((0, Some(0))), ..Wish::default() }),
         Actor(class.with(&[], &[]), Placement::Anywhere, None),
         Call(1, star.with(&[], &[])),
         Get(vec![2]),
@@ -100,7 +100,7 @@ fn run_again_after(strike: impl Fn(&mut Simulation), then: impl Fn(&mut Simulati
         sim.run_for(PAUSE / 8)?;
         strike(sim);
         let second = sim.start_driver(again.get(), AWAY);
-        let has_ended = sim.run_until(PATIENCE / 2, |sim| !sim.living_drivers().contains(&second))?;
+        let has_ended = sim.run_until(TIMEOUT / 2, |sim| !sim.living_drivers().contains(&second))?;
         assert!(has_ended, "the second run found no room:\n{}", sim.describe());
         then(sim)
     });
@@ -118,7 +118,7 @@ fn a_driver_that_dies_with_its_node_soon_gives_way_to_the_next() {
 #[test]
 fn a_driver_that_was_only_cut_off_gets_its_group_back_and_its_actor_as_it_was() {
     let strike = |sim: &mut Simulation| {
-        sim.strike(Fault::CutOffDriver(0, (0..MACHINES).collect(), PATIENCE));
+        sim.strike(Fault::CutOffDriver(0, (0..MACHINES).collect(), TIMEOUT));
         sim.strike(Fault::Stop { hosts: vec![HOME], how: Death::Killed, damage: None, downtime: PAUSE / 2 });
     };
     run_again_after(strike, |sim| {

@@ -8,13 +8,13 @@ mod disks;
 mod divergence;
 mod drains;
 mod drivers;
-mod jobs;
 mod links;
 mod overtaking;
 mod panics;
 mod round_trips;
 mod sickness;
 mod values;
+mod work_items;
 
 use upwell_protocol::{Duration, NodeId, Placement};
 use upwell_sim::workload::scenes::{self, Rollout, Scene};
@@ -23,7 +23,7 @@ use upwell_sim::{Death, Detail, Fault, HostId, Promise, Setup, Simulation, Viola
 
 const TIMINGS: u64 = 8;
 const MACHINES: usize = 5;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for a fault to strike, and be noticed, in the middle of it.
 const PAUSE: Duration = Duration::from_secs(8);
 const STEPS: usize = 40;
@@ -45,7 +45,7 @@ fn stage_unaudited(write: impl Fn(&mut Library) -> Scene, play: impl Fn(&mut Sim
         let mut library = Library::default();
         let Scene { script, star } = write(&mut library);
         let mut sim = Simulation::new(Setup::plain(seed, MACHINES), library, Detail::Faults);
-        let outcome = sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).and_then(|()| {
+        let outcome = sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).and_then(|()| {
             sim.start_driver(script, HOME);
             play(&mut sim, star)
         });
@@ -54,7 +54,7 @@ fn stage_unaudited(write: impl Fn(&mut Library) -> Scene, play: impl Fn(&mut Sim
 }
 
 fn run_until_started(sim: &mut Simulation, function: FunctionId, times: usize) -> Outcome {
-    assert!(sim.run_until(PATIENCE, |sim| sim.oracle().starts_of(function).len() >= times)?, "{}", sim.describe());
+    assert!(sim.run_until(TIMEOUT, |sim| sim.oracle().starts_of(function).len() >= times)?, "{}", sim.describe());
     Ok(())
 }
 
@@ -62,10 +62,13 @@ fn destroy(host: HostId) -> Fault {
     Fault::Destroy { hosts: vec![host], how: Death::PowerLost }
 }
 
-fn rollout(declared: bool, seeded: bool, checkpoints: Checkpoints) -> impl Fn(&mut Library) -> Scene {
+fn rollout(deterministic: bool, seeded: bool, checkpoints: Checkpoints) -> impl Fn(&mut Library) -> Scene {
     let step_time = Duration::from_millis(50);
     move |library| {
-        scenes::rollout(library, Rollout { steps: STEPS, step_time, declared, seeded, checkpoints, placement: GO_AWAY })
+        scenes::rollout(
+            library,
+            Rollout { steps: STEPS, step_time, deterministic, seeded, checkpoints, placement: GO_AWAY },
+        )
     }
 }
 

@@ -6,7 +6,7 @@ use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{Function, Instruction, Instruction::*, Library};
 use upwell_sim::{Fault, finish_work};
 
-use crate::{AWAY, GO_AWAY, HOME, MACHINES, PATIENCE, PAUSE, destroy, run_until_started, stage, stage_unaudited};
+use crate::{AWAY, GO_AWAY, HOME, MACHINES, PAUSE, TIMEOUT, destroy, run_until_started, stage, stage_unaudited};
 
 const STAY_HOME: Placement = Placement::Node { node: NodeId(HOME as u32), soft: true };
 const WORK: Duration = Duration::from_millis(400);
@@ -41,9 +41,9 @@ fn no_kill_or_cancellation_replaces_a_result_that_a_lost_run_has_read() {
 fn a_kill_neither_waits_for_a_call_that_cannot_be_answered_nor_has_it_lost() {
     let write = |library: &mut Library| {
         let mut declare = |body: Vec<Instruction>| {
-            library.add(Function { declared: true, may_be_cancelled: true, ..Function::of(body) })
+            library.add(Function { deterministic: true, may_be_cancelled: true, ..Function::of(body) })
         };
-        let (class, endless) = (declare(vec![]), declare(vec![Compute(100 * PATIENCE)]));
+        let (class, endless) = (declare(vec![]), declare(vec![Compute(100 * TIMEOUT)]));
         let star = declare(vec![Task(endless.with(&[], &[]), STAY_HOME), Get(vec![1])]);
         let caller = declare(vec![Call(0, star.with(&[], &[])), Pin(1), Get(vec![1])]);
         let body = [

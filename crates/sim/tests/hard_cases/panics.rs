@@ -34,10 +34,10 @@ fn quarantined(sim: &Simulation) -> Vec<HostId> {
 /// Waits for the shard to be quarantined, and sees that nothing else follows and that other work goes on.
 fn await_quarantine(sim: &mut Simulation, host: HostId) -> Outcome {
     let before = incarnations(sim);
-    sim.require(Promise::Recovery, PATIENCE, |sim| !quarantined(sim).is_empty())?;
+    sim.require(Promise::Recovery, TIMEOUT, |sim| !quarantined(sim).is_empty())?;
     let script = sim.add_script(Function::of([Task(SLOW.with(&[], &[]), Placement::Anywhere), Get(vec![0])]));
     let bystander = sim.start_driver(script, BYSTANDER);
-    sim.require(Promise::Completion, PATIENCE, |sim| !sim.living_drivers().contains(&bystander))?;
+    sim.require(Promise::Completion, TIMEOUT, |sim| !sim.living_drivers().contains(&bystander))?;
     assert!(!sim.was_stuck(bystander));
     assert_eq!((quarantined(sim), incarnations(sim)), (vec![host], before));
     Ok(())
@@ -48,8 +48,8 @@ fn mend(sim: &mut Simulation, host: HostId) {
     sim.strike(Fault::Retry(host));
 }
 
-fn is_letter(record: &Record, _: Applying) -> bool {
-    matches!(record, Record::Letter { .. })
+fn is_shard_message(record: &Record, _: Applying) -> bool {
+    matches!(record, Record::ShardMessage { .. })
 }
 
 /// The script's own task is at home, and waits for a call that waits for a task that is sent away.
@@ -79,10 +79,10 @@ fn a_request_that_panics_costs_its_driver_and_no_shard() {
         // Running the script again must not add up to a quarantine.
         let script = sim.add_script(Function::of([Task(star.with(&[], &[]), Placement::Anywhere), Get(vec![0])]));
         for _ in 0..3 {
-            sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty() && sim.is_whole())?;
+            sim.require(Promise::Completion, TIMEOUT, |sim| sim.living_drivers().is_empty() && sim.is_whole())?;
             sim.start_driver(script, HOME);
         }
-        sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty() && sim.is_whole())?;
+        sim.require(Promise::Completion, TIMEOUT, |sim| sim.living_drivers().is_empty() && sim.is_whole())?;
         assert!(sim.oracle().starts_of(star).is_empty());
         assert_eq!(incarnations(sim), before);
         sim.strike(Fault::FixPanics);
@@ -91,9 +91,9 @@ fn a_request_that_panics_costs_its_driver_and_no_shard() {
 }
 
 #[test]
-fn a_letter_that_panics_costs_its_reader_until_a_fix_and_then_nothing_is_lost() {
+fn a_shard_message_that_panics_costs_its_reader_until_a_fix_and_then_nothing_is_lost() {
     stage(with_bystander(chain), |sim, _| {
-        plant(sim, AWAY, is_letter);
+        plant(sim, AWAY, is_shard_message);
         await_quarantine(sim, AWAY)?;
         assert!(sim.was_stuck(0), "the driver was left to hang");
         mend(sim, AWAY);
@@ -106,10 +106,10 @@ fn a_letter_that_panics_costs_its_reader_until_a_fix_and_then_nothing_is_lost() 
 #[test]
 fn a_retry_without_a_fix_ends_in_quarantine_again() {
     stage_unaudited(with_bystander(chain), |sim, _| {
-        plant(sim, AWAY, is_letter);
+        plant(sim, AWAY, is_shard_message);
         await_quarantine(sim, AWAY)?;
         sim.strike(Fault::Retry(AWAY));
-        assert!(sim.run_until(PATIENCE, |sim| quarantined(sim).is_empty())?);
+        assert!(sim.run_until(TIMEOUT, |sim| quarantined(sim).is_empty())?);
         await_quarantine(sim, AWAY)
     });
 }
@@ -117,12 +117,12 @@ fn a_retry_without_a_fix_ends_in_quarantine_again() {
 #[test]
 fn giving_up_on_a_quarantined_shard_fails_what_depends_on_it() {
     stage_unaudited(with_bystander(chain), |sim, _| {
-        plant(sim, AWAY, is_letter);
+        plant(sim, AWAY, is_shard_message);
         await_quarantine(sim, AWAY)?;
         let before = incarnations(sim);
         sim.accept_loss(&[ShardId(AWAY as u32)]);
         sim.strike(Fault::DeclareLost(AWAY));
-        sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
+        sim.require(Promise::Completion, TIMEOUT, |sim| sim.living_drivers().is_empty())?;
         assert!(sim.view().is_some_and(|view| view.is_lost(ShardId(AWAY as u32))));
         assert!(sim.oracle().failures_shown().iter().all(|failure| *failure == Failure::Lost));
         assert_eq!(incarnations(sim), before);
@@ -136,7 +136,7 @@ fn a_record_that_panics_only_on_replay_costs_its_shard_whose_log_outlives_every_
         run_until_started(sim, step, STEPS / 2)?;
         let shard = ShardId(AWAY as u32);
         plant(sim, AWAY, |record, applying| applying == Applying::Replay && matches!(record, Record::Finish { .. }));
-        let holders = sim.view().expect("it is up").shards[&shard].proven().map(|it| it.node.0 as HostId).collect();
+        let holders = sim.view().expect("it is up").shards[&shard].in_sync().map(|it| it.node.0 as HostId).collect();
         let mut holders = Vec::into_iter(holders);
         let wipe = |host| Fault::Stop {
             hosts: vec![host],
@@ -161,13 +161,13 @@ fn a_record_that_panics_only_on_replay_costs_its_shard_whose_log_outlives_every_
 #[test]
 fn a_node_that_keeps_no_log_ends_its_driver_rather_than_start_again_from_nothing() -> Outcome {
     let (mut setup, mut library) = (Setup::plain(0, 1), Library::default());
-    (setup.charter.durability, setup.charter.copies) = (Durability::None, 1);
+    (setup.cluster_config.durability, setup.cluster_config.copies) = (Durability::None, 1);
     let Scene { script, .. } = late_submission(Vec::new())(&mut library);
     let mut sim = Simulation::new(setup, library, Detail::Faults);
-    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole)?;
+    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)?;
     sim.start_driver(script, 0);
     plant(&mut sim, 0, |record, _| matches!(record, Record::Finish { .. }));
-    sim.require(Promise::Completion, PATIENCE, |sim| sim.living_drivers().is_empty())?;
+    sim.require(Promise::Completion, TIMEOUT, |sim| sim.living_drivers().is_empty())?;
     sim.run_for(PAUSE)?;
     mend(&mut sim, 0);
     sim.run_for(PAUSE)?;

@@ -4,7 +4,7 @@ use upwell_protocol::{Duration, NodeId, Placement};
 use upwell_sim::workload::{Function, Instruction, Instruction::*, Library, scenes};
 use upwell_sim::{Detail, Fault, Promise, Setup, Simulation};
 
-use crate::{HOME, PATIENCE};
+use crate::{HOME, TIMEOUT};
 
 /// Enough that the two ends of a call keep no copies for each other.
 const MACHINES: usize = 9;
@@ -22,12 +22,12 @@ fn time(repeats: usize, write: impl Fn(&mut Library, usize) -> Vec<Instruction>)
     (setup.costs.session_latency, setup.costs.sync, setup.costs.turn) = (brief, brief, brief);
     (setup.costs.worker_start, setup.costs.bandwidth_bytes_per_us) = (brief, 100_000);
     let mut sim = Simulation::new(setup, library, Detail::Nothing);
-    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).unwrap();
+    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).unwrap();
     let view = sim.view().unwrap();
     assert!(view.shards[&NodeId(HOME as u32).shard()].holders().all(|copy| copy.node.0 as usize != MACHINES - 1));
     let begin = sim.now();
     sim.start_driver(script, HOME);
-    assert!(sim.run_until(PATIENCE, |sim| sim.living_drivers().is_empty()).unwrap());
+    assert!(sim.run_until(TIMEOUT, |sim| sim.living_drivers().is_empty()).unwrap());
     sim.now() - begin
 }
 
@@ -107,16 +107,16 @@ fn the_large_arguments_of_brief_tasks_in_a_batch_are_freed_before_they_would_be_
     let pause = Duration::from_millis(1_500);
     let scene = scenes::large_arguments(&mut library, Function::default(), Placement::Anywhere, pause);
     let mut sim = Simulation::new(Setup::plain(0, 3), library, Detail::Faults);
-    sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).unwrap();
+    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).unwrap();
     sim.start_driver(scene.script, HOME);
     // Until the first batch has run, nobody knows that the tasks are brief.
     sim.run_for(pause).unwrap();
-    sim.strike(Fault::StallBlobs(PATIENCE * 2));
-    assert!(sim.run_until(PATIENCE, |sim| sim.living_drivers().is_empty()).unwrap(), "{}", sim.describe());
+    sim.strike(Fault::StallBlobs(TIMEOUT * 2));
+    assert!(sim.run_until(TIMEOUT, |sim| sim.living_drivers().is_empty()).unwrap(), "{}", sim.describe());
 }
 
 #[test]
-fn a_large_result_reaches_a_regular_reader_while_its_letter_does() {
+fn a_large_result_reaches_a_regular_reader_while_its_shard_message_does() {
     // Delays are random, and one late value in seventeen costs only 0.12 round trips. So this takes many repeats.
     let [small, large] = [false, true].map(|large| {
         round_trips_over(4 * REPEATS, |library, nth| {

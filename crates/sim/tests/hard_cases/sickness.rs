@@ -7,7 +7,7 @@ use upwell_protocol::{Durability, Duration, NodeId, SlowPart, View, events::LogE
 use upwell_sim::workload::{Function, Instruction::*, Library};
 use upwell_sim::{Fault, HostId, Passage, Promise, Setup, Sickness, Simulation, Trace};
 
-use crate::PATIENCE;
+use crate::TIMEOUT;
 
 const SEEDS: u64 = 2;
 const SECOND: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ struct Work {
 impl Ward {
     fn new(seed: u64, machines: usize) -> Self {
         let mut setup = Setup::plain(seed, machines);
-        setup.charter.durability = if seed.is_multiple_of(2) { Durability::Disk } else { Durability::Memory };
+        setup.cluster_config.durability = if seed.is_multiple_of(2) { Durability::Disk } else { Durability::Memory };
         let costs = &mut setup.costs;
         [costs.latency, costs.sync, costs.turn, costs.session_latency] =
             [300, 1_000, 50, 50].map(Duration::from_micros);
@@ -46,7 +46,7 @@ impl Ward {
             _ => {}
         }));
         let mut sim = Simulation::new(setup, Library::default(), trace);
-        sim.require(Promise::Recovery, PATIENCE, Simulation::is_whole).unwrap();
+        sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).unwrap();
         let round = |slot| [Put { large: false, export: None }, Get(vec![slot]), Compute(2 * TICK)];
         let script = sim.add_script(Function::of(Vec::from_iter((0..PUTS).flat_map(round))));
         (0..machines).for_each(|host| _ = sim.start_driver(script, host));
@@ -142,7 +142,7 @@ fn nor_does_a_machine_that_pauses_in_every_second() {
 #[test]
 fn a_machine_that_freezes_keeps_no_other_waiting_for_a_quarter_of_a_second() {
     each_victim(|ward, frozen| {
-        ward.sim.strike(Fault::Freeze(vec![frozen], PATIENCE));
+        ward.sim.strike(Fault::Freeze(vec![frozen], TIMEOUT));
         for (host, work) in ward.run_for(4 * SECOND).iter().enumerate().filter(|(host, _)| *host != frozen) {
             println!("node {host} waited {:?}", work.longest_wait);
             assert!(work.longest_wait < SECOND / 4);
@@ -165,7 +165,7 @@ fn no_copy_moves_while_every_machine_is_slow() {
     for sickness in [Sickness::SlowDisk(slow), Sickness::SlowLink(slow), Sickness::LossyLink { percent: 3 }] {
         let mut ward = Ward::new(0, 6);
         let version = ward.view().version;
-        ward.sim.strike(Fault::Sicken((0..6).collect(), sickness, 2 * PATIENCE));
+        ward.sim.strike(Fault::Sicken((0..6).collect(), sickness, 2 * TIMEOUT));
         for _ in 0..60 {
             ward.run_for(SECOND);
             assert!((0..6).all(|host| ward.copies_on(host) == 2), "{sickness:?}: {:?}", ward.slow());
@@ -192,7 +192,7 @@ fn a_machine_gets_its_copies_back_only_once_it_is_well() {
 fn of_three_machines_the_slow_one_is_named_and_keeps_its_copies() {
     let mut ward = Ward::new(0, 3);
     let sick = ward.victim(false);
-    ward.sim.strike(Fault::Sicken(vec![sick], Sickness::SlowDisk(SECOND / 20), PATIENCE));
+    ward.sim.strike(Fault::Sicken(vec![sick], Sickness::SlowDisk(SECOND / 20), TIMEOUT));
     ward.run_for(6 * SECOND);
     assert_eq!((ward.slow(), ward.sim.is_whole()), (vec![(sick, SlowPart::Disk)], true));
 }

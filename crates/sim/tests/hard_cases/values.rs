@@ -5,7 +5,7 @@ use upwell_sim::workload::scenes::{self, Scene};
 use upwell_sim::workload::{Checkpoints, Function, Instruction::*, Library};
 use upwell_sim::{Damage, Death, Fault, HostId, Promise, finish_work};
 
-use crate::{AWAY, GO_AWAY, HOME, PATIENCE, PAUSE, destroy, run_until_started, stage, stage_unaudited};
+use crate::{AWAY, GO_AWAY, HOME, PAUSE, TIMEOUT, destroy, run_until_started, stage, stage_unaudited};
 
 /// Has one task read a result, destroys the machine that made it, and has the driver read it too.
 fn reread_after_loss(maker: Function, expect: impl Fn(&[Failure]) -> bool) {
@@ -31,7 +31,7 @@ fn an_unseeded_result_once_read_is_the_same_for_every_later_reader() {
 
 #[test]
 fn a_false_claim_to_be_deterministic_raises_an_error_and_never_gives_a_second_value() {
-    let liar = Function { declared: true, large: true, ..Function::of([Unseeded]) };
+    let liar = Function { deterministic: true, large: true, ..Function::of([Unseeded]) };
     reread_after_loss(liar, |failures| matches!(failures, [Failure::Diverged { .. }, ..]));
 }
 
@@ -54,9 +54,9 @@ fn a_result_outlives_the_task_and_the_machine_that_made_it() {
 }
 
 #[test]
-fn lost_results_of_declared_tasks_are_rebuilt_from_their_lineage() {
+fn lost_results_of_deterministic_tasks_are_rebuilt_from_their_lineage() {
     const LINKS: usize = 6;
-    let link = Function { declared: true, large: true, ..Function::default() };
+    let link = Function { deterministic: true, large: true, ..Function::default() };
     stage(
         |library| scenes::chain(library, LINKS, link.clone(), GO_AWAY, PAUSE),
         |sim, link| {
@@ -95,11 +95,11 @@ fn an_actor_whose_replay_needs_a_lost_value_dies_rather_than_go_on_from_another_
         sim.strike(Fault::Stop { hosts: vec![AWAY, AWAY + 1, AWAY + 2], how, damage: Some(Damage::Emptied), downtime });
         sim.accept_loss(&[ShardId(AWAY as u32)]);
         // They are most of the voters too.
-        sim.require(Promise::Recovery, PATIENCE, |sim| {
+        sim.require(Promise::Recovery, TIMEOUT, |sim| {
             sim.statuses().any(|status| matches!(status.awaited, Some(Awaited::EmptyDisks(_))))
         })?;
         sim.strike(Fault::Resume);
-        sim.require(Promise::Recovery, PATIENCE, |sim| {
+        sim.require(Promise::Recovery, TIMEOUT, |sim| {
             sim.view().is_some_and(|view| view.is_lost(ShardId(AWAY as u32)))
         })?;
         sim.run_for(PAUSE / 4)?;

@@ -2,7 +2,8 @@
 //! It refers to nothing outside itself.
 //!
 //! It is called in place of a system call, with the number in `eax` and its duties in `ecx`, and spoils no more
-//! registers than the kernel would. It stays in later images, so its header and its table's place are part of the format.
+//! registers than the kernel would. It stays in later images, so its header and its table's place are part of the
+//! format.
 
 use std::arch::global_asm;
 use std::ffi::c_long;
@@ -133,8 +134,8 @@ unsafe extern "C" {
     static upwell_translator_end: u8;
 }
 
-/// It begins with a mark of eight bytes. Then come the offsets of the end of its system call, of the place to begin again
-/// and of its function for reading clocks, a gap, and by how much its monotonic clock is ahead of the kernel's.
+/// It begins with a mark of eight bytes. Then come the offsets of the end of its system call, of the place to begin
+/// again and of its function for reading clocks, a gap, and by how much its monotonic clock is ahead of the kernel's.
 pub fn translator_code(ahead_ns: i64) -> Vec<u8> {
     let (start, end) = (&raw const upwell_translator, &raw const upwell_translator_end);
     // SAFETY: the two labels enclose code, which is readable and never changes.
@@ -148,7 +149,8 @@ pub fn translator_code(ahead_ns: i64) -> Vec<u8> {
 
 /// How many bytes of instructions that can be moved lead up to a system call, if this is known to be one.
 pub fn lead_up_bytes(before: &[u8]) -> Option<usize> {
-    /// In the functions that are given a call's number: glibc's for cancellation since 2.41, its `syscall`, and two of Go's.
+    /// In the functions that are given a call's number: glibc's for cancellation since 2.41, its `syscall`, and two of
+    /// Go's.
     const OF_ANY_CALL: [&[u8]; 4] = [
         &[0x4c, 0x89, 0x5c, 0x24, 0x08],
         &[0x4c, 0x8b, 0x4c, 0x24, 0x08],

@@ -16,7 +16,7 @@ use rustix::net::{SendFlags, send};
 use self::layout::PrivatelyShared;
 pub use self::layout::{Contents, add_engine, is_left, plan, was_a_file};
 pub use self::memory::{copy_pages, written_pages};
-use self::writer::Job;
+use self::writer::WorkItem;
 pub use self::writer::{Written, complete};
 use crate::cut::arena::{self, Loan};
 use crate::descriptors::Inventory;
@@ -55,7 +55,8 @@ pub struct Options<'a> {
     pub leave_mappings: Vec<String>,
     /// Shared mappings whose paths contain any of these come back as private memory, whatever others write there.
     pub cache_mappings: Vec<String>,
-    /// Parts of the mappings that are left, which come back after all, as private memory. They must not change until it is written.
+    /// Parts of the mappings that are left, which come back after all, as private memory. They must not change until it
+    /// is written.
     pub copy_ranges: Vec<Range<usize>>,
     /// Those of them that the last cut was given too, and that have not changed since. A cut need not read them.
     pub unchanged_ranges: Vec<Range<usize>>,
@@ -175,7 +176,7 @@ fn fork_alone(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
         }
     };
     let mut forked = Err(io::ErrorKind::Other.into());
-    let fork = |moment: &Moment| forked = Job::new(options, &descriptors, &shared, listing, moment, own).start();
+    let fork = |moment: &Moment| forked = WorkItem::new(options, &descriptors, &shared, listing, moment, own).start();
     // SAFETY: it is called only in the restored process, before its threads are released.
     let restored = pause::hold(others, fork, || unsafe { shared.put_back() });
     restored.map_or_else(|| Ok(Forked::Writer(forked?)), |handover| Ok(Forked::Restored(handover)))
@@ -191,9 +192,9 @@ fn fork_tree(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
         let mut descriptors = Inventory::take(options, &own, Some(&tree))?;
         descriptors.refresh()?;
         let (shared, listing) = (PrivatelyShared::default(), std::fs::read("/proc/thread-self/maps")?);
-        let job = Job::new(options, &descriptors, &shared, &listing, moment, own);
-        let started =
-            Copies::of(&tree).and_then(|copies| arena::shown_to_forks(|| Job { copies: Some(&copies), ..job }.start()));
+        let work_item = WorkItem::new(options, &descriptors, &shared, &listing, moment, own);
+        let started = Copies::of(&tree)
+            .and_then(|copies| arena::shown_to_forks(|| WorkItem { copies: Some(&copies), ..work_item }.start()));
         Ok(started.inspect_err(|_| tree::end_copies())?)
     };
     let mut forked = None;

@@ -28,7 +28,7 @@ pub struct Written {
     pub cpu: Duration,
 }
 
-pub struct Job<'a> {
+pub struct WorkItem<'a> {
     pub options: &'a Options<'a>,
     pub descriptors: &'a Inventory<'a>,
     pub shared: &'a PrivatelyShared,
@@ -42,7 +42,7 @@ pub struct Job<'a> {
     pub report: RawFd,
 }
 
-impl<'a> Job<'a> {
+impl<'a> WorkItem<'a> {
     pub fn new(
         options: &'a Options,
         descriptors: &'a Inventory,
@@ -52,7 +52,18 @@ impl<'a> Job<'a> {
         [out, report, _]: [RawFd; 3],
     ) -> Self {
         let paused_at = SystemTime::now();
-        Job { options, descriptors, shared, copies: None, listing, first_thread, has_threads, paused_at, out, report }
+        WorkItem {
+            options,
+            descriptors,
+            shared,
+            copies: None,
+            listing,
+            first_thread,
+            has_threads,
+            paused_at,
+            out,
+            report,
+        }
     }
 
     /// All signals must be blocked.

@@ -2,8 +2,8 @@
 
 pub mod arena;
 mod layout;
-mod ledger;
 mod packer;
+mod page_index;
 mod pages;
 mod survey;
 pub mod watch;
@@ -14,8 +14,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
 use self::arena::Arena;
-use self::ledger::Ledger;
 use self::packer::Packer;
+use self::page_index::PageIndex;
 use self::pages::Pass;
 use self::survey::Surveyor;
 use self::watch::{Tracking, Watch};
@@ -82,7 +82,7 @@ struct State {
     vdso: Range<usize>,
     link: Digest,
     chain_bytes: usize,
-    ledger: Ledger,
+    page_index: PageIndex,
     surveyor: Surveyor,
     items: Items,
     /// The cut runs on this, since what it left on the thread's own would be part of the next.
@@ -95,7 +95,7 @@ struct State {
     has_new_needs: bool,
     figures: Figures,
     outcome: Result<(), Declined>,
-    /// The ledger has moved on, and there is no delta that says how.
+    /// The page index has moved on, and there is no delta that says how.
     is_broken: bool,
 }
 
@@ -128,7 +128,7 @@ impl Cutter {
                 tracking: watch::start(wanted),
                 link: tip.link,
                 chain_bytes: tip.chain_bytes,
-                ledger: Ledger::new(&tip.pages),
+                page_index: PageIndex::new(&tip.pages),
                 surveyor: Surveyor::new(tip.files, requirements),
                 items: Items::default(),
                 stack: Box::new_uninit_slice(STACK_BYTES),
@@ -295,7 +295,7 @@ impl State {
 
         self.changes.clear();
         self.changes.max_bytes = options.max_delta_bytes;
-        let mut pass = Pass::new(&mut self.ledger, &mut self.changes);
+        let mut pass = Pass::new(&mut self.page_index, &mut self.changes);
         let memory = std::fs::File::open("/proc/thread-self/mem")?;
         pass.memory((0, &memory), &self.surveyor.layout.regions, &watch, &options.unchanged_pages())?;
         for member in &tree.living {

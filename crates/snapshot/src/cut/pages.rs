@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::ptr;
 
-use super::ledger::{Ledger, extend};
+use super::page_index::{PageIndex, extend};
 use super::watch::{Span, State, Watch};
 use crate::capture::Contents;
 use crate::image::changes::{Changes, Page, ZEROS};
@@ -19,7 +19,7 @@ const READ_PAGES: usize = 32;
 const LARGE_BYTES: usize = 256 << 10;
 
 pub struct Pass<'a> {
-    ledger: &'a mut Ledger,
+    page_index: &'a mut PageIndex,
     changes: &'a mut Changes,
     held: Vec<Range<usize>>,
     buffer: Vec<Page>,
@@ -29,8 +29,8 @@ pub struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub fn new(ledger: &'a mut Ledger, changes: &'a mut Changes) -> Self {
-        Pass { ledger, changes, held: Vec::new(), buffer: vec![ZEROS; READ_PAGES], shift: 0, compared_pages: 0 }
+    pub fn new(page_index: &'a mut PageIndex, changes: &'a mut Changes) -> Self {
+        Pass { page_index, changes, held: Vec::new(), buffer: vec![ZEROS; READ_PAGES], shift: 0, compared_pages: 0 }
     }
 
     /// Processes must come in the order of their slots. `unchanged` are ranges that the caller answers for.
@@ -82,8 +82,8 @@ impl<'a> Pass<'a> {
             let may_be_the_files = is_large
                 && region.file.is_some()
                 && watch.is_protecting()
-                && self.ledger.has_cut()
-                && !self.ledger.holds_any(&self.stored(range));
+                && self.page_index.has_cut()
+                && !self.page_index.holds_any(&self.stored(range));
             if *contents != Contents::Written || (may_be_the_files && watch.is_still_the_files(range)?) {
                 may_join = false;
                 continue;
@@ -105,14 +105,14 @@ impl<'a> Pass<'a> {
 
     fn own(&mut self, memory: &File, region: &Region, span: Span, watch: &Watch) {
         self.hold(&span.range);
-        if span.state == State::Clean && self.ledger.has_cut() {
+        if span.state == State::Clean && self.page_index.has_cut() {
             return;
         }
         // They are protected first, so that no write can fall between that and the comparison.
         if watch.is_protecting() && span.state != State::Absent {
             let mut cold_from = span.range.start;
             for address in
-                span.range.clone().step_by(PAGE_BYTES).filter(|address| self.ledger.is_hot(address + self.shift))
+                span.range.clone().step_by(PAGE_BYTES).filter(|address| self.page_index.is_hot(address + self.shift))
             {
                 watch.protect(cold_from..address);
                 cold_from = address + PAGE_BYTES;
@@ -125,7 +125,7 @@ impl<'a> Pass<'a> {
         for address in span.range.step_by(PAGE_BYTES) {
             // SAFETY: the page is there and readable, and every thread that could change that is stopped.
             let page = unsafe { &*ptr::with_exposed_provenance(address) };
-            self.ledger.compare(address, page, region.file.is_some(), self.changes);
+            self.page_index.compare(address, page, region.file.is_some(), self.changes);
             self.compared_pages += 1;
         }
     }
@@ -135,7 +135,7 @@ impl<'a> Pass<'a> {
         self.hold(&region.range);
         let mut start = region.range.start;
         for known in unchanged.iter().filter(|it| region.range.start <= it.start && it.end <= region.range.end) {
-            if self.ledger.has_cut() && known.start >= start && self.ledger.holds_any(&self.stored(known)) {
+            if self.page_index.has_cut() && known.start >= start && self.page_index.holds_any(&self.stored(known)) {
                 self.read(memory, start, start..known.start, false);
                 start = known.end;
             }
@@ -161,7 +161,7 @@ impl<'a> Pass<'a> {
             let bytes = filled.max(1).next_multiple_of(PAGE_BYTES);
             room[filled..bytes].fill(0);
             for (address, page) in range.clone().step_by(PAGE_BYTES).zip(&self.buffer[..bytes / PAGE_BYTES]) {
-                self.ledger.compare(address + self.shift, page, has_file, self.changes);
+                self.page_index.compare(address + self.shift, page, has_file, self.changes);
             }
             self.compared_pages += bytes / PAGE_BYTES;
             (range.start, offset) = (range.start + bytes, offset + bytes);
@@ -170,7 +170,7 @@ impl<'a> Pass<'a> {
 
     /// Gives the pages that the chain must drop.
     pub fn finish(self) -> Vec<Range<usize>> {
-        self.ledger.finish(self.held)
+        self.page_index.finish(self.held)
     }
 }
 

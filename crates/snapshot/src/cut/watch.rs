@@ -139,7 +139,8 @@ unsafe fn control<const N: usize>(number: RawFd, request: usize, words: &mut [u6
 #[derive(Clone, Copy, PartialEq)]
 enum Wanted {
     Present,
-    /// To tell a file's page from a copy, the kernel must look at more than the page table, which takes ten times as long.
+    /// To tell a file's page from a copy, the kernel must look at more than the page table, which takes ten times as
+    /// long.
     Own,
     Unprotected,
 }

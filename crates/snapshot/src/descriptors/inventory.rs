@@ -403,7 +403,8 @@ impl Entry<'_> {
         let path = own.map_or_else(|_| self.path.clone(), |rest| Path::new("/proc/self").join(rest));
         let names_another =
             path.starts_with("/proc") && path.iter().any(|it| it.to_string_lossy().parse::<u32>().is_ok());
-        // The rest of another machine's text would not follow from what has been read, so it ends there, as a connection does.
+        // The rest of another machine's text would not follow from what has been read, so it ends there, as a
+        // connection does.
         let is_between_readings = |offset| offset == 0 || options.carries_sockets;
         let is_fit = self.flags & OFlags::ACCMODE == OFlags::RDONLY && !names_another;
         (is_fit && tell(borrow(self.number)).is_ok_and(is_between_readings)).then_some(path)
@@ -474,7 +475,8 @@ impl Entry<'_> {
         FileType::from_raw_mode(self.status.st_mode) == FileType::Socket
     }
 
-    /// Whether this and another of the process's are a pair of sockets. If the kernel does not say, any such pair may be.
+    /// Whether this and another of the process's are a pair of sockets. If the kernel does not say, any such pair may
+    /// be.
     fn is_joined_to_any(&self, all: &[Entry]) -> bool {
         let is_here = |peer| all.iter().any(|it| (it.status.st_dev, it.status.st_ino) == (self.status.st_dev, peer));
         channels::is_of_a_pair(self.number)

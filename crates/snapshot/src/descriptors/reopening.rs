@@ -31,7 +31,8 @@ pub struct Reopened {
 
 impl Reopened {
     /// `files` are the image's, already checked. `own` are those that the process had before it began to restore, and
-    /// `pass` are to outlive that, under any numbers. Sockets are bound from the working `folder`, or in a trial not at all.
+    /// `pass` are to outlive that, under any numbers. Sockets are bound from the working `folder`, or in a trial not at
+    /// all.
     pub fn open(
         Manifest { descriptors, members, .. }: &Manifest,
         files: &[OpenedFile],

@@ -19,7 +19,7 @@ use super::inventory::MAX_ARRIVING_BYTES;
 use crate::sys::{address_mut, borrow, syscall};
 
 /// The process that had the address may not have quite ended.
-const BIND_PATIENCE: Duration = Duration::from_secs(2);
+const BIND_TIMEOUT: Duration = Duration::from_secs(2);
 const BIND_RETRY: Duration = Duration::from_millis(20);
 const OPTIONS: &[(c_int, c_int)] = &[
     (libc::SOL_SOCKET, libc::SO_REUSEADDR),
@@ -202,7 +202,7 @@ fn set_option(socket: &OwnedFd, level: c_int, name: c_int, value: &[u8]) {
 }
 
 fn bind(socket: &OwnedFd, kind: SocketType, own: &Address, folder: &Path) -> io::Result<()> {
-    let (address, deadline) = (own.resolve(folder)?, Instant::now() + BIND_PATIENCE);
+    let (address, deadline) = (own.resolve(folder)?, Instant::now() + BIND_TIMEOUT);
     let mut file = None;
     match own {
         Address::Internet(_) => {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::carried::{MAX_CARRIED_BYTES, MAX_SPARED_BYTES};
-use super::{Digest, Spares, digest};
+use super::{Digest, LibraryCache, digest};
 use crate::tree::Segment;
 
 /// A larger library is known by the digest that its linker gave it. PyTorch maps over 3 GB, and a machine that must
@@ -184,25 +184,26 @@ impl NeededFile {
     }
 
     /// An input that keeps changing has one name, so that its versions do not pile up.
-    fn name_of_large_spare(&self) -> Digest {
+    fn name_of_large_cached_file(&self) -> Digest {
         if self.purpose == Purpose::Code { self.digest } else { digest(self.path.as_os_str().as_encoded_bytes()) }
     }
 
-    pub fn keep_large_spare(&self, spares: Spares, boot: Digest) -> io::Result<()> {
+    pub fn cache_large_file(&self, library_cache: LibraryCache, boot: Digest) -> io::Result<()> {
         let original = self.open_if_met(&self.path, boot)?;
-        original.map_or(Ok(()), |original| spares.add_large(self.name_of_large_spare(), &original, self.bytes))
+        original
+            .map_or(Ok(()), |original| library_cache.add_large(self.name_of_large_cached_file(), &original, self.bytes))
     }
 
     /// If it is a library that is here, and that is small enough.
-    pub fn keep_spare(&self, spares: Spares, boot: Digest) -> io::Result<()> {
-        if self.purpose != Purpose::Code || self.bytes > MAX_CARRIED_BYTES || spares.renew(self.digest) {
+    pub fn cache_file(&self, library_cache: LibraryCache, boot: Digest) -> io::Result<()> {
+        if self.purpose != Purpose::Code || self.bytes > MAX_CARRIED_BYTES || library_cache.renew(self.digest) {
             return Ok(());
         }
-        self.open_if_met(&self.path, boot)?.map_or(Ok(()), |library| spares.add(self.digest, &library))
+        self.open_if_met(&self.path, boot)?.map_or(Ok(()), |library| library_cache.add(self.digest, &library))
     }
 
     /// The file, its spare or its stand-in, or else what is lacking.
-    pub fn open(&self, spares: Option<Spares>, boot: Digest) -> Result<OpenedFile, String> {
+    pub fn open(&self, library_cache: Option<LibraryCache>, boot: Digest) -> Result<OpenedFile, String> {
         let path = self.path.display();
         if self.is_segment() {
             return self.open_segment().map_err(|error| format!("shared memory for {path}: {error}"));
@@ -220,11 +221,13 @@ impl NeededFile {
             Ok(_) => format!("the file {path} as it was ({} bytes): the one here differs", self.bytes),
             Err(error) => format!("the file {path}: {error}"),
         };
-        let spare = spares.filter(|_| self.purpose == Purpose::Code).map(|spares| spares.path_of(self.digest));
+        let spare = library_cache
+            .filter(|_| self.purpose == Purpose::Code)
+            .map(|library_cache| library_cache.path_of(self.digest));
         if let Some(Ok(Some(file))) = spare.map(|spare| self.open_if_met(&spare, boot)) {
             return Ok(OpenedFile { file, stands_in_for: None });
         }
-        let spare = spares.map(|spares| spares.path_of_large(self.name_of_large_spare()));
+        let spare = library_cache.map(|library_cache| library_cache.path_of_large(self.name_of_large_cached_file()));
         if let Some(Ok(Some(spare))) = spare
             .filter(|_| self.is_large(Purpose::Code) || self.is_large(Purpose::Read))
             .map(|it| self.open_if_met(&it, boot))
@@ -396,7 +399,8 @@ impl<'a> FileCatalog<'a> {
         FileId(self.files.len() - 1)
     }
 
-    /// By this process's copy of the descriptor. `written` is how long the file was at the pause, if it is only written.
+    /// By this process's copy of the descriptor. `written` is how long the file was at the pause, if it is only
+    /// written.
     pub fn add_open(&mut self, path: &Path, descriptor: RawFd, written: Option<u64>) -> io::Result<FileId> {
         let file = open(format!("/proc/thread-self/fd/{descriptor}").as_ref());
         file.and_then(|file| self.add(path, file, written.map(|bytes| (Purpose::Written, bytes))))

@@ -10,9 +10,9 @@ mod chain;
 pub mod changes;
 pub mod delta;
 mod files;
+mod library_cache;
 mod pages;
 mod requirements;
-mod spares;
 mod words;
 
 use std::fmt;
@@ -23,10 +23,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::chain::{Chain, Place};
 pub use self::files::{FileCatalog, FileId, NeededFile, OpenedFile, SHARED_STAND_IN, is_stand_in};
+pub use self::library_cache::LibraryCache;
 use self::pages::Likenesses;
 pub use self::pages::{PageWriter, read_pages};
 pub use self::requirements::Requirements;
-pub use self::spares::Spares;
 use crate::Refused;
 use crate::arch::Context;
 use crate::descriptors::Descriptor;

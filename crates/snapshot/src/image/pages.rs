@@ -228,7 +228,8 @@ pub fn digests_by_address(indexes: &[Index]) -> Result<Vec<(usize, Digest)>, Ref
     Ok(digests)
 }
 
-/// Gives `place` each run of the first image's pages at the `wanted` addresses. The others must include those that it needs.
+/// Gives `place` each run of the first image's pages at the `wanted` addresses. The others must include those that it
+/// needs.
 pub fn read_pages(
     images: &[(Index, &[u8])],
     wanted: &std::ops::Range<usize>,

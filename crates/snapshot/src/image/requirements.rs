@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::Spares;
+use super::LibraryCache;
 use super::carried::MAX_SPARED_BYTES;
 use super::files::{self, NeededFile, OpenedFile, Purpose};
 use crate::{Refused, arch, process};
@@ -74,7 +74,8 @@ impl Requirements {
         self.files.iter().enumerate().all(is_there) && self.paths.iter().all(|path| other.paths.contains(path))
     }
 
-    /// Each is the path of a file of the image, and that of another to be used in its place unchecked. A folder is only not looked for.
+    /// Each is the path of a file of the image, and that of another to be used in its place unchecked. A folder is only
+    /// not looked for.
     pub fn with_substitutes(mut self, substitutes: &[(PathBuf, PathBuf)]) -> Self {
         for (path, other) in substitutes {
             self.files.iter_mut().filter(|it| it.path == *path).for_each(|it| it.substitute(other));
@@ -94,25 +95,26 @@ impl Requirements {
     }
 
     /// Names each thing that this machine lacks. It may read files, and so take a while.
-    pub fn lacking(&self, spares: Option<Spares>) -> Vec<String> {
-        self.open_files(spares).err().unwrap_or_default()
+    pub fn lacking(&self, library_cache: Option<LibraryCache>) -> Vec<String> {
+        self.open_files(library_cache).err().unwrap_or_default()
     }
 
-    /// Of as many of its libraries and large inputs as it can. The image fits this machine just as well without them, for now.
-    pub fn keep_spares(&self, spares: Spares) {
+    /// Of as many of its libraries and large inputs as it can. The image fits this machine just as well without them,
+    /// for now.
+    pub fn cache_all(&self, library_cache: LibraryCache) {
         if let Ok(boot) = files::boot() {
-            self.files.iter().for_each(|file| _ = file.keep_spare(spares, boot));
+            self.files.iter().for_each(|file| _ = file.cache_file(library_cache, boot));
             for purpose in [Purpose::Code, Purpose::Read] {
                 let large = self.files.iter().filter(|file| file.is_large(purpose));
                 if large.clone().map(|file| file.bytes).sum::<u64>() <= MAX_SPARED_BYTES {
-                    large.for_each(|file| _ = file.keep_large_spare(spares, boot));
+                    large.for_each(|file| _ = file.cache_large_file(library_cache, boot));
                 }
             }
         }
     }
 
     /// The files, in order, if nothing at all is lacking.
-    pub(crate) fn open_files(&self, spares: Option<Spares>) -> Result<Vec<OpenedFile>, Vec<String>> {
+    pub(crate) fn open_files(&self, library_cache: Option<LibraryCache>) -> Result<Vec<OpenedFile>, Vec<String>> {
         if let Some(shortcoming) = process::shortcoming() {
             return Err(vec![shortcoming.into()]);
         }
@@ -130,8 +132,11 @@ impl Requirements {
         let directory = Some(&self.directory).filter(|directory| !files::can_make_folder(directory));
         let absent = self.paths.iter().filter(|path| !path.exists()).chain(directory);
         lacking.extend(absent.map(|path| path.display().to_string()));
-        let files =
-            self.files.iter().filter_map(|file| file.open(spares, boot).map_err(|it| lacking.push(it)).ok()).collect();
+        let files = self
+            .files
+            .iter()
+            .filter_map(|file| file.open(library_cache, boot).map_err(|it| lacking.push(it)).ok())
+            .collect();
         if lacking.is_empty() { Ok(files) } else { Err(lacking) }
     }
 }

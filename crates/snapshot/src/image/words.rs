@@ -1,7 +1,8 @@
 //! A block of pages as the words in which each differs from its *likeness*, the page that a sibling had at its address.
 //!
 //! Forks of one template that have done the same hold the same objects at the same addresses, but differ in a count or
-//! a pointer on nearly every page. The block is a bit for each word of each page, and then the words whose bits are set.
+//! a pointer on nearly every page. The block is a bit for each word of each page, and then the words whose bits are
+//! set.
 
 use super::changes::Page;
 use crate::sys::PAGE_BYTES;

@@ -11,7 +11,8 @@ const IS_TRIAL: usize = 1;
 const HAS_SUPERVISOR: usize = 2;
 
 /// It is followed by the numbers of the descriptors, the note, the length and the bytes of a chain's sequel,
-/// the count and the addresses of the owners of locks, and then the count of the members, each with its slot and its ID.
+/// the count and the addresses of the owners of locks, and then the count of the members, each with its slot and its
+/// ID.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Handover {

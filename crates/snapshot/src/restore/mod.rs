@@ -19,7 +19,7 @@ use self::handover::Draft;
 pub use self::handover::Handover;
 pub use self::staging::Staging;
 use crate::descriptors::Reopened;
-use crate::image::{Chain, Index, OpenedFile, Place, Spares, carried, read_pages};
+use crate::image::{Chain, Index, LibraryCache, OpenedFile, Place, carried, read_pages};
 use crate::threads::{Rseq, or_die};
 use crate::tree::{self, Revival};
 use crate::{Refused, arch, process, sys};
@@ -44,8 +44,8 @@ impl Pages<'_> {
 }
 
 /// Turns this process into the one whose image is the first of `images`. The others must include those that it needs.
-/// Its `capture` returns with `note` and `pass`, or the `cut` that made the last of the `deltas` which follow that image.
-/// This returns only to refuse.
+/// Its `capture` returns with `note` and `pass`, or the `cut` that made the last of the `deltas` which follow that
+/// image. This returns only to refuse.
 ///
 /// The process must have one thread. It keeps its ID, limits, affinity and whatever else the kernel ties to that.
 ///
@@ -54,13 +54,13 @@ impl Pages<'_> {
 pub unsafe fn restore(
     images: &[&[u8]],
     deltas: &[&[u8]],
-    spares: Option<Spares>,
+    library_cache: Option<LibraryCache>,
     substitutes: &[(PathBuf, PathBuf)],
     note: &[u8],
     pass: &[RawFd],
 ) -> Result<Infallible, Refused> {
     // SAFETY: the caller's promise.
-    unsafe { replace_process(images, deltas, spares, substitutes, note, pass, Aim::Run) }
+    unsafe { replace_process(images, deltas, library_cache, substitutes, note, pass, Aim::Run) }
 }
 
 /// Restores the images in a fork, which ends just before any of its own code would run. By the time that this returns,
@@ -133,7 +133,7 @@ enum Aim<'a> {
 unsafe fn replace_process(
     images: &[&[u8]],
     deltas: &[&[u8]],
-    spares: Option<Spares>,
+    library_cache: Option<LibraryCache>,
     substitutes: &[(PathBuf, PathBuf)],
     note: &[u8],
     pass: &[RawFd],
@@ -152,7 +152,7 @@ unsafe fn replace_process(
     }
     let own_descriptors = sys::open_descriptors()?;
     let requirements = manifest.requirements.clone().with_substitutes(substitutes);
-    let mut files = requirements.open_files(spares).map_err(Refused::Lacking)?;
+    let mut files = requirements.open_files(library_cache).map_err(Refused::Lacking)?;
     let directory = if is_trial { Path::new("/") } else { &manifest.requirements.directory };
     std::fs::create_dir_all(directory)?;
     let directory = rustix::fs::open(directory, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;

@@ -1,4 +1,5 @@
-//! The threads that came back with this process, and the IDs by which its program knows them: those that they began with.
+//! The threads that came back with this process, and the IDs by which its program knows them: those that they began
+//! with.
 //!
 //! It takes no lock, since signal handlers ask too. It changes only while the other threads are stopped.
 

@@ -56,8 +56,8 @@ static FORMER_WAITS: Mutex<Vec<(i32, Option<Wait>)>> = Mutex::new(Vec::new());
 
 /// Each thread of a restored process calls it before it goes on, with signals blocked. It may take no lock.
 pub static ON_RESTORED_THREAD: OnceLock<fn()> = OnceLock::new();
-/// Each thread that was stopped calls it as it goes on, unless another signal is due. It may know more of a call that the
-/// stop has cut short than can be found here.
+/// Each thread that was stopped calls it as it goes on, unless another signal is due. It may know more of a call that
+/// the stop has cut short than can be found here.
 pub static RESUME_WAIT: OnceLock<fn(&mut libc::ucontext_t)> = OnceLock::new();
 
 const STOPPED: u32 = 0;
@@ -180,7 +180,8 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, frame: *m
     if waits::handlers_due(signals, frame).next().is_none() {
         RESUME_WAIT.get().inspect(|resume| resume(frame));
     }
-    // The return is a system call of glibc's, which may be caught, and this may have interrupted code that blocks `SIGSYS`.
+    // The return is a system call of glibc's, which may be caught, and this may have interrupted code that blocks
+    // `SIGSYS`.
     sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     // SAFETY: as above.
     unsafe { *libc::__errno_location() = errno };

@@ -1,5 +1,5 @@
-//! The C library's recursive and checked mutexes, and its write locks, name their owners by thread ID. A restored thread
-//! has another, so it could neither release such a lock nor take it again.
+//! The C library's recursive and checked mutexes, and its write locks, name their owners by thread ID. A restored
+//! thread has another, so it could neither release such a lock nor take it again.
 //!
 //! Nothing lists them. So a restore looks for all that has the exact form of a held one, and the restored process
 //! renames the owner wherever that was one of its threads.

@@ -18,7 +18,7 @@ use super::{Held, status};
 const MARK: &str = "user.upwell.child";
 /// A file is dated as a write begins. This allows for a busy processor.
 const WRITE_BEGINS_WITHIN: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ impl Lock {
 
     /// In the fork that is about to become the member, once it has that one's descriptors.
     pub fn take_again(&self) -> io::Result<()> {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while !self.try_to_take() {
             (Instant::now() < deadline).then_some(()).ok_or_else(io::Error::last_os_error)?;
             std::thread::sleep(POLL);

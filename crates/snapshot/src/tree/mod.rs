@@ -55,11 +55,12 @@ pub struct Member {
     session: i32,
     /// Whether it stays stopped once it is restored.
     is_held: bool,
-    life: Life,
+    #[serde(rename = "life")]
+    run_state: RunState,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Life {
+enum RunState {
     /// Nobody has waited for this status yet.
     Ended(i32),
     Running(Box<State>),
@@ -120,9 +121,9 @@ struct Thread {
 
 impl Member {
     pub fn state(&self) -> Option<&State> {
-        match &self.life {
-            Life::Running(state) => Some(state),
-            Life::Ended(_) => None,
+        match &self.run_state {
+            RunState::Running(state) => Some(state),
+            RunState::Ended(_) => None,
         }
     }
 

@@ -20,7 +20,7 @@ use super::status::Status;
 use super::stopping::Hush;
 use super::supervisor::Supervisor;
 use super::tracee::{Memory, Threads, Tracee};
-use super::{Life, Member, State, Thread, addresses_of, translation};
+use super::{Member, RunState, State, Thread, addresses_of, translation};
 use crate::arch::{self, CallSite, Registers};
 use crate::descriptors::Reopened;
 use crate::image::{Manifest, OpenedFile};
@@ -31,8 +31,8 @@ use crate::threads::{Rseq, or_die};
 use crate::{Refused, process};
 
 /// The processes that these replace may have yet to end, and to remove what they leave.
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(2);
-const FORK_PATIENCE: Duration = Duration::from_secs(60);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
+const FORK_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(5);
 
 /// All that a member is made from.
@@ -61,7 +61,7 @@ impl Links {
 
     /// Its parent may have yet to fork it.
     fn await_id(&self, old: i32) -> io::Result<Pid> {
-        let (deadline, mut new) = (Instant::now() + FORK_PATIENCE, [0; size_of::<i32>()]);
+        let (deadline, mut new) = (Instant::now() + FORK_TIMEOUT, [0; size_of::<i32>()]);
         loop {
             self.ids.read_at(&mut new, old as u64 * size_of::<i32>() as u64)?;
             match Pid::from_raw(i32::from_ne_bytes(new)) {
@@ -122,7 +122,7 @@ impl Drop for Revived {
 impl Revival<'_> {
     /// But for those of a process that has forked in order to restore its own image.
     pub fn await_predecessors(members: &[Member]) {
-        let deadline = Instant::now() + PREDECESSOR_PATIENCE;
+        let deadline = Instant::now() + PREDECESSOR_TIMEOUT;
         let lives = |member: &Member| {
             Status::of(member.id).is_ok_and(|it| {
                 it.started_ticks == member.started_ticks
@@ -224,9 +224,9 @@ impl Revival<'_> {
         } else if member.group == member.id {
             rustix::process::setpgid(None, None)?;
         }
-        let state = match &member.life {
-            Life::Running(state) => state,
-            Life::Ended(status) => {
+        let state = match &member.run_state {
+            RunState::Running(state) => state,
+            RunState::Ended(status) => {
                 send(report, Ok(Report { id, ..Report::default() }))?;
                 end_with(*status)
             }

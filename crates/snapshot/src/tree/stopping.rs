@@ -7,7 +7,7 @@ use super::borrowing::Borrowed;
 use super::status::{self, Status};
 use super::supervisor::{self, SUPERVISOR};
 use super::tracee::{Memory, Threads, Tracee};
-use super::{Held, Life, Member, Segment, copies, description, ids, segments, translation};
+use super::{Held, Member, RunState, Segment, copies, description, ids, segments, translation};
 use crate::maps::{self, Mapping};
 use crate::process::{self, SignalAction};
 use crate::{Declined, Options, sys};
@@ -72,12 +72,12 @@ impl Tree {
             return Err(Declined::Failed("a child process was changing a file".into()));
         }
         for (status, (slot, known_as)) in found.iter().zip(ids::give_slots(&found)?) {
-            let life = match tree.living.iter_mut().find(|living| living.id == status.id) {
-                None => Life::Ended(status.ending.unwrap_or(libc::SIGKILL)),
+            let run_state = match tree.living.iter_mut().find(|living| living.id == status.id) {
+                None => RunState::Ended(status.ending.unwrap_or(libc::SIGKILL)),
                 Some(living) => {
                     living.slot = slot;
                     let descriptors = tree.borrowed.add(living.id, options)?;
-                    Life::Running(description::describe(living, status, descriptors)?.into())
+                    RunState::Running(description::describe(living, status, descriptors)?.into())
                 }
             };
             let Status { id, started_ticks, parent, group, session, .. } = *status;
@@ -93,7 +93,7 @@ impl Tree {
                 group,
                 session,
                 is_held: options.holds_children,
-                life,
+                run_state,
             });
         }
         tree.living.sort_by_key(|living| living.slot);

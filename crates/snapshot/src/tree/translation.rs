@@ -1,7 +1,7 @@
 //! A restored member has a new ID, and so have its parent and its children, but its memory is full of the old ones.
 //!
-//! So each place in its program or its C library that makes a system call about a process is sent through a *translator*, which has a
-//! table of both.
+//! So each place in its program or its C library that makes a system call about a process is sent through a
+//! *translator*, which has a table of both.
 //!
 //! On a machine that was started later, that also keeps its monotonic clock from going back, or its timers would stall.
 

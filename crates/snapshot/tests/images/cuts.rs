@@ -27,7 +27,7 @@ impl Churn {
     const PAGES: usize = 256;
 
     fn new(folder: &Path) -> Self {
-        fs::write(folder.join("mapped"), noise(1, Self::PAGES * PAGE)).unwrap();
+        fs::write(folder.join("mapped"), nondeterminism(1, Self::PAGES * PAGE)).unwrap();
         let start = map(Self::PAGES * PAGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1).as_mut_ptr();
         Churn { start, file: File::open(folder.join("mapped")).unwrap(), step: 0 }
     }
@@ -119,7 +119,7 @@ fn pages_that_were_changed_and_then_hidden_or_shared_are_held() {
 #[test]
 fn code_that_is_patched_between_two_cuts_and_protected_again_is_held() {
     alone(|folder| {
-        fs::write(folder.join("code"), noise(5, 1 << 20)).unwrap();
+        fs::write(folder.join("code"), nondeterminism(5, 1 << 20)).unwrap();
         let code = map(1 << 20, libc::MAP_PRIVATE, File::open(folder.join("code")).unwrap().as_raw_fd());
         // SAFETY: nothing writes to it while it is read-only.
         let protect = |it: &mut [u8], how| unsafe { libc::mprotect(it.as_mut_ptr().cast(), it.len(), how) };
@@ -137,7 +137,7 @@ fn code_that_is_patched_between_two_cuts_and_protected_again_is_held() {
             // SAFETY: it only goes back to the file's bytes.
             unsafe { libc::madvise(code.as_mut_ptr().cast(), code.len(), libc::MADV_DONTNEED) };
             _ = is_read.then(|| black_box(code[place]));
-            chain.cut(|| assert!(**black_box(&code) == noise(5, 1 << 20)));
+            chain.cut(|| assert!(**black_box(&code) == nondeterminism(5, 1 << 20)));
             chain.assert_resumes();
         }
     });
@@ -160,7 +160,7 @@ fn a_page_that_forks_wipe_is_still_wiped_after_a_restore() {
 #[test]
 fn a_small_change_makes_a_small_delta_and_only_written_pages_are_compared() {
     alone(|folder| {
-        let mut large = noise(2, 64 << 20);
+        let mut large = nondeterminism(2, 64 << 20);
         let mut chain = Chain::begin(folder, Tracking::Faults, options());
         for round in 0..20 {
             black_box(&mut large)[40 << 20] = round;
@@ -369,7 +369,7 @@ fn racing_threads_that_are_killed_at_random_agree_with_all_that_they_have_shown(
 #[test]
 fn a_chain_begins_at_an_image_that_was_taken_long_before_and_leans_on_another() {
     alone(|folder| {
-        let mut values = noise(3, 1 << 20);
+        let mut values = nondeterminism(3, 1 << 20);
         let first = capture(&folder.join("first"), &options(), drop).unwrap().index;
         let mut cutter = Cutter::default();
         cutter.begin(&[&first]).unwrap();
@@ -381,7 +381,7 @@ fn a_chain_begins_at_an_image_that_was_taken_long_before_and_leans_on_another() 
         chain.cut(|| ());
         chain.cutter.begin(&[&second, &first]).unwrap();
         chain.count = 0;
-        chain.cut(|| assert_eq!((values[500_000], &values[..1000]), (7, &noise(3, 1000)[..])));
+        chain.cut(|| assert_eq!((values[500_000], &values[..1000]), (7, &nondeterminism(3, 1000)[..])));
         let [base, first, delta] = ["base", "first", "delta-0"].map(|name| fs::read(folder.join(name)).unwrap());
         assert_ends_resumed(|| {
             // SAFETY: the test made them.

@@ -14,11 +14,15 @@ fn a_delta_holds_only_what_is_new_even_if_the_rest_has_moved() {
     alone(|folder| {
         let (full, delta) = (folder.join("full"), folder.join("delta"));
         let [old, new] = [(); 2].map(|()| map(8 * MIB, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1));
-        old.copy_from_slice(&noise(1, 8 * MIB));
+        old.copy_from_slice(&nondeterminism(1, 8 * MIB));
         let first = capture(&full, &options(), |_| panic!("the wrong image")).unwrap();
         new.copy_from_slice(old);
-        old[..MIB].copy_from_slice(&noise(2, MIB));
-        let check = |_| assert!(*black_box(&*new) == noise(1, 8 * MIB) && black_box(&*old)[..MIB] == noise(2, MIB));
+        old[..MIB].copy_from_slice(&nondeterminism(2, MIB));
+        let check = |_| {
+            assert!(
+                *black_box(&*new) == nondeterminism(1, 8 * MIB) && black_box(&*old)[..MIB] == nondeterminism(2, MIB)
+            )
+        };
         let second = capture(&delta, &Options { earlier: vec![&first.index], ..options() }, check).unwrap();
 
         let [first, second] = [first, second].map(|written| Index::read(&written.index).unwrap());
@@ -35,7 +39,7 @@ fn an_image_has_only_the_words_that_differ_from_its_reference_and_a_later_one_le
     alone(|folder| {
         let [reference, base, later] = ["reference", "base", "later"].map(|name| folder.join(name));
         let memory = map(8 * MIB, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1);
-        memory.copy_from_slice(&noise(1, 8 * MIB));
+        memory.copy_from_slice(&nondeterminism(1, 8 * MIB));
         let first = capture(&reference, &options(), drop).unwrap();
         let change = |memory: &mut [u8]| memory.iter_mut().step_by(1000).for_each(|byte| *byte = !*byte);
         change(memory);
@@ -48,7 +52,7 @@ fn an_image_has_only_the_words_that_differ_from_its_reference_and_a_later_one_le
         writer.give_reference(&fs::read(&reference).unwrap());
         let second = writer.wait().unwrap();
         drop(out);
-        let check = |_| assert!((change(memory), *memory == noise(1, 8 * MIB)).1);
+        let check = |_| assert!((change(memory), *memory == nondeterminism(1, 8 * MIB)).1);
         capture(&later, &Options { earlier: vec![&second.index, &first.index], ..options() }, check).unwrap();
 
         assert!(fs::metadata(&base).unwrap().len() < MIB as u64 / 2);
@@ -90,7 +94,7 @@ fn a_refusal_leaves_the_process_able_to_restore_another() {
 fn a_machine_is_told_which_libraries_it_lacks_and_a_copy_will_do() {
     alone(|folder| {
         let (library, path) = (folder.join("library"), folder.join("image"));
-        let build = |seed| [&b"\x7fELF"[..], &noise(seed, 4096)[4..]].concat();
+        let build = |seed| [&b"\x7fELF"[..], &nondeterminism(seed, 4096)[4..]].concat();
         fs::write(&library, build(1)).unwrap();
         map(4096, libc::MAP_PRIVATE, File::open(&library).unwrap().as_raw_fd());
         let written = capture(&path, &options(), drop).unwrap();
@@ -111,10 +115,10 @@ fn a_machine_is_told_which_libraries_it_lacks_and_a_copy_will_do() {
 fn a_mapped_table_that_has_been_replaced_comes_back_as_it_was() {
     alone(|folder| {
         let path = folder.join("table");
-        fs::write(&path, noise(1, 8192)).unwrap();
+        fs::write(&path, nondeterminism(1, 8192)).unwrap();
         let table = &*map(8192, libc::MAP_PRIVATE, File::open(&path).unwrap().as_raw_fd());
-        let image = image(folder, || assert!(*black_box(table) == noise(1, 8192)));
-        fs::write(folder.join("next"), noise(2, 8192)).unwrap();
+        let image = image(folder, || assert!(*black_box(table) == nondeterminism(1, 8192)));
+        fs::write(folder.join("next"), nondeterminism(2, 8192)).unwrap();
         fs::rename(folder.join("next"), &path).unwrap();
         assert_resumes(&[&image]);
     });

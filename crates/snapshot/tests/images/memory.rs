@@ -15,9 +15,10 @@ const PAGE: usize = 4096;
 #[test]
 fn a_restored_process_has_its_memory_as_of_the_pause() {
     alone(|folder| {
-        let mut data = noise(1, 3 << 20);
+        let mut data = nondeterminism(1, 3 << 20);
         let address = data.as_mut_ptr();
-        let image = image(folder, || assert!(black_box(&data) == &noise(1, 3 << 20) && data.as_ptr() == address));
+        let image =
+            image(folder, || assert!(black_box(&data) == &nondeterminism(1, 3 << 20) && data.as_ptr() == address));
         black_box(&mut data).fill(0);
         assert_resumes(&[&image]);
     });

@@ -97,7 +97,8 @@ fn a_socket_that_is_yet_to_connect_does_and_a_client_of_datagrams_takes_another_
 #[test]
 fn a_full_pair_of_sockets_comes_back_with_all_that_it_held() {
     alone(|folder| {
-        let (mut chain, (one, mut other), sent) = (chain(folder), UnixStream::pair().unwrap(), noise(4, 1 << 20));
+        let (mut chain, (one, mut other), sent) =
+            (chain(folder), UnixStream::pair().unwrap(), nondeterminism(4, 1 << 20));
         one.set_nonblocking(true).and(other.set_nonblocking(true)).unwrap();
         let bytes = other.write(&sent).unwrap();
         chain.cut(|| assert!(drain(&one) == (sent[..bytes].into(), Some(ErrorKind::WouldBlock))));

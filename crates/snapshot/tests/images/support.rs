@@ -99,7 +99,7 @@ pub fn trial(images: &[&[u8]]) -> Result<(), Refused> {
 }
 
 /// Bytes that do not compress.
-pub fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+pub fn nondeterminism(seed: u64, bytes: usize) -> Vec<u8> {
     (0..bytes as u64 / 8)
         .flat_map(|n| xxhash_rust::xxh3::xxh3_64_with_seed(&n.to_le_bytes(), seed).to_le_bytes())
         .collect()

@@ -3,9 +3,9 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use upwell_protocol::replication::{Body, Mending, Message, Position};
-use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, View};
+use upwell_protocol::{BlobId, ClusterConfig, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, View};
 
-use super::disk::{Found, Scribe, Wal};
+use super::disk::{Found, SegmentWriter, Wal};
 use super::holdings::{Holdings, Presence};
 use super::log::{Log, Progress, Snapshot};
 use super::remains::{Remains, Source};
@@ -28,14 +28,14 @@ pub struct ShardCopy {
     role: Role,
     /// The furthest that it has vouched for, or was found to go.
     pub watermark: Position,
-    pub scribe: Scribe,
+    pub segment_writer: SegmentWriter,
 }
 
 impl ShardCopy {
     pub fn empty(shard: ShardId, limits: Limits) -> Self {
-        let (log, scribe) = (Log::new(Snapshot::EMPTY), Scribe::new(shard, limits));
+        let (log, segment_writer) = (Log::new(Snapshot::EMPTY), SegmentWriter::new(shard, limits));
         let (holdings, watermark) = (Holdings::default(), Position::ORIGIN);
-        Self { shard, limits, log, remains: None, holdings, role: Role::Idle, watermark, scribe }
+        Self { shard, limits, log, remains: None, holdings, role: Role::Idle, watermark, segment_writer }
     }
 
     pub fn found_blob(&mut self, blob: BlobId) {
@@ -47,7 +47,7 @@ impl ShardCopy {
         match found {
             Found::Intact(log, needs_from) => {
                 self.take_up(log);
-                self.scribe = Scribe::intact(self.shard, self.limits, &mut self.log, needs_from);
+                self.segment_writer = SegmentWriter::intact(self.shard, self.limits, &mut self.log, needs_from);
             }
             Found::Damaged(remains) => {
                 self.remains = Some(remains);
@@ -67,7 +67,7 @@ impl ShardCopy {
     fn mend(&mut self) {
         if let Some(log) = self.remains.as_ref().and_then(Remains::assemble) {
             self.take_up(log);
-            (self.remains, self.scribe) = (None, Scribe::mended(self.shard, self.limits));
+            (self.remains, self.segment_writer) = (None, SegmentWriter::mended(self.shard, self.limits));
         }
     }
 
@@ -103,7 +103,7 @@ impl ShardCopy {
     }
 
     pub fn reach(&self) -> Option<(Epoch, Lsn)> {
-        let tip = self.log.whole_tip(Presence::Mirrored);
+        let tip = self.log.whole_tip(Presence::Replicated);
         (tip != Position::ORIGIN).then_some((tip.epoch, tip.lsn))
     }
 
@@ -124,7 +124,13 @@ impl ShardCopy {
     }
 
     /// Takes the role that `config` gives. Leaving the old one is the fence: no message of its epoch is heard again.
-    pub fn configure(&mut self, me: Peer, charter: Charter, config: &Arc<ShardConfig>, events: &mut Vec<Event>) {
+    pub fn configure(
+        &mut self,
+        me: Peer,
+        cluster_config: ClusterConfig,
+        config: &Arc<ShardConfig>,
+        events: &mut Vec<Event>,
+    ) {
         let leads = config.primary == Some(me);
         let follows = config.primary.filter(|_| config.backups.contains(&me) || config.learners.contains(&me));
         match &mut self.role {
@@ -139,7 +145,7 @@ impl ShardCopy {
             self.log.keep_only_whole();
             Role::Primary(Box::new(Primary::new(
                 self.shard,
-                charter,
+                cluster_config,
                 config,
                 self.limits,
                 &mut self.log,
@@ -191,8 +197,8 @@ impl ShardCopy {
         }
     }
 
-    pub fn handle_blob_mirrored(&mut self, blob: BlobId) {
-        self.holdings.handle_mirrored(blob);
+    pub fn handle_blob_replicated(&mut self, blob: BlobId) {
+        self.holdings.handle_replicated(blob);
         self.log.note_attachments(&self.holdings);
     }
 
@@ -213,7 +219,7 @@ impl ShardCopy {
         if durability == Durability::None {
             self.log.tip()
         } else {
-            self.whole(self.scribe.durable(), Presence::Durable)
+            self.whole(self.segment_writer.durable(), Presence::Durable)
         }
     }
 
@@ -223,30 +229,30 @@ impl ShardCopy {
     }
 
     pub fn stage(&mut self, wal: &mut Wal) {
-        self.scribe.write(&mut self.log, wal);
+        self.segment_writer.write(&mut self.log, wal);
     }
 
     /// With `memory` durability, all that this copy has staged must have been written.
     pub fn poll(&mut self, now: Time, durability: Durability, wal: &mut Wal, events: &mut Vec<Event>) {
         self.log.note_attachments(&self.holdings);
         let durable = self.durable(durability);
-        let mirrored = if durability == Durability::Memory {
-            self.whole(self.scribe.staged(), Presence::Mirrored)
+        let replicated = if durability == Durability::Memory {
+            self.whole(self.segment_writer.staged(), Presence::Replicated)
         } else {
             durable
         };
-        if mirrored > self.watermark && durability != Durability::None {
-            self.watermark = mirrored;
-            events.push(Event::Reaches(self.shard, Some(mirrored)));
+        if replicated > self.watermark && durability != Durability::None {
+            self.watermark = replicated;
+            events.push(Event::Reaches(self.shard, Some(replicated)));
         }
-        let progress = Progress { mirrored, durable };
+        let progress = Progress { replicated, durable };
         let is_sync_wanted = match &mut self.role {
             Role::Primary(primary) => {
                 primary.poll(now, progress, &mut self.log, &mut self.holdings, events);
                 primary.take_sync_request()
             }
             Role::Follower(follower) => {
-                follower.poll(progress, self.scribe.steps_towards_whole(), events);
+                follower.poll(progress, self.segment_writer.steps_towards_whole(), events);
                 follower.take_sync_request()
             }
             Role::Idle => false,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use upwell_protocol::events::LogEvent;
-use upwell_protocol::replication::{Attestation, Body, Message, Position, ToFollower, ToPrimary};
+use upwell_protocol::replication::{Body, FollowerAck, Message, Position, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, DiskOp, Duration, Epoch, Lsn, Peer, ShardChange, ShardId, Slowness};
 
 use super::log::Contents;
@@ -16,7 +16,7 @@ pub enum Event {
     },
     Attest {
         to: SocketAddr,
-        attestation: Attestation,
+        follower_ack: FollowerAck,
     },
     Disk(DiskOp),
     /// Comes before the copy vouches for so much, which it would have after a kill. `None` if the copy is given up.
@@ -45,15 +45,15 @@ pub enum Event {
     /// This primary has lost a blob that its unsaved entries carry, and so may never save them. The node must start
     /// again, which leaves the shard to a copy that has the blob or else has given those entries up.
     LostAttachment(BlobId),
-    /// The two are the same unless the durability is `memory`. There `mirrored` may be ahead.
+    /// The two are the same unless the durability is `memory`. There `replicated` may be ahead.
     Saved {
         shard: ShardId,
         through: Lsn,
-        mirrored: Lsn,
+        replicated: Lsn,
     },
     /// Every copy that saves wait for, this one too, has the blob on its disk.
     BlobCopied(BlobId),
-    /// Get the bytes (from `from`, unless they are here), persist them as the charter asks, hold them, and call
+    /// Get the bytes (from `from`, unless they are here), persist them as the cluster config asks, hold them, and call
     /// [`super::Copies::handle_blob_kept`]. Keep trying until [`Event::Unkeep`]. A later `Keep` updates `from`.
     Keep {
         blob: BlobId,

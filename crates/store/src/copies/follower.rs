@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, mem::take, net::SocketAddr};
 
-use upwell_protocol::replication::{Attestation, Chunk, Entry, Order, Position, Receipt, ToFollower, ToPrimary};
+use upwell_protocol::replication::{Chunk, Entry, FollowerAck, Order, Position, Receipt, ToFollower, ToPrimary};
 use upwell_protocol::{BlobId, Epoch, Peer, Set, ShardConfig, ShardId};
 
 use super::event::{Channel, Event};
 use super::holdings::Holdings;
-use super::limits::ATTESTATIONS_OWED;
+use super::limits::FOLLOWER_ACKS_OWED;
 use super::log::{Log, Progress, Snapshot};
 
 pub struct Follower {
@@ -110,7 +110,7 @@ impl Follower {
                 self.take_orders(stream, first, orders, holdings, events);
             }
             ToFollower::Attest { at, reader } => {
-                self.readers.extend((self.readers.len() < ATTESTATIONS_OWED).then_some((at, reader)))
+                self.readers.extend((self.readers.len() < FOLLOWER_ACKS_OWED).then_some((at, reader)))
             }
         }
     }
@@ -135,11 +135,11 @@ impl Follower {
         if let Some(receipt) = self.answer.take(self.agreed.unwrap_or(0)) {
             let steps = steps.unwrap_or(self.told_steps);
             (self.told, self.told_steps, self.grown) = (progress, steps, false);
-            let (Progress { mirrored, durable }, version) = (progress, self.version);
-            self.channel.tell_primary(ToPrimary::Entries { receipt, mirrored, durable, version, steps }, events);
+            let (Progress { replicated, durable }, version) = (progress, self.version);
+            self.channel.tell_primary(ToPrimary::Entries { receipt, replicated, durable, version, steps }, events);
         }
         for (at, to) in self.readers.extract_if(.., |(at, _)| *at <= progress.durable) {
-            events.push(Event::Attest { to, attestation: Attestation { shard: self.channel.shard, at } });
+            events.push(Event::Attest { to, follower_ack: FollowerAck { shard: self.channel.shard, at } });
         }
         if let Some(receipt) = self.orders.answer.take(self.orders.received) {
             let mut fetching: Vec<u64> = self.orders.fetching.values().flatten().copied().collect();

@@ -12,7 +12,7 @@ enum Holding {
         from: Option<SocketAddr>,
     },
     /// It would outlast the process, and is on its way to the disk.
-    Mirrored,
+    Replicated,
     Kept,
 }
 
@@ -20,7 +20,7 @@ enum Holding {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Presence {
     Absent,
-    Mirrored,
+    Replicated,
     Durable,
 }
 
@@ -43,7 +43,7 @@ impl Holdings {
     pub fn presence(&self, blob: BlobId) -> Presence {
         match self.0.get(&blob) {
             Some(Holding::Kept) => Presence::Durable,
-            Some(Holding::Mirrored) => Presence::Mirrored,
+            Some(Holding::Replicated) => Presence::Replicated,
             Some(Holding::Fetching { .. }) | None => Presence::Absent,
         }
     }
@@ -68,9 +68,9 @@ impl Holdings {
         }
     }
 
-    pub fn handle_mirrored(&mut self, blob: BlobId) {
+    pub fn handle_replicated(&mut self, blob: BlobId) {
         if let Some(holding @ Holding::Fetching { .. }) = self.0.get_mut(&blob) {
-            *holding = Holding::Mirrored;
+            *holding = Holding::Replicated;
         }
     }
 

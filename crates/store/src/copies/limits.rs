@@ -6,16 +6,16 @@ use upwell_protocol::{Duration, Timeouts};
 pub const FIRST_RETRY: Duration = Duration::from_millis(50);
 pub const LONGEST_RETRY: Duration = Duration::from_millis(200);
 /// A copy that saves do not wait for may make no progress for this many times as long as one that they do.
-pub const LEARNER_PATIENCE_RATIO: u32 = 5;
+pub const LEARNER_TIMEOUT_RATIO: u32 = 5;
 /// So may any, while none of the shard's others is making progress either. The fault is then probably not theirs.
 pub const COMMON_STALL_RATIO: u32 = 5;
 /// How long a follower that answers may go without receiving any of the blob that it is fetching.
-pub const FETCH_PATIENCE: Duration = Duration::from_secs(60);
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a primary looks for a blob that it lacks at one copy, before it tries the next.
 pub const SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a lone primary that lacks a blob waits for its last backups to return, and so saves nothing. It is enough
 /// for a machine to boot.
-pub const RETURN_PATIENCE: Duration = Duration::from_secs(300);
+pub const RETURN_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// With `memory` durability, how long a sync is put off while nobody is waiting for it.
 pub const BACKGROUND_SYNC_DELAY: Duration = Duration::from_millis(5);
@@ -30,8 +30,8 @@ pub const ORDERS_IN_FLIGHT: usize = 256;
 /// The most of those that may be about older blobs, so that there is always room for new ones.
 pub const OLD_ORDERS_IN_FLIGHT: usize = 32;
 
-/// Attestations that a follower may owe. Any more are not given, and their readers hear from the primary instead.
-pub const ATTESTATIONS_OWED: usize = 64;
+/// Follower acks that a follower may owe. Any more are not given, and their readers hear from the primary instead.
+pub const FOLLOWER_ACKS_OWED: usize = 64;
 
 /// How many nodes are asked at a time for pieces of a damaged copy, beside those that are known to have had one.
 pub const STRANGERS_ASKED: usize = 8;
@@ -40,16 +40,16 @@ pub const STRANGERS_ASKED: usize = 8;
 /// segments.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// An entry, a chunk, a message and a part of a letter each end at about this size, so that none holds up other
-    /// shards' saves. It decides how letters are numbered, so all nodes must agree on it.
+    /// An entry, a chunk, a message and a part of a shard message each end at about this size, so that none holds up
+    /// other shards' saves. It decides how shard messages are numbered, so all nodes must agree on it.
     pub message_bytes: usize,
     /// Entries sent to a follower and not known to have arrived.
     pub window_bytes: usize,
     /// A shorter log is not worth a snapshot. More than this is never encoded or replayed on the node's loop.
     pub snapshot_after_bytes: usize,
     pub segment_bytes: usize,
-    /// A shard keeps this many jobs ready for use, and places this many in one turn.
-    pub open_jobs: usize,
+    /// A shard keeps this many work items ready for use, and places this many in one turn.
+    pub open_work_items: usize,
     /// A node lets this many blocked tasks keep their processes, beside those that must.
     pub blocked_tasks: usize,
     /// A shard takes this many unfinished submissions even while the node's memory is short.
@@ -78,7 +78,7 @@ impl Default for Limits {
             window_bytes: 2 << 20,
             snapshot_after_bytes: 4 << 20,
             segment_bytes: 8 << 20,
-            open_jobs: 16 << 10,
+            open_work_items: 16 << 10,
             blocked_tasks: 256,
             backlog: u64::MAX,
             name_fan_out: 4,

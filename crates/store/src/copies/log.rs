@@ -18,19 +18,19 @@ pub fn weight(entry: &Entry) -> usize {
 /// How far one copy, or every copy, would outlast its process, and how far a power cut.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Progress {
-    pub mirrored: Position,
+    pub replicated: Position,
     pub durable: Position,
 }
 
 impl Progress {
-    pub const NONE: Self = Self { mirrored: Position::ORIGIN, durable: Position::ORIGIN };
+    pub const NONE: Self = Self { replicated: Position::ORIGIN, durable: Position::ORIGIN };
 
     pub fn least(self, other: Self) -> Self {
-        Self { mirrored: self.mirrored.min(other.mirrored), durable: self.durable.min(other.durable) }
+        Self { replicated: self.replicated.min(other.replicated), durable: self.durable.min(other.durable) }
     }
 
     pub fn most(self, other: Self) -> Self {
-        Self { mirrored: self.mirrored.max(other.mirrored), durable: self.durable.max(other.durable) }
+        Self { replicated: self.replicated.max(other.replicated), durable: self.durable.max(other.durable) }
     }
 }
 
@@ -193,7 +193,7 @@ impl Log {
 
     /// Gives up the rest, which this copy has never said that it has.
     pub fn keep_only_whole(&mut self) {
-        self.truncate(self.whole_tip(Presence::Mirrored).index);
+        self.truncate(self.whole_tip(Presence::Replicated).index);
     }
 
     /// Makes the snapshot the base. Later entries stay if they follow from it.

@@ -9,16 +9,16 @@
 //! 3. A follower gives up an entry only for another that its primary has in the same place.
 //! 4. A snapshot is used only once all that it covers is saved, so it never has to be taken back.
 //!
-//! A third node may apply the first rule for itself, to the word of *witnesses*. So a learner is proven only once it has
-//! all that they have been called for, even if the primary has yet to count that as saved.
+//! A third node may apply the first rule for itself, to the word of *witnesses*. So a learner is in sync only once it
+//! has all that they have been called for, even if the primary has yet to count that as saved.
 //!
 //! A blob is on every copy before a record that names it is saved. It may get there first, or travel with the record as
 //! an *attachment* of its entry: see `primary/attachments.rs`.
 //!
 //! A copy that is found damaged is left to the primary to replace. If there is none, it is mended: see `remains.rs`.
 //!
-//! With `memory` durability there is an earlier mark too. A record is *mirrored* once the same copies have handed it to
-//! their kernels. It is then lost only if all of them lose power before they sync, and even so what is saved stays.
+//! With `memory` durability there is an earlier mark too. A record is *replicated* once the same copies have handed it
+//! to their kernels. It is then lost only if all of them lose power before they sync, and even so what is saved stays.
 
 mod copy;
 mod disk;
@@ -55,8 +55,8 @@ const NEVER_SAVED: Lsn = Lsn(u64::MAX);
 /// The calls that only a primary can make do nothing on a shard that this node no longer leads.
 pub struct Copies {
     me: Peer,
-    /// The lives that had nothing which this one lacks.
-    lives: Vec<Incarnation>,
+    /// The incarnations that had nothing which this one lacks.
+    incarnations: Vec<Incarnation>,
     limits: Limits,
     view: Option<Arc<View>>,
     copies: BTreeMap<ShardId, ShardCopy>,
@@ -66,8 +66,8 @@ pub struct Copies {
     /// Kept while any copy is damaged.
     damaged_pieces: Vec<DamagedPiece>,
     /// One for each shard that has no primary and is waiting to hear what this node has.
-    offers: Vec<ShardChange>,
-    offer_timer: Timer,
+    replica_reports: Vec<ShardChange>,
+    replica_report_timer: Timer,
     askings: usize,
     outbox: Vec<Event>,
     due: Option<Time>,
@@ -89,15 +89,15 @@ impl Copies {
         }
         Self {
             me,
-            lives: vec![me.incarnation],
+            incarnations: vec![me.incarnation],
             limits,
             view: None,
             copies,
             wal,
             is_unreadable,
             damaged_pieces,
-            offers: Vec::new(),
-            offer_timer: Timer::default(),
+            replica_reports: Vec::new(),
+            replica_report_timer: Timer::default(),
             askings: 0,
             outbox: Vec::new(),
             due: Some(now),
@@ -110,30 +110,35 @@ impl Copies {
         reaches.filter(|(_, reach)| *reach != Position::ORIGIN).collect()
     }
 
-    /// For a node that knows its disk to have all that these lives had.
-    pub fn heir_of(mut self, lives: &[Incarnation]) -> Self {
-        self.lives.extend(lives);
+    /// For a node that knows its disk to have all that these incarnations had.
+    pub fn successor_of(mut self, incarnations: &[Incarnation]) -> Self {
+        self.incarnations.extend(incarnations);
         self
     }
 
     /// First called once this incarnation has joined. Views may skip versions.
     pub fn handle_view(&mut self, now: Time, view: &Arc<View>) {
-        let (me, charter) = (self.me, view.charter);
+        let (me, cluster_config) = (self.me, view.cluster_config);
         let full_strength = full_strength(view);
-        let mut offers = Vec::new();
+        let mut replica_reports = Vec::new();
         let mut concerned = BTreeSet::from_iter(view.shards_changed_since(self.view.replace(view.clone()).as_deref()));
-        concerned.extend(self.copies.keys().copied().chain(self.offers.iter().map(|offer| offer.subject().0)));
+        concerned.extend(
+            self.copies
+                .keys()
+                .copied()
+                .chain(self.replica_reports.iter().map(|replica_report| replica_report.subject().0)),
+        );
         for (shard, config) in concerned.into_iter().filter_map(|shard| Some((shard, view.shards.get(&shard)?))) {
-            // A view that lists an earlier life of this node has yet to learn that it needs this disk.
+            // A view that lists an earlier incarnation of this node has yet to learn that it needs this disk.
             let listed = config.holders().any(|peer| peer.node == me.node);
             if listed {
                 self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
             }
-            if config.primary.is_none() && config.last_proven.contains_key(&me.node) {
-                offers.push(self.offer(shard, config));
+            if config.primary.is_none() && config.last_in_sync.contains_key(&me.node) {
+                replica_reports.push(self.replica_report(shard, config));
             }
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
-            copy.configure(me, charter, config, &mut self.outbox);
+            copy.configure(me, cluster_config, config, &mut self.outbox);
             copy.note_slow_nodes(config, view);
             let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= full_strength;
             if !listed && (at_full_strength || config.lost) {
@@ -143,24 +148,25 @@ impl Copies {
                 self.wal.forget(shard);
             }
         }
-        self.set_offers(now, offers);
+        self.set_replica_reports(now, replica_reports);
     }
 
-    fn offer(&self, shard: ShardId, config: &ShardConfig) -> ShardChange {
+    fn replica_report(&self, shard: ShardId, config: &ShardConfig) -> ShardChange {
         let copy = self.copies.get(&shard);
         let reach = copy.and_then(ShardCopy::reach);
         let saved = copy.and_then(ShardCopy::remains).map(|remains| remains.saved());
         let saved = saved.or((self.is_unreadable && reach.is_none()).then_some(Position::ORIGIN));
-        let is_sure = config.last_proven.get(&self.me.node).is_some_and(|life| self.lives.contains(life));
+        let is_sure =
+            config.last_in_sync.get(&self.me.node).is_some_and(|incarnation| self.incarnations.contains(incarnation));
         let (version, damaged) = (config.version, saved.map(|at| (at.epoch, at.lsn)));
-        ShardChange::Offer { shard, version, from: self.me, reach, damaged, is_sure }
+        ShardChange::ReplicaReport { shard, version, from: self.me, reach, damaged, is_sure }
     }
 
-    fn set_offers(&mut self, now: Time, offers: Vec<ShardChange>) {
-        if offers != self.offers {
-            self.outbox.extend(offers.iter().cloned().map(Event::Propose));
-            self.offers = offers;
-            self.offer_timer.reset();
+    fn set_replica_reports(&mut self, now: Time, replica_reports: Vec<ShardChange>) {
+        if replica_reports != self.replica_reports {
+            self.outbox.extend(replica_reports.iter().cloned().map(Event::Propose));
+            self.replica_reports = replica_reports;
+            self.replica_report_timer.reset();
         }
         self.due = Some(now);
     }
@@ -199,8 +205,12 @@ impl Copies {
             self.outbox.extend(answer.map(|answer| send_mending(from, shard, answer)));
         }
         let Some(view) = &self.view else { return };
-        let offers = self.offers.iter().map(|offer| offer.subject().0).map(|it| self.offer(it, &view.shards[&it]));
-        self.set_offers(now, offers.collect());
+        let replica_reports = self
+            .replica_reports
+            .iter()
+            .map(|replica_report| replica_report.subject().0)
+            .map(|it| self.replica_report(it, &view.shards[&it]));
+        self.set_replica_reports(now, replica_reports.collect());
     }
 
     /// Some file of the log is damaged. The copies are whole in memory, so they are written again.
@@ -216,7 +226,7 @@ impl Copies {
 
     /// The room that it would take to rewrite every copy, or to finish doing so.
     pub fn rewrite_bytes(&self) -> u64 {
-        self.copies.values().map(|copy| copy.bytes().saturating_sub(copy.scribe.rewritten_bytes()) as u64).sum()
+        self.copies.values().map(|copy| copy.bytes().saturating_sub(copy.segment_writer.rewritten_bytes()) as u64).sum()
     }
 
     /// A hint that recent messages to `address` may be lost.
@@ -227,7 +237,7 @@ impl Copies {
 
     pub fn handle_synced(&mut self, now: Time, ticket: u64) {
         let synced = self.wal.handle_synced(now, ticket);
-        self.copies.values_mut().for_each(|copy| copy.scribe.handle_synced(synced));
+        self.copies.values_mut().for_each(|copy| copy.segment_writer.handle_synced(synced));
         self.due = Some(now);
     }
 
@@ -244,10 +254,10 @@ impl Copies {
         }
     }
 
-    /// A blob that is being kept would now outlast this process. That is enough to mirror an entry that carries it.
-    pub fn handle_blob_mirrored(&mut self, now: Time, blob: BlobId) {
+    /// A blob that is being kept would now outlast this process. That is enough to replicate an entry that carries it.
+    pub fn handle_blob_replicated(&mut self, now: Time, blob: BlobId) {
         if let Some(copy) = self.copies.get_mut(&blob.owner()) {
-            copy.handle_blob_mirrored(blob);
+            copy.handle_blob_replicated(blob);
             self.due = Some(now);
         }
     }
@@ -304,12 +314,15 @@ impl Copies {
     }
 
     pub fn is_durable_here(&self, shard: ShardId, at: Position) -> bool {
-        let durable =
-            self.copies.get(&shard).zip(self.view.as_ref()).map(|(copy, it)| copy.durable(it.charter.durability));
+        let durable = self
+            .copies
+            .get(&shard)
+            .zip(self.view.as_ref())
+            .map(|(copy, it)| copy.durable(it.cluster_config.durability));
         durable.is_some_and(|durable| durable.epoch == at.epoch && durable >= at)
     }
 
-    /// Somebody is waiting for all that is flushed to be saved, and not only mirrored.
+    /// Somebody is waiting for all that is flushed to be saved, and not only replicated.
     pub fn hasten_sync(&mut self, now: Time, shard: ShardId) {
         if let Some((primary, log, _)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading)
             && primary.hasten_sync(log)
@@ -360,7 +373,7 @@ impl Copies {
     }
 
     /// Lets records name a blob that is being kept, without waiting for [`Event::BlobCopied`]. No later record is then
-    /// saved or mirrored until every copy has the blob. Returns whether the shard is in a state to do so.
+    /// saved or replicated until every copy has the blob. Returns whether the shard is in a state to do so.
     pub fn attach_blob(&mut self, now: Time, blob: BlobId) -> bool {
         self.due = Some(now);
         let leading = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading);
@@ -394,7 +407,7 @@ impl Copies {
         }
     }
 
-    /// Must follow each [`Event::Promoted`], with the blobs that the tables need. No learner is proven until it has.
+    /// Must follow each [`Event::Promoted`], with the blobs that the tables need. No learner is in sync until it has.
     pub fn adopt_blobs(&mut self, now: Time, shard: ShardId, blobs: Vec<BlobId>) {
         if let Some((primary, _, holdings)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
             primary.adopt_blobs(blobs, holdings);
@@ -402,7 +415,8 @@ impl Copies {
         }
     }
 
-    /// In place of [`Self::adopt_blobs`], for a shard whose tables cannot be read. A proven copy has all that they need.
+    /// In place of [`Self::adopt_blobs`], for a shard whose tables cannot be read. An in-sync copy has all that they
+    /// need.
     pub fn adopt_all_blobs(&mut self, now: Time, shard: ShardId) {
         if let Some((_, _, holdings)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
             let held = holdings.all().collect();
@@ -415,7 +429,7 @@ impl Copies {
         if self.due.take_if(|due| *due <= now).is_none() {
             return;
         }
-        let Some(durability) = self.view.as_ref().map(|view| view.charter.durability) else { return };
+        let Some(durability) = self.view.as_ref().map(|view| view.cluster_config.durability) else { return };
         events.append(&mut self.outbox);
         if durability == Durability::Memory {
             // First, so that the writes come before the receipts that speak of them.
@@ -425,18 +439,18 @@ impl Copies {
         let horizon = self.wal.horizon(self.copies.values().map(ShardCopy::bytes).sum());
         for copy in self.copies.values_mut() {
             // Before the copy writes, since an idle node may not be polled again.
-            copy.scribe.move_past(horizon);
+            copy.segment_writer.move_past(horizon);
             copy.poll(now, durability, &mut self.wal, events);
         }
-        if self.offer_timer.fires(now, !self.offers.is_empty()) {
-            events.extend(self.offers.iter().cloned().map(Event::Propose));
+        if self.replica_report_timer.fires(now, !self.replica_reports.is_empty()) {
+            events.extend(self.replica_reports.iter().cloned().map(Event::Propose));
             self.ask_for_pieces(events);
         }
         if durability != Durability::None {
             self.poll_disk(now, durability, events);
         }
         let copies = earliest(self.copies.values().map(ShardCopy::deadline));
-        self.due = earliest([copies, self.offer_timer.deadline(), self.wal.deadline()]);
+        self.due = earliest([copies, self.replica_report_timer.deadline(), self.wal.deadline()]);
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -447,11 +461,11 @@ impl Copies {
     fn ask_for_pieces(&mut self, events: &mut Vec<Event>) {
         let Some(view) = &self.view else { return };
         self.askings += 1;
-        for (shard, _) in self.offers.iter().map(ShardChange::subject) {
+        for (shard, _) in self.replica_reports.iter().map(ShardChange::subject) {
             let Some(remains) = self.copies.get(&shard).and_then(ShardCopy::remains) else { continue };
             let first = self.askings * STRANGERS_ASKED % view.members.len().max(1);
             let strangers = view.members.keys().skip(first).chain(view.members.keys()).take(STRANGERS_ASKED);
-            let nodes = BTreeSet::from_iter(view.shards[&shard].last_proven.keys().chain(strangers));
+            let nodes = BTreeSet::from_iter(view.shards[&shard].last_in_sync.keys().chain(strangers));
             let others = nodes.into_iter().filter(|node| **node != self.me.node).filter_map(|node| view.living(*node));
             events.extend(others.map(|other| send_mending(other.peer, shard, remains.request())));
         }
@@ -460,11 +474,14 @@ impl Copies {
     fn poll_disk(&mut self, now: Time, durability: Durability, events: &mut Vec<Event>) {
         self.wal.write(now, durability, events);
         // A damaged log may be all that is left of a shard.
-        let is_awaited = self.offers.iter().any(|offer| matches!(offer, ShardChange::Offer { reach: None, .. }));
+        let is_awaited = self
+            .replica_reports
+            .iter()
+            .any(|replica_report| matches!(replica_report, ShardChange::ReplicaReport { reach: None, .. }));
         let is_damaged = self.copies.values().any(|copy| copy.remains().is_some());
         self.wal.spare_found_files(is_awaited || is_damaged);
         self.damaged_pieces.retain(|_| is_damaged);
-        self.wal.remove_before(self.copies.values().filter_map(|copy| copy.scribe.needs_from()).min(), events);
+        self.wal.remove_before(self.copies.values().filter_map(|copy| copy.segment_writer.needs_from()).min(), events);
     }
 }
 
@@ -485,7 +502,7 @@ fn send_mending(to: Peer, shard: ShardId, mending: Mending) -> Event {
 
 /// How many copies a shard has when it can gain no more. Until then, one that it has dropped may be wanted back.
 fn full_strength(view: &View) -> usize {
-    let (copies, mut machines) = (usize::from(view.charter.copies), Set::default());
+    let (copies, mut machines) = (usize::from(view.cluster_config.copies), Set::default());
     let mut living = view.members.values().filter(|member| member.alive);
     let has_enough = living.any(|member| machines.insert(&member.info.machine) && machines.len() >= copies);
     if has_enough { copies } else { copies.min(machines.len().max(2)) }

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{CallerId, GroupId, ShardId};
 
 use super::delivery::Delivery;
-use super::job::Job;
-use super::record::Letter;
-use super::{Effect, estates};
+use super::record::ShardMessage;
+use super::work_item::WorkItem;
+use super::{Effect, orphan_sets};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Absences(BTreeMap<CallerId, Absence>);
@@ -41,21 +41,21 @@ impl Absences {
         self.0.iter().find(|(_, absence)| absence.groups.contains(&group)).map(|(driver, _)| *driver)
     }
 
-    /// Whether the job is an idle actor of an absent driver's program, which could be brought back as it is.
-    pub fn may_suspend(&self, job: &Job) -> bool {
-        let is_restorable = || job.group().is_none() && !job.spec().keeps_no_history();
-        self.0.contains_key(&job.spec().driver)
-            && job.actor.as_ref().is_some_and(|actor| !actor.options().detached && is_restorable())
-            && !job.is_detached
-            && !job.indices().rev().any(|index| job.is_open(index))
+    /// Whether the work item is an idle actor of an absent driver's program, which could be brought back as it is.
+    pub fn may_suspend(&self, work_item: &WorkItem) -> bool {
+        let is_restorable = || work_item.group().is_none() && !work_item.spec().keeps_no_history();
+        self.0.contains_key(&work_item.spec().driver)
+            && work_item.actor.as_ref().is_some_and(|actor| !actor.options().detached && is_restorable())
+            && !work_item.is_detached
+            && !work_item.indices().rev().any(|index| work_item.is_open(index))
     }
 }
 
 /// At the driver's shard.
 pub(super) fn announce(d: &mut Delivery, driver: CallerId, is_absent: bool, shards: Vec<ShardId>) {
     let tables = &*d.tables;
-    let absence = is_absent.then(|| Absence { groups: estates::groups(tables, driver).collect() });
-    shards.into_iter().for_each(|shard| d.send(shard, Letter::Absence(driver, absence.clone())));
+    let absence = is_absent.then(|| Absence { groups: orphan_sets::groups(tables, driver).collect() });
+    shards.into_iter().for_each(|shard| d.send(shard, ShardMessage::Absence(driver, absence.clone())));
 }
 
 pub(super) fn hear(d: &mut Delivery, driver: CallerId, absence: Option<Absence>) {

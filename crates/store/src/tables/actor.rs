@@ -1,4 +1,4 @@
-//! What an actor's job has beyond its steps: its checkpoint, and the calls that are yet to enter its log.
+//! What an actor's work item has beyond its steps: its checkpoint, and the calls that are yet to enter its log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub struct Actor {
     /// Its state rests on this record, besides those that order its calls.
     #[serde(skip)]
     pub(super) upset_at: Lsn,
-    /// The shards that forward letters to this actor.
+    /// The shards that forward shard messages to this actor.
     pub(super) trail: Vec<ShardId>,
 }
 
@@ -82,7 +82,7 @@ impl Actor {
         Failure::ActorDied { class: self.spec.label.clone(), reason: reason.into() }
     }
 
-    /// The shards that letters to this actor may pass through.
+    /// The shards that shard messages to this actor may pass through.
     pub(super) fn route(&self) -> impl Iterator<Item = ShardId> {
         self.trail.iter().copied().chain([self.spec.id.owner()])
     }

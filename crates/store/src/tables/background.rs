@@ -1,13 +1,14 @@
 //! What an actor has done beside its steps: the turns that its threads and coroutines took, and what they made.
 //!
-//! That goes on while a checkpoint is being copied, and with no new step. So a checkpoint says how much of it it covers.
+//! That goes on while a checkpoint is being copied, and with no new step. So a checkpoint says how much of it it
+//! covers.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Spec, TaskId};
 
-use super::fallback::Cut;
-use super::job::{Front, Step, StepId};
+use super::retained_log::Cut;
+use super::work_item::{Front, Step, StepId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Background {
@@ -29,8 +30,8 @@ impl StepId {
     pub(super) const BACKGROUND: u64 = u64::MAX;
 
     /// Stands for the [`Background`] of an actor.
-    pub fn background(job: TaskId) -> Self {
-        StepId { job, index: Self::BACKGROUND }
+    pub fn background(work_item: TaskId) -> Self {
+        StepId { work_item, index: Self::BACKGROUND }
     }
 }
 

@@ -1,15 +1,15 @@
-//! What the end of its worker costs a job.
+//! What the end of its worker costs a work item.
 //!
-//! A death counts only against code that was running, and only until that code gets further than it ever has. A call that
-//! kills its worker fails alone, and its actor carries on without it. So when the engine tries such a call again without
-//! having been asked to, the restarts that this takes are not counted.
+//! A death counts only against code that was running, and only until that code gets further than it ever has. A call
+//! that kills its worker fails alone, and its actor carries on without it. So when the engine tries such a call again
+//! without having been asked to, the restarts that this takes are not counted.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Extras, Failure, TaskId};
+use upwell_protocol::{ExtraOptions, Failure, TaskId};
 
 use super::delivery::Delivery;
-use super::job::{Job, StepId};
-use super::{cancel, cuts, errands, fallback, progress, restarts, unwinding};
+use super::work_item::{StepId, WorkItem};
+use super::{actor_messages, cancel, cuts, progress, restarts, retained_log, unwinding};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
@@ -18,7 +18,8 @@ const SEES_MARKER: u8 = EXACT_RERUNS + 1;
 /// A step that has very many retries does not wait for the last before it forgets more than its tail.
 const MAX_RETRIES_ON_TAIL: u32 = 10;
 
-/// A job whose workers are killed so often before any step finishes may be the cause, as by the memory that it takes.
+/// A work item whose workers are killed so often before any step finishes may be the cause, as by the memory that it
+/// takes.
 const MAX_DEATHS_ON_CHAIN: u32 = 64;
 
 /// How a worker died.
@@ -60,77 +61,81 @@ impl Deaths {
 }
 
 pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }: Crash) {
-    let job = d.tables.jobs.named(id);
-    job.count_restart();
-    if job.has_state_to_lose() {
+    let work_item = d.tables.work_items.named(id);
+    work_item.count_restart();
+    if work_item.has_state_to_lose() {
         return restarts::lose(d, id, "its worker ended");
     }
-    if is_own_doing && job.has_call_on_trial() && matches!(during, During::Recovery) {
+    if is_own_doing && work_item.has_call_on_trial() && matches!(during, During::Recovery) {
         return unwinding::readmit(d, id);
     }
-    if job.crashes >= MAX_DEATHS_ON_CHAIN || (is_own_doing && is_chain_doomed(job, &during)) {
+    if work_item.crashes >= MAX_DEATHS_ON_CHAIN || (is_own_doing && is_chain_doomed(work_item, &during)) {
         cuts::discard(d.tables, id);
     }
-    let job = d.tables.jobs.named(id);
-    let annex = job.annex.get_or_insert_default();
-    let is_in_a_row = job.crashes > 0 && matches!(during, During::Recovery);
-    annex.failed_recoveries *= u32::from(is_in_a_row);
-    annex.failed_recoveries += u32::from(is_own_doing && matches!(during, During::Recovery));
-    let failed_recoveries = annex.failed_recoveries;
-    job.crashes = job.crashes.saturating_add(1);
+    let work_item = d.tables.work_items.named(id);
+    let extension = work_item.extension.get_or_insert_default();
+    let is_in_a_row = work_item.crashes > 0 && matches!(during, During::Recovery);
+    extension.failed_recoveries *= u32::from(is_in_a_row);
+    extension.failed_recoveries += u32::from(is_own_doing && matches!(during, During::Recovery));
+    let failed_recoveries = extension.failed_recoveries;
+    work_item.crashes = work_item.crashes.saturating_add(1);
 
     let mut steps = if let During::Steps(steps) = during { steps } else { Vec::new() };
-    steps.retain(|(index, _)| job.is_open(*index));
-    if job.actor.is_some() {
-        let max_restarts = limit(job, |extras| extras.max_restarts);
-        let is_hopeless = max_restarts.is_none() && failed_recoveries > job.demand().max_retries;
-        let is_own_retry = steps.iter().any(|(index, _)| is_retried_unasked(job, *index));
-        if is_hopeless || (!is_own_retry && !may_restart(job)) {
-            let culprit = steps.first().and_then(|(index, _)| job.step(*index));
-            let function = culprit.map_or(job.spec(), |step| &step.spec).label.clone();
-            let crashes = job.annex.as_ref().map_or(0, |annex| annex.restarts).max(failed_recoveries);
+    steps.retain(|(index, _)| work_item.is_open(*index));
+    if work_item.actor.is_some() {
+        let max_restarts = limit(work_item, |extra_options| extra_options.max_restarts);
+        let is_hopeless = max_restarts.is_none() && failed_recoveries > work_item.demand().max_retries;
+        let is_own_retry = steps.iter().any(|(index, _)| is_retried_unasked(work_item, *index));
+        if is_hopeless || (!is_own_retry && !may_restart(work_item)) {
+            let culprit = steps.first().and_then(|(index, _)| work_item.step(*index));
+            let function = culprit.map_or(work_item.spec(), |step| &step.spec).label.clone();
+            let crashes = work_item.extension.as_ref().map_or(0, |extension| extension.restarts).max(failed_recoveries);
             return bury(d, id, Failure::WorkerCrashed { function, crashes }.to_string());
         }
     }
     // Of several that were running, none is known to have died of its inputs.
     let may_blame_inputs = is_own_doing && steps.len() == 1;
-    steps.retain(|(index, _)| job.unwinding(*index).is_none());
+    steps.retain(|(index, _)| work_item.unwinding(*index).is_none());
     for (index, outputs) in steps {
-        strike(d, StepId { job: id, index }, outputs, may_blame_inputs);
+        strike(d, StepId { work_item: id, index }, outputs, may_blame_inputs);
     }
 }
 
-/// A process that has ended itself once may have had bad luck. If it does so again and has got no further, the cause may
-/// lie in its state, and only a replay can be made to forget anything.
-fn is_chain_doomed(job: &Job, during: &During) -> bool {
-    let (Some(chain), Some(annex)) = (job.current_chain(), &job.annex) else { return false };
+/// A process that has ended itself once may have had bad luck. If it does so again and has got no further, the cause
+/// may lie in its state, and only a replay can be made to forget anything.
+fn is_chain_doomed(work_item: &WorkItem, during: &During) -> bool {
+    let (Some(chain), Some(extension)) = (work_item.current_chain(), &work_item.extension) else { return false };
     // Unwinding counts its own workers.
-    if job.calls_to_unwind().next().is_some() {
+    if work_item.calls_to_unwind().next().is_some() {
         return false;
     }
     let is_stuck = |&(index, outputs): &(u64, u64)| {
-        chain.has_begun(index) && annex.deaths.get(&index).is_some_and(|deaths| outputs <= deaths.furthest)
+        chain.has_begun(index) && extension.deaths.get(&index).is_some_and(|deaths| outputs <= deaths.furthest)
     };
     match during {
         During::Steps(steps) => steps.iter().any(is_stuck),
-        During::Rest | During::Recovery => job.crashes > 0,
+        During::Rest | During::Recovery => work_item.crashes > 0,
     }
 }
 
 /// Whether the attempt that has died was the engine's own idea, so that its restart has been paid for.
-fn is_retried_unasked(job: &Job, index: u64) -> bool {
-    let deaths = job.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
-    job.unwinding(index).is_some()
-        || deaths.is_some_and(|deaths| deaths.exact_reruns > 0 || (index > 0 && retry_limit(job, index).is_none()))
+fn is_retried_unasked(work_item: &WorkItem, index: u64) -> bool {
+    let deaths = work_item.extension.as_ref().and_then(|extension| extension.deaths.get(&index));
+    work_item.unwinding(index).is_some()
+        || deaths
+            .is_some_and(|deaths| deaths.exact_reruns > 0 || (index > 0 && retry_limit(work_item, index).is_none()))
 }
 
-fn deaths_of(job: &mut Job, index: u64) -> &mut Deaths {
-    job.annex.get_or_insert_default().deaths.entry(index).or_default()
+fn deaths_of(work_item: &mut WorkItem, index: u64) -> &mut Deaths {
+    work_item.extension.get_or_insert_default().deaths.entry(index).or_default()
 }
 
 fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
-    let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
-    let deaths = deaths_of(job, id.index);
+    let Some(work_item) = d.tables.work_items.get_mut(&id.work_item).filter(|work_item| work_item.is_open(id.index))
+    else {
+        return;
+    };
+    let deaths = deaths_of(work_item, id.index);
     *deaths = deaths.after(outputs);
     if !(may_blame_inputs && is_spared_by_its_inputs(d, id, outputs)) {
         charge(d, id, |function, crashes| match id.index {
@@ -143,15 +148,16 @@ fn strike(d: &mut Delivery, id: StepId, outputs: u64, may_blame_inputs: bool) {
 /// For a step that has ended its own process. Returns true if it is to be run again just as it was, at no cost.
 ///
 /// Code often leaves a file to tell its next attempt that the last one crashed. So once that has failed often enough it
-/// is shown its marker, and then forgets what it read after its last output. If there is none, or that has not helped, it
-/// forgets the rest too, and the savepoints that hold it. A call that overlaps with others never does, since they have
-/// been shown what it read.
-fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, outputs: u64) -> bool {
-    let job = d.tables.jobs.named(id);
-    let (mut deaths, is_alone, has_fallback) = (*deaths_of(job, index), job.has_one_thread(), job.has_fallback());
-    let retries_left = max_retries(job, index).saturating_sub(deaths.charged);
-    let step = job.step_mut(index);
-    let can_go_back = step.is_cut && has_fallback;
+/// is shown its marker, and then forgets what it read after its last output. If there is none, or that has not helped,
+/// it forgets the rest too, and the savepoints that hold it. A call that overlaps with others never does, since they
+/// have been shown what it read.
+fn is_spared_by_its_inputs(d: &mut Delivery, StepId { work_item: id, index }: StepId, outputs: u64) -> bool {
+    let work_item = d.tables.work_items.named(id);
+    let (mut deaths, is_alone, has_retained_log) =
+        (*deaths_of(work_item, index), work_item.has_one_thread(), work_item.has_retained_log());
+    let retries_left = max_retries(work_item, index).saturating_sub(deaths.charged);
+    let step = work_item.step_mut(index);
+    let can_go_back = step.is_cut && has_retained_log;
     // A call that has a history draws from its actor's generators as it did before, with no input of its own.
     let has_old_seeds = index > 0 && !step.spec.deterministic && step.has_submitted() && !step.has_redrawn();
     let has_rest = is_alone && (can_go_back || has_old_seeds || !step.inputs.is_empty());
@@ -159,7 +165,7 @@ fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, 
     // One that died short of where it had been before was not following its inputs there, unless they were new.
     let is_astray = outputs < deaths.furthest && !step.has_redrawn() && !step.has_seen_marker;
     if retries_left == 0 || !(step.has_marker || has_tail || has_rest) || is_astray {
-        deaths_of(job, index).exact_reruns %= SEES_MARKER;
+        deaths_of(work_item, index).exact_reruns %= SEES_MARKER;
         return false;
     }
     let is_last_chance = retries_left == 1 || deaths.charged >= MAX_RETRIES_ON_TAIL;
@@ -171,43 +177,43 @@ fn is_spared_by_its_inputs(d: &mut Delivery, StepId { job: id, index }: StepId, 
     if !is_spared {
         if has_rest && (!has_tail || (deaths.has_forgotten_tail && is_last_chance)) {
             if can_go_back {
-                fallback::fall_back(d, id);
+                retained_log::fall_back(d, id);
                 deaths.has_gone_back = true;
             }
-            d.tables.jobs.named(id).step_mut(index).redraw();
+            d.tables.work_items.named(id).step_mut(index).redraw();
         } else {
             step.drop_provisional_inputs();
         }
         deaths.has_forgotten_tail |= has_tail;
     }
-    *deaths_of(d.tables.jobs.named(id), index) = deaths;
+    *deaths_of(d.tables.work_items.named(id), index) = deaths;
     is_spared
 }
 
-impl Job {
+impl WorkItem {
     /// Whether the step would fail if its worker died now, having made so many outputs.
     pub fn is_last_attempt(&self, index: u64, outputs: u64) -> bool {
-        let deaths = self.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
+        let deaths = self.extension.as_ref().and_then(|extension| extension.deaths.get(&index));
         deaths.map_or(0, |deaths| deaths.after(outputs).charged) >= max_retries(self, index)
     }
 
     /// Whether a replay must do without a call that had begun, and on which the actor's other threads may have built.
     pub fn lacks_a_call(&self) -> bool {
-        self.annex.as_ref().and_then(|annex| annex.left_out).is_some_and(|index| self.step(index).is_some())
+        self.extension.as_ref().and_then(|extension| extension.left_out).is_some_and(|index| self.step(index).is_some())
     }
 
     /// Whether the step's next attempt is to be shown its marker.
     pub fn sees_marker(&self, index: u64) -> bool {
-        let deaths = self.annex.as_ref().and_then(|annex| annex.deaths.get(&index));
+        let deaths = self.extension.as_ref().and_then(|extension| extension.deaths.get(&index));
         deaths.is_some_and(|deaths| deaths.exact_reruns == SEES_MARKER)
     }
 }
 
 /// The step is changing the outside world. If it has just been shown its marker, this attempt is a retry from now on.
-pub(super) fn note_change(job: &mut Job, index: u64, has_marker: bool) {
-    job.step_mut(index).has_marker = has_marker;
-    if job.sees_marker(index) {
-        let deaths = deaths_of(job, index);
+pub(super) fn note_change(work_item: &mut WorkItem, index: u64, has_marker: bool) {
+    work_item.step_mut(index).has_marker = has_marker;
+    if work_item.sees_marker(index) {
+        let deaths = deaths_of(work_item, index);
         (deaths.charged, deaths.exact_reruns) = (deaths.charged.saturating_add(1), 0);
         deaths.has_forgotten_tail = true;
     }
@@ -215,59 +221,64 @@ pub(super) fn note_change(job: &mut Job, index: u64, has_marker: bool) {
 
 /// The actor's worker is ended on purpose. That counts only against limits that were asked for.
 pub(super) fn kill(d: &mut Delivery, id: TaskId) {
-    let job = d.tables.jobs.get_mut(&id).expect("the actor was just found");
-    if job.has_state_to_lose() {
+    let work_item = d.tables.work_items.get_mut(&id).expect("the actor was just found");
+    if work_item.has_state_to_lose() {
         // It is charged when its worker has gone, as for any other loss.
         return;
     }
-    if !may_restart(job) {
+    if !may_restart(work_item) {
         return bury(d, id, "it was killed by kill(), and max_restarts allows no more restarts".into());
     }
     // That is how a stuck call is ended, so it is not run to its end even if others have seen it at work.
-    let first = job.indices().find(|index| job.is_open(*index)).map(|index| StepId { job: id, index });
-    if let Some(step) = first.filter(|_| job.has_one_thread()).filter(|step| d.tables.cancellation(*step).is_some()) {
+    let first =
+        work_item.indices().find(|index| work_item.is_open(*index)).map(|index| StepId { work_item: id, index });
+    if let Some(step) =
+        first.filter(|_| work_item.has_one_thread()).filter(|step| d.tables.cancellation(*step).is_some())
+    {
         let function = d.tables.step(step).expect("it is open").spec.label.clone();
         if d.tables.format >= unwinding::SINCE_FORMAT {
-            d.tables.jobs.named(id).crashes = 1;
+            d.tables.work_items.named(id).crashes = 1;
         }
         return cancel::skip(d, step, Failure::Cancelled { function });
     }
-    let job = d.tables.jobs.named(id);
-    let open = job.indices().filter(|index| job.is_open(*index));
-    let mut running: Vec<_> = open.take(if job.spec().is_concurrent() { usize::MAX } else { 1 }).collect();
-    running.retain(|index| job.has_state() && retry_limit(job, *index).is_some());
-    running.into_iter().for_each(|index| charge(d, StepId { job: id, index }, call_crashed));
+    let work_item = d.tables.work_items.named(id);
+    let open = work_item.indices().filter(|index| work_item.is_open(*index));
+    let mut running: Vec<_> = open.take(if work_item.spec().is_concurrent() { usize::MAX } else { 1 }).collect();
+    running.retain(|index| work_item.has_state() && retry_limit(work_item, *index).is_some());
+    running.into_iter().for_each(|index| charge(d, StepId { work_item: id, index }, call_crashed));
 }
 
 fn bury(d: &mut Delivery, id: TaskId, reason: String) {
-    let death = d.tables.jobs.actor(id.actor()).expect("only actors restart").died(reason);
-    errands::bury(d, id, death, None);
+    let death = d.tables.work_items.actor(id.actor()).expect("only actors restart").died(reason);
+    actor_messages::bury(d, id, death, None);
 }
 
-fn limit(job: &Job, of: impl FnOnce(&Extras) -> Option<u32>) -> Option<u32> {
-    job.spec().extras.as_deref().and_then(of)
+fn limit(work_item: &WorkItem, of: impl FnOnce(&ExtraOptions) -> Option<u32>) -> Option<u32> {
+    work_item.spec().extra_options.as_deref().and_then(of)
 }
 
-fn retry_limit(job: &Job, index: u64) -> Option<u32> {
-    let own = job.step(index).and_then(|step| step.spec.extras.as_ref()?.max_call_retries);
-    own.or(limit(job, |extras| extras.max_call_retries))
+fn retry_limit(work_item: &WorkItem, index: u64) -> Option<u32> {
+    let own = work_item.step(index).and_then(|step| step.spec.extra_options.as_ref()?.max_call_retries);
+    own.or(limit(work_item, |extra_options| extra_options.max_call_retries))
 }
 
 /// A constructor is retried for as long as its actor may be restarted, if that has a limit.
-fn max_retries(job: &Job, index: u64) -> u32 {
+fn max_retries(work_item: &WorkItem, index: u64) -> u32 {
     let own = match index {
-        0 => limit(job, |extras| extras.max_restarts).filter(|_| job.actor.is_some()).map(|_| u32::MAX),
-        _ => retry_limit(job, index),
+        0 => limit(work_item, |extra_options| extra_options.max_restarts)
+            .filter(|_| work_item.actor.is_some())
+            .map(|_| u32::MAX),
+        _ => retry_limit(work_item, index),
     };
-    own.unwrap_or(job.demand().max_retries)
+    own.unwrap_or(work_item.demand().max_retries)
 }
 
 /// Uses a restart up.
-pub(super) fn may_restart(job: &mut Job) -> bool {
-    let Some(max_restarts) = limit(job, |extras| extras.max_restarts) else { return true };
-    let annex = job.annex.get_or_insert_default();
-    annex.restarts += 1;
-    annex.restarts <= max_restarts
+pub(super) fn may_restart(work_item: &mut WorkItem) -> bool {
+    let Some(max_restarts) = limit(work_item, |extra_options| extra_options.max_restarts) else { return true };
+    let extension = work_item.extension.get_or_insert_default();
+    extension.restarts += 1;
+    extension.restarts <= max_restarts
 }
 
 fn call_crashed(function: String, crashes: u32) -> Failure {
@@ -276,22 +287,25 @@ fn call_crashed(function: String, crashes: u32) -> Failure {
 
 /// Uses up one of the step's retries, if it is open. `failure` is given its label and the number of its attempts.
 pub(super) fn charge(d: &mut Delivery, id: StepId, failure: impl FnOnce(String, u32) -> Failure) {
-    let Some(job) = d.tables.jobs.get_mut(&id.job).filter(|job| job.is_open(id.index)) else { return };
-    let deaths = deaths_of(job, id.index);
+    let Some(work_item) = d.tables.work_items.get_mut(&id.work_item).filter(|work_item| work_item.is_open(id.index))
+    else {
+        return;
+    };
+    let deaths = deaths_of(work_item, id.index);
     deaths.charged = deaths.charged.saturating_add(1);
     let attempts = deaths.charged;
-    if attempts <= max_retries(job, id.index) {
+    if attempts <= max_retries(work_item, id.index) {
         return;
     }
-    let failure = failure(job.step(id.index).expect("it is open").spec.label.clone(), attempts);
-    match (&job.actor, id.index) {
-        (None, _) => progress::fail_job(d, id.job, failure),
-        (Some(_), 0) => bury(d, id.job, failure.to_string()),
+    let failure = failure(work_item.step(id.index).expect("it is open").spec.label.clone(), attempts);
+    match (&work_item.actor, id.index) {
+        (None, _) => progress::fail_work_item(d, id.work_item, failure),
+        (Some(_), 0) => bury(d, id.work_item, failure.to_string()),
         (Some(_), _) => {
-            job.crashes = 0;
-            if !job.has_one_thread() && d.tables.format < unwinding::SINCE_FORMAT {
-                let annex = job.annex.get_or_insert_default();
-                annex.left_out = annex.left_out.max(Some(id.index));
+            work_item.crashes = 0;
+            if !work_item.has_one_thread() && d.tables.format < unwinding::SINCE_FORMAT {
+                let extension = work_item.extension.get_or_insert_default();
+                extension.left_out = extension.left_out.max(Some(id.index));
             }
             cancel::skip(d, id, failure)
         }

@@ -1,19 +1,19 @@
-//! A job's *chain*: an image of its process, and a delta of that with each batch of its outputs.
+//! A work item's *chain*: an image of its process, and a delta of that with each batch of its outputs.
 //!
-//! While every output has come with a cut, a new worker goes on from the last one, and nothing that was shown runs again.
-//! The job's history is kept beside the chain. It is replayed if an output has had to leave without a cut, if no machine
-//! can restore the chain, or if that holds a step which is bound to crash.
+//! While every output has come with a cut, a new worker goes on from the last one, and nothing that was shown runs
+//! again. The work item's history is kept beside the chain. It is replayed if an output has had to leave without a cut,
+//! if no machine can restore the chain, or if that holds a step which is bound to crash.
 //!
-//! A cut may hold less than a replay would bring back, such as a connection. The chain is then *in reserve*: the job is
-//! replayed, and goes on from the cut after all if that replay differs.
+//! A cut may hold less than a replay would bring back, such as a connection. The chain is then *in reserve*: the work
+//! item is replayed, and goes on from the cut after all if that replay differs.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Conditions, Kind, ObjectId, TaskId, Value};
 
 use super::delivery::Delivery;
-use super::job::Job;
 use super::record::{By, Record};
 use super::submissions::admit_copied;
+use super::work_item::WorkItem;
 use super::{Effect, Tables};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,9 +77,9 @@ impl Chain {
     }
 }
 
-impl Job {
+impl WorkItem {
     pub(super) fn any_chain(&self) -> Option<&Chain> {
-        self.annex.as_ref()?.chain.as_deref()
+        self.extension.as_ref()?.chain.as_deref()
     }
 
     /// Whether a delta could be added.
@@ -88,7 +88,7 @@ impl Job {
     }
 
     fn chain_mut(&mut self) -> Option<&mut Chain> {
-        self.annex.as_mut()?.chain.as_deref_mut()
+        self.extension.as_mut()?.chain.as_deref_mut()
     }
 
     /// The one that a new worker would go on from.
@@ -103,7 +103,8 @@ impl Job {
     /// A savepoint takes away its step's arguments and the front of its history. So a chain that has yet to begin that
     /// step never could, and the worker goes on from the savepoint.
     fn usable_chain(&self, standing: Standing) -> Option<&Chain> {
-        let mut saved = self.annex.iter().flat_map(|annex| annex.savepoints.keys()).filter(|it| self.is_open(**it));
+        let mut saved =
+            self.extension.iter().flat_map(|extension| extension.savepoints.keys()).filter(|it| self.is_open(**it));
         self.any_chain().filter(|chain| chain.standing == standing && saved.all(|index| chain.has_begun(*index)))
     }
 }
@@ -113,7 +114,7 @@ pub(super) fn extend(tables: &mut Tables, id: TaskId, link: Link) {
     let standing = if is_reserve { Standing::InReserve } else { Standing::Current };
     let mut freed = Vec::from_iter(admit_copied(tables, &state));
     tables.objects.hold_all(state.holds().chain(holds.iter().copied()));
-    let slot = &mut tables.jobs.named(id).annex.get_or_insert_default().chain;
+    let slot = &mut tables.work_items.named(id).extension.get_or_insert_default().chain;
     if is_base {
         let chain = Chain { base: state, deltas: Vec::new(), holds, begun, standing };
         freed.extend(slot.replace(chain.into()).iter().flat_map(|earlier| earlier.holds()));
@@ -131,18 +132,19 @@ pub(super) fn extend(tables: &mut Tables, id: TaskId, link: Link) {
 
 /// The chain stays for its worker to add to, but keeps nothing else alive meanwhile.
 pub(super) fn uncover(tables: &mut Tables, id: TaskId) {
-    if let Some(chain) = tables.jobs.named(id).chain_mut() {
+    if let Some(chain) = tables.work_items.named(id).chain_mut() {
         chain.standing = Standing::Behind;
         let freed = std::mem::take(&mut chain.holds);
         tables.objects.release_gradually(freed, tables.release_ration());
     }
 }
 
-/// A worker that replays a job knows nothing of its reserve, so it does not say when it has got further than that.
+/// A worker that replays a work item knows nothing of its reserve, so it does not say when it has got further than
+/// that.
 pub(super) fn outdate_reserve(tables: &mut Tables, record: &Record) {
     if let Record::Submit { by: By::Step { step, .. }, .. } | Record::Finish { step, .. } | Record::Yield { step, .. } =
         record
-        && let Some(chain) = tables.jobs.get_mut(&step.job).and_then(Job::chain_mut)
+        && let Some(chain) = tables.work_items.get_mut(&step.work_item).and_then(WorkItem::chain_mut)
         && chain.standing == Standing::InReserve
     {
         chain.standing = Standing::Behind;
@@ -150,22 +152,22 @@ pub(super) fn outdate_reserve(tables: &mut Tables, record: &Record) {
 }
 
 pub(super) fn turn_to_reserve(tables: &mut Tables, id: TaskId) {
-    tables.jobs.named(id).chain_mut().expect("it has one").standing = Standing::Current;
+    tables.work_items.named(id).chain_mut().expect("it has one").standing = Standing::Current;
 }
 
 pub(super) fn discard(tables: &mut Tables, id: TaskId) {
-    if let Some(chain) = tables.jobs.named(id).annex.as_mut().and_then(|annex| annex.chain.take()) {
+    if let Some(chain) = tables.work_items.named(id).extension.as_mut().and_then(|extension| extension.chain.take()) {
         tables.objects.release_gradually(chain.holds(), tables.release_ration());
     }
 }
 
-/// The chain cannot be restored. So the job is replayed, and any node may try it again.
+/// The chain cannot be restored. So the work item is replayed, and any node may try it again.
 pub(super) fn fall_back(d: &mut Delivery, id: TaskId) {
     discard(d.tables, id);
-    let job = d.tables.jobs.named(id);
-    if let Kind::Task(demand) | Kind::Actor(demand, _) = &mut job.spec_mut().kind {
-        demand.terms = Conditions { unfit: Vec::new(), ..Conditions::clone(&demand.terms) }.into();
+    let work_item = d.tables.work_items.named(id);
+    if let Kind::Task(demand) | Kind::Actor(demand, _) = &mut work_item.spec_mut().kind {
+        demand.constraints = Conditions { unfit: Vec::new(), ..Conditions::clone(&demand.constraints) }.into();
     }
-    job.crashes = 0;
+    work_item.crashes = 0;
     d.effects.push(Effect::Stopped(id));
 }

@@ -1,4 +1,4 @@
-//! Sending letters, and acting on them. A letter to this same shard is opened on the spot.
+//! Sending shard messages, and acting on them. A shard message to this same shard is opened on the spot.
 
 use bytes::Bytes;
 use upwell_protocol::{Body, Failure, Lsn, ObjectId, ShardId, Spec, TaskId, Value, codec};
@@ -7,13 +7,15 @@ use super::actor::Call;
 use super::loss::Leg;
 use super::names::Asker;
 use super::objects::{Chore, Marks, Objects, Waiter};
-use super::record::{Envelope, Errand, Letter};
+use super::record::{ActorMessage, Envelope, ShardMessage};
 use super::submissions::await_values;
 use super::{
-    Effect, Tables, absences, cancel, errands, estates, groups, loss, names, sources, streams, succession, warnings,
+    Effect, Tables, absences, actor_messages, cancel, groups, loss, names, orphan_sets, sources, streams, succession,
+    warnings,
 };
 
-/// A finished value travels with its ref if it costs little to send in vain. Asking for it would take two letters.
+/// A finished value travels with its ref if it costs little to send in vain. Asking for it would take two shard
+/// messages.
 const MAX_ENCLOSURE_BYTES: usize = 1 << 10;
 const ALL_ENCLOSURES_BYTES: usize = 16 << 10;
 
@@ -28,7 +30,7 @@ fn is_small(value: &Value) -> bool {
     (1..=MAX_ENCLOSURE_BYTES).contains(&value.inline_bytes()) && value.refs.is_empty()
 }
 
-/// The small values among these. They hold nothing, so they add no holds to their letter.
+/// The small values among these. They hold nothing, so they add no holds to their shard message.
 fn enclosures(objects: &Objects, ids: impl Iterator<Item = ObjectId>) -> impl Iterator<Item = (ObjectId, Value)> {
     let values = ids.filter_map(|id| Some((id, objects.value(id)?.0)));
     values.filter(|(_, value)| is_small(value)).scan(ALL_ENCLOSURES_BYTES, |room, (id, value)| {
@@ -38,44 +40,48 @@ fn enclosures(objects: &Objects, ids: impl Iterator<Item = ObjectId>) -> impl It
 }
 
 impl Delivery<'_> {
-    /// Whatever the letter mentions must be held for the length of this call.
-    pub fn send(&mut self, to: ShardId, letter: Letter) {
+    /// Whatever the shard message mentions must be held for the length of this call.
+    pub fn send(&mut self, to: ShardId, shard_message: ShardMessage) {
         if to == self.tables.shard {
-            return self.open(to, letter);
+            return self.open(to, shard_message);
         }
-        if self.tables.post.is_closed(to) {
-            return loss::bounce(self, letter);
+        if self.tables.shard_outbox.is_closed(to) {
+            return loss::bounce(self, shard_message);
         }
-        let holds = self.post(to, letter);
+        let holds = self.post(to, shard_message);
         self.tables.objects.hold_all(holds);
     }
 
     /// Writes to another shard, which is not lost. Returns the objects that this one must now hold for it.
-    pub fn post(&mut self, to: ShardId, letter: Letter) -> Vec<ObjectId> {
-        let mut needs = letter.needs();
+    pub fn post(&mut self, to: ShardId, shard_message: ShardMessage) -> Vec<ObjectId> {
+        let mut needs = shard_message.needs();
         needs.sort_unstable();
         needs.dedup();
         let objects = &self.tables.objects;
         let values = needs.iter().filter_map(|id| Some((*id, objects.value(*id)?.0.clone()))).collect();
-        let mut envelope = Envelope { letter, values, hosts: Vec::new(), unsure: Vec::new() };
+        let mut envelope = Envelope { shard_message, values, hosts: Vec::new(), unsure: Vec::new() };
         let holds = envelope.holds();
         let optional = holds.iter().copied().filter(|id| id.owner() != to && needs.binary_search(id).is_err());
         envelope.values.extend(enclosures(objects, optional));
         envelope.hosts = holds.iter().filter_map(|id| id.as_actor()).map(|id| (id, self.tables.host(id))).collect();
         envelope.unsure = holds.iter().copied().filter(|id| objects.debts.is_borrowing(*id)).collect();
-        let results = if let Letter::Results { values, .. } = &envelope.letter { &values[..] } else { &[] };
+        let results =
+            if let ShardMessage::Results { values, .. } = &envelope.shard_message { &values[..] } else { &[] };
         let blobs = results.iter().chain(envelope.values.iter().map(|(_, value)| value)).filter_map(Value::blob);
         let own = blobs.filter(|blob| blob.id.owner() == self.tables.shard);
         self.effects.extend(own.map(|blob| Effect::BlobMentioned(blob.id, to)));
-        let written = self.tables.post.write(to, codec::encode(&envelope));
-        let posted =
-            if matches!(envelope.letter, Letter::Release(_)) { Effect::PostedAtLeisure } else { Effect::Posted };
+        let written = self.tables.shard_outbox.write(to, codec::encode(&envelope));
+        let posted = if matches!(envelope.shard_message, ShardMessage::Release(_)) {
+            Effect::PostedAtLeisure
+        } else {
+            Effect::Posted
+        };
         self.effects.push(posted(to, written));
         holds
     }
 
     pub fn receive(&mut self, from: ShardId, part: &Bytes) {
-        let Some(envelope) = self.tables.post.receive(from, part) else { return };
+        let Some(envelope) = self.tables.shard_outbox.receive(from, part) else { return };
         let envelope: Envelope = codec::decode(&envelope).expect("a shard of this version wrote the letter");
         let (holds, objects) = (envelope.holds(), &mut self.tables.objects);
         let is_sure = |id: &ObjectId| envelope.unsure.binary_search(id).is_err();
@@ -88,8 +94,8 @@ impl Delivery<'_> {
             let marks = self.marks(from, &value);
             self.tables.objects.seal(id, value, marks);
         }
-        self.tables.estates.note_arrival(&envelope.letter);
-        self.open(from, envelope.letter);
+        self.tables.orphan_sets.note_arrival(&envelope.shard_message);
+        self.open(from, envelope.shard_message);
         self.tables.objects.release_all(holds);
     }
 
@@ -102,77 +108,80 @@ impl Delivery<'_> {
         }
     }
 
-    fn open(&mut self, from: ShardId, letter: Letter) {
+    fn open(&mut self, from: ShardId, shard_message: ShardMessage) {
         let tables = &mut *self.tables;
-        match letter {
-            Letter::Luggage(bag) => tables.luggage.store(from, bag, &mut tables.objects),
-            Letter::Job(mut job) => {
-                let (id, is_actor, hops) = (job.spec().id, job.actor.is_some(), job.hops);
-                tables.objects.hold_all(job.holds());
-                tables.luggage.claim(from, &mut job);
-                self.effects.extend(cancel::marked_steps(&job).map(Effect::Cancelled));
-                let is_ready = is_actor || await_values(tables, id, job.spec().needs.iter().copied());
-                tables.jobs.insert(id, *job);
+        match shard_message {
+            ShardMessage::RefBatch(bag) => tables.ref_batch.store(from, bag, &mut tables.objects),
+            ShardMessage::WorkItem(mut work_item) => {
+                let (id, is_actor, hops) = (work_item.spec().id, work_item.actor.is_some(), work_item.hops);
+                tables.objects.hold_all(work_item.holds());
+                tables.ref_batch.claim(from, &mut work_item);
+                self.effects.extend(cancel::marked_steps(&work_item).map(Effect::Cancelled));
+                let is_ready = is_actor || await_values(tables, id, work_item.spec().needs.iter().copied());
+                tables.work_items.insert(id, *work_item);
                 self.effects.extend(is_ready.then_some(Effect::Ready(id)));
                 if is_actor {
                     tables.forwards.remove(&id.actor());
-                    self.send(id.owner(), Letter::Hosting(id.actor()));
+                    self.send(id.owner(), ShardMessage::Hosting(id.actor()));
                     loss::bury_if_cut_off(self, id);
                 } else if id.owner() == tables.shard {
                     loss::follow(self, id, Leg { from: id.owner(), to: id.owner(), hops });
                 }
             }
-            Letter::Results { task, values } => {
+            ShardMessage::Results { task, values } => {
                 let marked = values.into_iter().map(|value| (self.marks(from, &value), value)).collect::<Vec<_>>();
                 self.seal_results(task, marked, from);
             }
-            Letter::Yielded { task, index, piece } => streams::receive(self, task, index, piece),
-            Letter::Consumed { task, count } => streams::consume(self, task, count),
-            Letter::Cancel(it) => cancel::seek(self, it),
-            Letter::Chase { cancel, to } if to == tables.shard => cancel::arrive(self, cancel.task, cancel),
-            Letter::Chase { cancel, to } => self.send(to, Letter::Chase { cancel, to }),
-            Letter::Moved { task, to, hops } => {
+            ShardMessage::Yielded { task, index, piece } => streams::receive(self, task, index, piece),
+            ShardMessage::Consumed { task, count } => streams::consume(self, task, count),
+            ShardMessage::Cancel(it) => cancel::seek(self, it),
+            ShardMessage::Chase { cancel, to } if to == tables.shard => cancel::arrive(self, cancel.task, cancel),
+            ShardMessage::Chase { cancel, to } => self.send(to, ShardMessage::Chase { cancel, to }),
+            ShardMessage::Moved { task, to, hops } => {
                 self.effects.push(Effect::PassedOn(task));
                 loss::follow(self, task, Leg { from, to, hops })
             }
-            Letter::GiveUp(task) => loss::give_up(self, task),
-            Letter::ActorLost(actor) => loss::mourn(self, actor),
-            Letter::ToActor { actor, errand } => errands::run(self, actor, errand),
-            Letter::Hosting(actor) => tables.objects.set_host(actor, from),
-            Letter::Forget(actor) => drop(tables.forwards.remove(&actor)),
-            Letter::Borrow(id, route) => self.lend(id, from, &route),
-            Letter::Lent(id) => self.end_borrow(id, from),
-            Letter::Release(ids) => tables.objects.release_gradually(ids, tables.release_ration()),
-            Letter::Want(id) => {
+            ShardMessage::GiveUp(task) => loss::give_up(self, task),
+            ShardMessage::ActorLost(actor) => loss::mourn(self, actor),
+            ShardMessage::ToActor { actor, actor_message } => actor_messages::run(self, actor, actor_message),
+            ShardMessage::Hosting(actor) => tables.objects.set_host(actor, from),
+            ShardMessage::Forget(actor) => drop(tables.forwards.remove(&actor)),
+            ShardMessage::Borrow(id, route) => self.lend(id, from, &route),
+            ShardMessage::Lent(id) => self.end_borrow(id, from),
+            ShardMessage::Release(ids) => tables.objects.release_gradually(ids, tables.release_ration()),
+            ShardMessage::Want(id) => {
                 if !tables.objects.want(id, Some(Waiter::Shard(from))) {
                     self.send_value(from, id);
                 }
             }
-            Letter::Value(_) => {}
-            Letter::Entered(call) => tables.objects.seal(call.completion(), Value::done(), Marks::at(self.lsn)),
-            Letter::Spent(spent) => super::abandonment::read(self, spent),
-            Letter::Absence(driver, absence) => absences::hear(self, driver, absence),
-            Letter::Estate(driver, word) => estates::read(self, from, driver, word),
-            Letter::Warn(driver, warning) => warnings::receive(self, driver, warning),
-            Letter::OfferSource { task, offer } => sources::receive(self, task, *offer),
-            Letter::ListWarnings { task, driver } => warnings::list(self, task, driver),
-            Letter::Group(group, note) => groups::read(self, from, group, note),
-            Letter::Won(actor) => {
+            ShardMessage::Value(_) => {}
+            ShardMessage::Entered(call) => tables.objects.seal(call.completion(), Value::done(), Marks::at(self.lsn)),
+            ShardMessage::Spent(spent) => super::abandonment::read(self, spent),
+            ShardMessage::Absence(driver, absence) => absences::hear(self, driver, absence),
+            ShardMessage::OrphanSet(driver, word) => orphan_sets::read(self, from, driver, word),
+            ShardMessage::Warn(driver, warning) => warnings::receive(self, driver, warning),
+            ShardMessage::OfferSource { task, offer } => sources::receive(self, task, *offer),
+            ShardMessage::ListWarnings { task, driver } => warnings::list(self, task, driver),
+            ShardMessage::Group(group, note) => groups::read(self, from, group, note),
+            ShardMessage::Won(actor) => {
                 succession::note_win(tables, actor);
-                self.open(from, Letter::Results { task: actor.task, values: vec![Value::done()] });
+                self.open(from, ShardMessage::Results { task: actor.task, values: vec![Value::done()] });
             }
-            Letter::Ended { actor, key, killer } => succession::give_back(self, actor, key, killer),
-            Letter::Roll(roll) => succession::take_roll(self, from, roll),
-            Letter::Claim { .. } | Letter::Lookup { .. } | Letter::ListNames { .. } | Letter::Unname { .. }
+            ShardMessage::Ended { actor, key, killer } => succession::give_back(self, actor, key, killer),
+            ShardMessage::Roll(roll) => succession::take_roll(self, from, roll),
+            ShardMessage::Claim { .. }
+            | ShardMessage::Lookup { .. }
+            | ShardMessage::ListNames { .. }
+            | ShardMessage::Unname { .. }
                 if !succession::may_answer(tables) =>
             {
-                tables.succession.defer(letter)
+                tables.succession.defer(shard_message)
             }
-            Letter::Claim { actor, name } => names::claim(self, actor, name),
-            Letter::Lookup { task, key } => names::look_up(self, &key, vec![Asker::Task(task)], Vec::new()),
-            Letter::ListNames { task, prefix } => names::list(self, task, prefix),
-            Letter::Unname { actor, key, killer } => names::unname(self, actor, &key, killer),
-            Letter::Hearsay(key, hearsay) => names::hear(self, from, &key, hearsay),
+            ShardMessage::Claim { actor, name } => names::claim(self, actor, name),
+            ShardMessage::Lookup { task, key } => names::look_up(self, &key, vec![Asker::Task(task)], Vec::new()),
+            ShardMessage::ListNames { task, prefix } => names::list(self, task, prefix),
+            ShardMessage::Unname { actor, key, killer } => names::unname(self, actor, &key, killer),
+            ShardMessage::Hearsay(key, hearsay) => names::hear(self, from, &key, hearsay),
         }
     }
 
@@ -187,14 +196,14 @@ impl Delivery<'_> {
         } else {
             self.tables.hold_through(id, route);
             if self.tables.objects.debts.lend(id, to) {
-                self.send(to, Letter::Lent(id));
+                self.send(to, ShardMessage::Lent(id));
             }
         }
     }
 
     pub fn end_borrow(&mut self, id: ObjectId, from: ShardId) {
         for borrower in self.tables.objects.debts.end_borrow(id, from) {
-            self.send(borrower, Letter::Lent(id));
+            self.send(borrower, ShardMessage::Lent(id));
         }
     }
 
@@ -214,7 +223,7 @@ impl Delivery<'_> {
             objects.seal(task.result(index), value, marks);
             objects.release_all([task.result(index)]);
         }
-        if let Some(actor) = self.tables.lanes.finish(task) {
+        if let Some(actor) = self.tables.call_queues.finish(task) {
             objects.seal(task.completion(), Value::done(), Marks::at(self.lsn));
             objects.set_host(actor, from);
             objects.release_all([actor.object()]);
@@ -225,23 +234,27 @@ impl Delivery<'_> {
     }
 
     pub fn answer(&mut self, task: TaskId, value: Value) {
-        self.send(task.owner(), Letter::Results { task, values: vec![value] });
+        self.send(task.owner(), ShardMessage::Results { task, values: vec![value] });
     }
 
     pub fn fail(&mut self, spec: &Spec, failure: &Failure) {
         let values = spec.results().map(|_| failure.clone().into()).collect();
-        self.send(spec.id.owner(), Letter::Results { task: spec.id, values });
+        self.send(spec.id.owner(), ShardMessage::Results { task: spec.id, values });
     }
 
-    /// The submission lacks nothing now: a job is ready, and a call goes, with those behind it, if it is first in line.
+    /// The submission lacks nothing now: a work item is ready, and a call goes, with those behind it, if it is first in
+    /// line.
     pub fn proceed(&mut self, id: TaskId) {
-        let Some((caller, actor)) = self.tables.lanes.find(id) else { return self.effects.push(Effect::Ready(id)) };
-        while let Some(call) = self.tables.lanes.pop_if(caller, actor, |call| !self.tables.lacking.contains_key(&call))
+        let Some((caller, actor)) = self.tables.call_queues.find(id) else {
+            return self.effects.push(Effect::Ready(id));
+        };
+        while let Some(call) =
+            self.tables.call_queues.pop_if(caller, actor, |call| !self.tables.lacking.contains_key(&call))
         {
             let holds: Vec<_> = call.holds().collect();
             let (sent, turn) = (call.spec.id, self.tables.objects.take_turn(actor));
-            errands::send(self, actor, Errand::Call(Call { spec: call.spec, turn }));
-            errands::send_fence(self, actor, sent);
+            actor_messages::send(self, actor, ActorMessage::Call(Call { spec: call.spec, turn }));
+            actor_messages::send_fence(self, actor, sent);
             self.tables.objects.release_all(holds);
         }
     }
@@ -250,10 +263,12 @@ impl Delivery<'_> {
     pub fn finish_chores(&mut self) {
         while let Some(chore) = self.tables.objects.chores.pop_front() {
             match chore {
-                Chore::Borrow(id, lender, route) => self.send(lender, Letter::Borrow(id, route)),
-                Chore::Want(id, lender) => self.send(lender, Letter::Want(id)),
-                Chore::Release(ids, lender) => self.send(lender, Letter::Release(ids)),
-                Chore::EndActor(actor, host) => self.send(host, Letter::ToActor { actor, errand: Errand::End }),
+                Chore::Borrow(id, lender, route) => self.send(lender, ShardMessage::Borrow(id, route)),
+                Chore::Want(id, lender) => self.send(lender, ShardMessage::Want(id)),
+                Chore::Release(ids, lender) => self.send(lender, ShardMessage::Release(ids)),
+                Chore::EndActor(actor, host) => {
+                    self.send(host, ShardMessage::ToActor { actor, actor_message: ActorMessage::End })
+                }
                 Chore::Unwanted(task) => streams::stop_pacing_if_unread(self, task),
                 Chore::FreeBlob(blob) => self.effects.push(Effect::BlobFreed(blob)),
                 Chore::Sealed(id, waiters) => {
@@ -267,7 +282,7 @@ impl Delivery<'_> {
     fn send_value(&mut self, to: ShardId, id: ObjectId) {
         let value = self.tables.objects.value(id).filter(|(value, _)| is_small(value));
         self.effects.extend(value.map(|_| Effect::Forwardable(id, to)));
-        self.send(to, Letter::Value(id));
+        self.send(to, ShardMessage::Value(id));
     }
 
     fn wake(&mut self, waiter: Waiter, sealed: ObjectId) {

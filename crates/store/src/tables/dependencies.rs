@@ -23,11 +23,11 @@ impl Tables {
 
     /// Of a submission that was made here.
     fn whereabouts(&self, task: TaskId) -> Option<(ShardId, Dependency)> {
-        if let Some(first) = self.lanes.holding_up(task) {
+        if let Some(first) = self.call_queues.holding_up(task) {
             let lacking = self.lacking_argument(&first.spec).or(first.barrier)?;
             return Some((self.shard, Dependency::Value(lacking)));
         }
-        match self.lanes.find(task).map(|(_, actor)| actor).or(self.expectations.victim_of(task)) {
+        match self.call_queues.find(task).map(|(_, actor)| actor).or(self.expectations.victim_of(task)) {
             Some(actor) => Some((self.host(actor), Dependency::Call(actor, task))),
             None => Some((self.expectations.leg(task).map_or(self.shard, |leg| leg.to), Dependency::Task(task))),
         }

@@ -1,8 +1,8 @@
 //! Placement groups: what their owners have asked for, and what this shard's node has promised.
 //!
 //! A group never leaves its owner, which reserves its vacant bundles in *rounds* of two phases. It asks each chosen
-//! node, and opens the bundles to jobs once all have agreed. If one refuses, the others let go, so two groups cannot
-//! each hold half of what both need. A promise lasts for one primary of the node's shard, as its workers do.
+//! node, and opens the bundles to work items once all have agreed. If one refuses, the others let go, so two groups
+//! cannot each hold half of what both need. A promise lasts for one primary of the node's shard, as its workers do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Failure, GroupId, GroupSpec, Layout, NodeId, Resources, ShardId, Spec, Value, codec};
 
 use super::delivery::Delivery;
-use super::job::Job;
-use super::record::Letter;
-use super::{Effect, Tables, errands};
+use super::record::ShardMessage;
+use super::work_item::WorkItem;
+use super::{Effect, Tables, actor_messages};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Groups {
@@ -29,7 +29,7 @@ struct Plan {
     was_whole: bool,
     /// By bundle. Those that are missing are vacant.
     sites: BTreeMap<u32, Site>,
-    /// The shards that have had jobs in the group.
+    /// The shards that have had work items in the group.
     watchers: BTreeSet<ShardId>,
 }
 
@@ -65,7 +65,7 @@ pub enum Decision {
     Refuse(Round),
     /// The bundles of this round were on loan. The group then waits behind those that have lost theirs.
     GiveBack(Round),
-    /// There are jobs in the group here, so this shard must hear of its end.
+    /// There are work items in the group here, so this shard must hear of its end.
     Watch,
     /// There is work in the group here, so it must not be suspended.
     Need,
@@ -132,11 +132,11 @@ impl Plan {
 }
 
 fn tell(d: &mut Delivery, shards: impl IntoIterator<Item = ShardId>, group: GroupId, note: Note) {
-    shards.into_iter().for_each(|shard| d.send(shard, Letter::Group(group, note.clone())));
+    shards.into_iter().for_each(|shard| d.send(shard, ShardMessage::Group(group, note.clone())));
 }
 
 fn spec(tables: &Tables, group: GroupId) -> Option<&GroupSpec> {
-    tables.job(group.task)?.group()
+    tables.work_item(group.task)?.group()
 }
 
 pub(super) fn decide(d: &mut Delivery, group: GroupId, decision: Decision) {
@@ -169,7 +169,7 @@ fn begin_round(d: &mut Delivery, group: GroupId, nodes: Vec<(u32, NodeId)>) {
         let bundle = &spec(d.tables, group).expect("only a living group is planned").bundles[*index as usize];
         requests.entry(node.shard()).or_default().push((*index, bundle.resources.clone()));
     }
-    if requests.keys().any(|shard| d.tables.post.is_closed(*shard)) {
+    if requests.keys().any(|shard| d.tables.shard_outbox.is_closed(*shard)) {
         return d.effects.push(Effect::Ready(group.task));
     }
     let plan = d.tables.groups.plans.entry(group).or_default();
@@ -229,7 +229,7 @@ fn granted(d: &mut Delivery, group: GroupId, by: ShardId, round: Round) {
     }
 }
 
-/// Bundles that are open elsewhere stay, with their jobs. A round that is still under way is called off.
+/// Bundles that are open elsewhere stay, with their work items. A round that is still under way is called off.
 fn vacate(d: &mut Delivery, group: GroupId, shard: ShardId, round: Round) {
     let Some(plan) = d.tables.groups.plans.get_mut(&group) else { return };
     let is_affected = |site: &Site| site.round == round && (site.node.shard() == shard || site.stage != Stage::Open);
@@ -255,7 +255,7 @@ pub(super) fn ended(d: &mut Delivery, group: GroupId) {
 pub(super) fn describe(d: &mut Delivery, group: GroupId, call: &Spec) {
     let layout = d.tables.groups.layout(group, spec(d.tables, group).expect("the group is alive"));
     let values = vec![Value::inline(codec::encode(&layout)); call.results().count()];
-    d.send(call.id.owner(), Letter::Results { task: call.id, values });
+    d.send(call.id.owner(), ShardMessage::Results { task: call.id, values });
 }
 
 /// The node that made this shard's promises has gone, or has started afresh.
@@ -268,19 +268,21 @@ pub(super) fn lapse(d: &mut Delivery) {
 /// Bundles in a lost shard are made anew, and the groups that it owned end. So do those of its drivers, which it
 /// would otherwise hold for ever.
 pub(super) fn mourn(d: &mut Delivery, lost: ShardId) {
-    let Tables { groups, jobs, .. } = &*d.tables;
+    let Tables { groups, work_items, .. } = &*d.tables;
     let sites = groups.plans.iter().flat_map(|(group, plan)| plan.sites.values().map(move |site| (*group, site)));
     let vacated: BTreeSet<_> =
         sites.filter(|(_, site)| site.node.shard() == lost).map(|(group, site)| (group, site.round)).collect();
-    let seated = jobs.open().filter_map(|(_, job)| job.spec().group());
+    let seated = work_items.open().filter_map(|(_, work_item)| work_item.spec().group());
     let known = groups.reservations.keys().map(|(group, _)| *group).chain(seated);
     let orphans: BTreeSet<_> = known.filter(|group| group.owner() == lost).collect();
-    let is_abandoned = |job: &Job| {
-        let options = job.actor.as_ref().map(|actor| actor.options());
-        job.spec().driver.shard == lost && options.is_some_and(|options| options.group.is_some() && !options.detached)
+    let is_abandoned = |work_item: &WorkItem| {
+        let options = work_item.actor.as_ref().map(|actor| actor.options());
+        work_item.spec().driver.shard == lost
+            && options.is_some_and(|options| options.group.is_some() && !options.detached)
     };
-    let abandoned: BTreeSet<_> = jobs.open().filter(|(_, job)| is_abandoned(job)).map(|(id, _)| *id).collect();
-    abandoned.into_iter().for_each(|group| errands::bury(d, group, Failure::Lost, None));
+    let abandoned: BTreeSet<_> =
+        work_items.open().filter(|(_, work_item)| is_abandoned(work_item)).map(|(id, _)| *id).collect();
+    abandoned.into_iter().for_each(|group| actor_messages::bury(d, group, Failure::Lost, None));
     vacated.into_iter().for_each(|(group, round)| vacate(d, group, lost, round));
     orphans.into_iter().for_each(|group| ended(d, group));
 }

@@ -1,4 +1,4 @@
-//! Holds that belong to no job: those of drivers and worker processes, and those kept for the retention period.
+//! Holds that belong to no work item: those of drivers and worker processes, and those kept for the retention period.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,8 +1,8 @@
 //! What follows when another shard is gone for good: all that depends on it fails, and nothing waits for ever.
 //!
-//! The lost shard may have acted on any letter before it went, so work that is given up on may still be running, and
-//! its results may still come. Whatever this shard held for the lost one stays held: the lost one may have lent it on,
-//! and those who borrow it anew from its owner must find it there.
+//! The lost shard may have acted on any shard message before it went, so work that is given up on may still be running,
+//! and its results may still come. Whatever this shard held for the lost one stays held: the lost one may have lent it
+//! on, and those who borrow it anew from its owner must find it there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,12 +11,12 @@ use upwell_protocol::{ActorId, Cancel, Failure, Map, ObjectId, ShardId, TaskId, 
 
 use super::delivery::Delivery;
 use super::groups::Note;
-use super::job::Job;
 use super::objects::Marks;
-use super::record::{Envelope, Errand, Letter};
-use super::{Tables, cancel, errands, groups, names, streams, succession};
+use super::record::{ActorMessage, Envelope, ShardMessage};
+use super::work_item::WorkItem;
+use super::{Tables, actor_messages, cancel, groups, names, streams, succession};
 
-/// Where the results of this shard's submissions must come from. Calls are not here, since their lanes tell.
+/// Where the results of this shard's submissions must come from. Calls are not here, since their call queues tell.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Expectations {
     /// Tasks that have left, and questions to the registry.
@@ -28,7 +28,8 @@ pub(super) struct Expectations {
     pub cancels: BTreeMap<TaskId, Cancel>,
 }
 
-/// A submission's latest known move. Either end may have the only copy of it, since the letter may not have arrived.
+/// A submission's latest known move. Either end may have the only copy of it, since the shard message may not have
+/// arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Leg {
     pub from: ShardId,
@@ -73,15 +74,17 @@ pub(super) fn accept_results(tables: &mut Tables, task: TaskId) -> bool {
 }
 
 pub(super) fn record(d: &mut Delivery, lost: ShardId) {
-    let unacknowledged = d.tables.post.close(lost);
-    d.tables.luggage.abandon(lost, &mut d.tables.objects);
+    let unacknowledged = d.tables.shard_outbox.close(lost);
+    d.tables.ref_batch.abandon(lost, &mut d.tables.objects);
     d.tables.objects.lent_by(lost).into_iter().for_each(|id| replace_lender(d, id));
     // What is still held has just been borrowed anew, and that is the answer to wait for.
     d.tables.objects.debts.relayed_by(lost).into_iter().for_each(|id| d.end_borrow(id, lost));
     for envelope in unacknowledged {
-        bounce(d, codec::decode::<Envelope>(&envelope).expect("this shard wrote the letter").letter);
+        bounce(d, codec::decode::<Envelope>(&envelope).expect("this shard wrote the letter").shard_message);
     }
-    sorted(d.tables.jobs.open().map(|(id, _)| *id)).into_iter().for_each(|job| bury_if_cut_off(d, job));
+    sorted(d.tables.work_items.open().map(|(id, _)| *id))
+        .into_iter()
+        .for_each(|work_item| bury_if_cut_off(d, work_item));
     streams::handle_loss(d);
 
     let Tables { expectations: Expectations { abroad, kills, .. }, registry, .. } = &*d.tables;
@@ -94,84 +97,93 @@ pub(super) fn record(d: &mut Delivery, lost: ShardId) {
     succession::mourn_shard(d, lost);
     let named = d.tables.succession.named_actors();
     let actors: BTreeSet<_> = unanswered(d.tables).map(|(_, actor)| actor).chain(named).collect();
-    actors.into_iter().for_each(|actor| errands::send(d, actor, Errand::Probe { asker: d.tables.shard, lost }));
+    actors
+        .into_iter()
+        .for_each(|actor| actor_messages::send(d, actor, ActorMessage::Probe { asker: d.tables.shard, lost }));
 }
 
 /// The calls and kills that wait for an actor's answer, in no particular order.
 fn unanswered(tables: &Tables) -> impl Iterator<Item = (TaskId, ActorId)> {
-    tables.lanes.sent().chain(tables.expectations.kills.iter().map(|(task, actor)| (*task, *actor)))
+    tables.call_queues.sent().chain(tables.expectations.kills.iter().map(|(task, actor)| (*task, *actor)))
 }
 
 fn replace_lender(d: &mut Delivery, id: ObjectId) {
-    let Tables { objects, post, .. } = &mut *d.tables;
-    if !objects.source(id).is_some_and(|lender| post.is_closed(lender)) {
+    let Tables { objects, shard_outbox, .. } = &mut *d.tables;
+    if !objects.source(id).is_some_and(|lender| shard_outbox.is_closed(lender)) {
         // It has been seen to already.
         return;
     }
-    if post.is_closed(id.owner()) {
+    if shard_outbox.is_closed(id.owner()) {
         objects.seal(id, Failure::Lost.into(), Marks::at(d.lsn));
     } else {
         objects.borrow_anew(id);
     }
 }
 
-/// Tells whoever is waiting for an answer to a letter to a lost shard that none will come.
-pub(super) fn bounce(d: &mut Delivery, letter: Letter) {
-    let fail = |d: &mut Delivery, task: TaskId| d.send(task.owner(), Letter::GiveUp(task));
-    match letter {
-        Letter::Job(mut job) => match job.actor.as_ref().map(|actor| actor.spec.id.actor()) {
+/// Tells whoever is waiting for an answer to a shard message to a lost shard that none will come.
+pub(super) fn bounce(d: &mut Delivery, shard_message: ShardMessage) {
+    let fail = |d: &mut Delivery, task: TaskId| d.send(task.owner(), ShardMessage::GiveUp(task));
+    match shard_message {
+        ShardMessage::WorkItem(mut work_item) => match work_item.actor.as_ref().map(|actor| actor.spec.id.actor()) {
             Some(actor) => {
-                job.bury(Failure::Lost).into_iter().for_each(|call| fail(d, call.id));
-                d.send(actor.owner(), Letter::ActorLost(actor));
+                work_item.bury(Failure::Lost).into_iter().for_each(|call| fail(d, call.id));
+                d.send(actor.owner(), ShardMessage::ActorLost(actor));
             }
-            None => fail(d, job.spec().id),
+            None => fail(d, work_item.spec().id),
         },
-        Letter::ToActor { errand: Errand::Call(call), .. } => fail(d, call.spec.id),
-        Letter::ToActor { actor, errand: Errand::Probe { asker, .. } } => d.send(asker, Letter::ActorLost(actor)),
-        Letter::Claim { actor, .. } => fail(d, actor.task),
-        Letter::ToActor { errand: Errand::Kill { task, .. }, .. }
-        | Letter::Lookup { task, .. }
-        | Letter::ListNames { task, .. }
-        | Letter::ListWarnings { task, .. }
-        | Letter::OfferSource { task, .. }
-        | Letter::Ended { killer: Some(task), .. }
-        | Letter::Unname { killer: Some(task), .. } => fail(d, task),
-        Letter::Group(group, Note::Watch) => groups::ended(d, group),
-        Letter::Borrow(id, _) | Letter::Want(id) => replace_lender(d, id),
-        Letter::ToActor { errand: Errand::End | Errand::Orphan | Errand::Cancel(_) | Errand::Fence(_), .. }
-        | Letter::Entered(_)
-        | Letter::Luggage(_)
-        | Letter::Yielded { .. }
-        | Letter::Consumed { .. }
-        | Letter::Cancel(_)
-        | Letter::Chase { .. }
-        | Letter::Ended { killer: None, .. }
-        | Letter::Unname { killer: None, .. }
-        | Letter::Won(_)
-        | Letter::Roll(_)
-        | Letter::Results { .. }
-        | Letter::Moved { .. }
-        | Letter::GiveUp(_)
-        | Letter::ActorLost(_)
-        | Letter::Hosting(_)
-        | Letter::Forget(_)
-        | Letter::Hearsay(..)
-        | Letter::Spent(_)
-        | Letter::Group(..)
-        | Letter::Estate(..)
-        | Letter::Absence(..)
-        | Letter::Lent(_)
-        | Letter::Release(_)
-        | Letter::Warn(..)
-        | Letter::Value(_) => {}
+        ShardMessage::ToActor { actor_message: ActorMessage::Call(call), .. } => fail(d, call.spec.id),
+        ShardMessage::ToActor { actor, actor_message: ActorMessage::Probe { asker, .. } } => {
+            d.send(asker, ShardMessage::ActorLost(actor))
+        }
+        ShardMessage::Claim { actor, .. } => fail(d, actor.task),
+        ShardMessage::ToActor { actor_message: ActorMessage::Kill { task, .. }, .. }
+        | ShardMessage::Lookup { task, .. }
+        | ShardMessage::ListNames { task, .. }
+        | ShardMessage::ListWarnings { task, .. }
+        | ShardMessage::OfferSource { task, .. }
+        | ShardMessage::Ended { killer: Some(task), .. }
+        | ShardMessage::Unname { killer: Some(task), .. } => fail(d, task),
+        ShardMessage::Group(group, Note::Watch) => groups::ended(d, group),
+        ShardMessage::Borrow(id, _) | ShardMessage::Want(id) => replace_lender(d, id),
+        ShardMessage::ToActor {
+            actor_message: ActorMessage::End | ActorMessage::Orphan | ActorMessage::Cancel(_) | ActorMessage::Fence(_),
+            ..
+        }
+        | ShardMessage::Entered(_)
+        | ShardMessage::RefBatch(_)
+        | ShardMessage::Yielded { .. }
+        | ShardMessage::Consumed { .. }
+        | ShardMessage::Cancel(_)
+        | ShardMessage::Chase { .. }
+        | ShardMessage::Ended { killer: None, .. }
+        | ShardMessage::Unname { killer: None, .. }
+        | ShardMessage::Won(_)
+        | ShardMessage::Roll(_)
+        | ShardMessage::Results { .. }
+        | ShardMessage::Moved { .. }
+        | ShardMessage::GiveUp(_)
+        | ShardMessage::ActorLost(_)
+        | ShardMessage::Hosting(_)
+        | ShardMessage::Forget(_)
+        | ShardMessage::Hearsay(..)
+        | ShardMessage::Spent(_)
+        | ShardMessage::Group(..)
+        | ShardMessage::OrphanSet(..)
+        | ShardMessage::Absence(..)
+        | ShardMessage::Lent(_)
+        | ShardMessage::Release(_)
+        | ShardMessage::Warn(..)
+        | ShardMessage::Value(_) => {}
     }
 }
 
 /// Calls to an actor may have vanished in any shard on its route, and later ones must not be applied without them.
 pub(super) fn bury_if_cut_off(d: &mut Delivery, id: TaskId) {
-    let is_cut_off = |job: &Job| job.actor.iter().flat_map(|actor| actor.route()).any(|at| d.tables.post.is_closed(at));
-    if d.tables.jobs.get(&id).is_some_and(is_cut_off) {
-        errands::bury(d, id, Failure::Lost, None);
+    let is_cut_off = |work_item: &WorkItem| {
+        work_item.actor.iter().flat_map(|actor| actor.route()).any(|at| d.tables.shard_outbox.is_closed(at))
+    };
+    if d.tables.work_items.get(&id).is_some_and(is_cut_off) {
+        actor_messages::bury(d, id, Failure::Lost, None);
     }
 }
 
@@ -181,7 +193,7 @@ pub(super) fn follow(d: &mut Delivery, task: TaskId, leg: Leg) {
         return;
     };
     *known = leg;
-    if d.tables.post.is_closed(leg.to) {
+    if d.tables.shard_outbox.is_closed(leg.to) {
         give_up(d, task);
     }
     cancel::chase(d, task);
@@ -190,7 +202,7 @@ pub(super) fn follow(d: &mut Delivery, task: TaskId, leg: Leg) {
 /// Fails a submission of this shard's, unless it has ended.
 pub(super) fn give_up(d: &mut Delivery, task: TaskId) {
     let tables = &mut *d.tables;
-    if let Some((_, actor)) = tables.lanes.find(task) {
+    if let Some((_, actor)) = tables.call_queues.find(task) {
         // The call may yet arrive, so this shard must never forget the actor and begin a later series of calls.
         tables.objects.hold(actor.object());
     } else if !tables.expectations.abroad.contains_key(&task) && !tables.expectations.kills.contains_key(&task) {

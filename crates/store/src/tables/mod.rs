@@ -4,14 +4,15 @@
 //! rebuilds them from a snapshot and the records after it. Nothing here may act on the order of a hash map, because
 //! that order differs after a snapshot is loaded.
 //!
-//! Begin with `record`, which lists all that a log or a letter can say. `transitions` passes each record, and `delivery`
-//! each letter, to the module that it concerns.
+//! Begin with `record`, which lists all that a log or a shard message can say. `transitions` passes each record, and
+//! `delivery` each shard message, to the module that it concerns.
 
 mod abandonment;
 mod absences;
 mod actor;
-mod annex;
+mod actor_messages;
 mod background;
+mod call_queues;
 mod cancel;
 mod chains;
 mod crashes;
@@ -19,24 +20,21 @@ mod cuts;
 mod debts;
 mod delivery;
 mod dependencies;
-mod errands;
-pub mod estates;
-mod fallback;
+mod extension;
 mod groups;
 mod invariants;
-mod job;
-mod jobs;
-mod lanes;
 mod leases;
 mod loss;
-mod luggage;
 mod names;
 mod objects;
-mod post;
+pub mod orphan_sets;
 mod progress;
 mod record;
+mod ref_batch;
 mod restarts;
+mod retained_log;
 mod savepoints;
+mod shard_outbox;
 mod sources;
 mod stops;
 mod streams;
@@ -45,6 +43,8 @@ mod succession;
 mod transitions;
 mod unwinding;
 mod warnings;
+mod work_item;
+mod work_items;
 
 use std::hash::Hash;
 
@@ -53,26 +53,26 @@ use std::collections::BTreeMap;
 pub use abandonment::Reach;
 pub use absences::Absences;
 pub use actor::Actor;
-pub use annex::Annex;
 pub use background::{Background, Extent};
 pub use crashes::{Crash, During};
 pub use cuts::{Begun, Chain, Link};
+pub use extension::Extension;
 pub use groups::{Decision, Groups, Reservation, Round, Stage};
-pub use job::{Act, Answer, Event, Job, Progress, Step, StepId};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
-pub use objects::{Custody, Marks, Objects};
-pub use post::{Channel, Post};
+pub use objects::{Marks, Objects, RecoverySource};
 pub use record::{By, Envelope, MoveReason, Record, Slot};
 pub use savepoints::{Prefix, Savepoint};
 use serde::{Deserialize, Serialize};
+pub use shard_outbox::{Channel, ShardOutbox};
 pub use sources::Sources;
 pub use stops::Stops;
 pub use streams::is_news;
 pub use unwinding::{MAX_UNWINDINGS, Unwinding};
 use upwell_protocol::{ActorId, BlobId, CallerId, Cancel, GroupId, Lsn, Map, ObjectId, ShardId, Spec, TaskId, codec};
 pub use warnings::Warnings;
+pub use work_item::{Act, Answer, Event, Progress, Step, StepId, WorkItem};
 
-/// As many holds as fill this many parts of a letter take some milliseconds to give up.
+/// As many holds as fill this many parts of a shard message take some milliseconds to give up.
 const PARTS_PER_RELEASE: usize = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,23 +80,28 @@ pub struct Tables {
     shard: ShardId,
     registry: ShardId,
     objects: Objects,
-    jobs: jobs::Jobs,
+    #[serde(rename = "jobs")]
+    work_items: work_items::WorkItems,
     /// For each submission that cannot go yet, how many values it lacks.
     lacking: Map<TaskId, u32>,
     /// How many of the submissions made here are still to be answered, wherever they are.
     unfinished: u64,
     chains: chains::Chains,
-    lanes: lanes::Lanes,
+    #[serde(rename = "lanes")]
+    call_queues: call_queues::CallQueues,
     /// Where the actors that left this shard went.
     forwards: Map<ActorId, ShardId>,
     leases: Leases,
     names: names::Names,
     succession: succession::Succession,
     groups: Groups,
-    estates: estates::Estates,
+    #[serde(rename = "estates")]
+    orphan_sets: orphan_sets::OrphanSets,
     absences: Absences,
-    post: Post,
-    luggage: luggage::Luggage,
+    #[serde(rename = "post")]
+    shard_outbox: ShardOutbox,
+    #[serde(rename = "luggage")]
+    ref_batch: ref_batch::RefBatch,
     expectations: loss::Expectations,
     streams: BTreeMap<TaskId, streams::Stream>,
     warnings: Warnings,
@@ -113,7 +118,7 @@ pub struct Tables {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
     Sealed(ObjectId),
-    /// The job has its arguments, and needs a place to run.
+    /// The work item has its arguments, and needs a place to run.
     Ready(TaskId),
     /// A new task lacks some of its arguments, but can run on only one node.
     Pinned(TaskId),
@@ -123,25 +128,25 @@ pub enum Effect {
     PassedOn(TaskId),
     /// The actor may have new steps.
     Called(TaskId),
-    /// The job's worker must go: for good if the job is dead or gone, and otherwise to be replaced.
+    /// The work item's worker must go: for good if the work item is dead or gone, and otherwise to be replaced.
     Stopped(TaskId),
-    /// The job cannot be restored on this node, and needs another.
+    /// The work item cannot be restored on this node, and needs another.
     Misplaced(TaskId),
     /// The actor is about to be stopped because its last handle has gone, and it asked to be told first.
     Dismissed(TaskId),
     Cancelled(StepId),
-    /// This many letters have now been written to that shard.
+    /// This many shard messages have now been written to that shard.
     Posted(ShardId, u64),
     /// The same, but nobody is waiting for the last of them.
     PostedAtLeisure(ShardId, u64),
-    /// A letter to that shard has a result or an argument that is this blob, which is this shard's own.
+    /// A shard message to that shard has a result or an argument that is this blob, which is this shard's own.
     BlobMentioned(BlobId, ShardId),
     BlobFreed(BlobId),
-    /// A letter to that shard has this value, which is small enough to be sent twice.
+    /// A shard message to that shard has this value, which is small enough to be sent twice.
     Forwardable(ObjectId, ShardId),
     /// What this shard's node is to reserve for the group has changed.
     Reserved(GroupId),
-    /// The group has ended, and its jobs here must too.
+    /// The group has ended, and its work items here must too.
     Disbanded(GroupId),
     /// Some shard has work for this group of an absent driver's.
     GroupNeeded(GroupId),
@@ -151,8 +156,8 @@ pub enum Effect {
     /// A driver that made actors has gone.
     Departed(CallerId),
     /// The driver's shard asks whether any of its program's work is here.
-    Polled(CallerId, estates::Poll),
-    Answered(estates::Answer),
+    Polled(CallerId, orphan_sets::Poll),
+    Answered(orphan_sets::Answer),
     /// The driver has a new warning, at this index among its own.
     Warned(CallerId, usize),
 }
@@ -171,20 +176,20 @@ impl Tables {
             shard,
             registry,
             objects: Objects::new(shard),
-            jobs: jobs::Jobs::default(),
+            work_items: work_items::WorkItems::default(),
             lacking: Map::default(),
             unfinished: 0,
             chains: chains::Chains::default(),
-            lanes: lanes::Lanes::default(),
+            call_queues: call_queues::CallQueues::default(),
             forwards: Map::default(),
             leases: Leases::default(),
             names: names::Names::default(),
             succession: succession::Succession::default(),
             groups: Groups::default(),
-            estates: estates::Estates::default(),
+            orphan_sets: orphan_sets::OrphanSets::default(),
             absences: Absences::default(),
-            post: Post::default(),
-            luggage: luggage::Luggage::default(),
+            shard_outbox: ShardOutbox::default(),
+            ref_batch: ref_batch::RefBatch::default(),
             expectations: loss::Expectations::default(),
             streams: BTreeMap::new(),
             warnings: Warnings::default(),
@@ -194,10 +199,11 @@ impl Tables {
         }
     }
 
-    /// Call before applying any record. Without limits, tables keep every job open and send every letter whole.
-    pub fn limit(&mut self, max_open_jobs: usize, max_letter_bytes: usize) {
-        self.jobs.shelve_beyond(max_open_jobs);
-        self.post.max_part_bytes.get_or_insert(max_letter_bytes);
+    /// Call before applying any record. Without limits, tables keep every work item open and send every shard message
+    /// whole.
+    pub fn limit(&mut self, max_open_work_items: usize, max_shard_message_bytes: usize) {
+        self.work_items.encode_beyond(max_open_work_items);
+        self.shard_outbox.max_part_bytes.get_or_insert(max_shard_message_bytes);
     }
 
     /// Applies encoded records that an earlier primary wrote, and shows each to `before` first.
@@ -215,7 +221,7 @@ impl Tables {
 
     pub fn apply(&mut self, record: Record, lsn: Lsn, effects: &mut Vec<Effect>) {
         transitions::apply(delivery::Delivery { tables: self, lsn, effects }, record);
-        self.jobs.tidy();
+        self.work_items.tidy();
         self.objects.tidy();
         shrink_if_sparse(&mut self.lacking);
     }
@@ -252,57 +258,57 @@ impl Tables {
         &self.groups
     }
 
-    pub fn post(&self) -> &Post {
-        &self.post
+    pub fn shard_outbox(&self) -> &ShardOutbox {
+        &self.shard_outbox
     }
 
-    /// A job that is here and alive.
-    pub fn job(&self, id: TaskId) -> Option<&Job> {
-        self.jobs.get(&id).filter(|job| !job.is_dead())
+    /// A work item that is here and alive.
+    pub fn work_item(&self, id: TaskId) -> Option<&WorkItem> {
+        self.work_items.get(&id).filter(|work_item| !work_item.is_dead())
     }
 
-    pub fn job_or_tombstone(&self, id: TaskId) -> Option<&Job> {
-        self.jobs.get(&id)
+    pub fn work_item_or_tombstone(&self, id: TaskId) -> Option<&WorkItem> {
+        self.work_items.get(&id)
     }
 
-    /// Every job but the far end of a long queue, in no particular order.
-    pub fn open_jobs(&self) -> impl Iterator<Item = &Job> {
-        self.jobs.open().map(|(_, job)| job)
+    /// Every work item but the far end of a long queue, in no particular order.
+    pub fn open_work_items(&self) -> impl Iterator<Item = &WorkItem> {
+        self.work_items.open().map(|(_, work_item)| work_item)
     }
 
-    /// A sample of the tasks that [`Tables::open_jobs`] leaves out, each with how many it stands for.
-    pub fn sample_shelved_jobs(&self, limit: usize) -> impl Iterator<Item = (Job, f64)> {
-        self.jobs.sample_shelf(limit)
+    /// A sample of the tasks that [`Tables::open_work_items`] leaves out, each with how many it stands for.
+    pub fn sample_encoded_work_items(&self, limit: usize) -> impl Iterator<Item = (WorkItem, f64)> {
+        self.work_items.sample_encoded_queue(limit)
     }
 
-    /// The tasks of one driver that [`Tables::open_jobs`] leaves out.
-    pub fn shelved_jobs_of(&self, driver: CallerId) -> impl Iterator<Item = Job> {
-        self.jobs.shelved_of(driver)
+    /// The tasks of one driver that [`Tables::open_work_items`] leaves out.
+    pub fn encoded_work_items_of(&self, driver: CallerId) -> impl Iterator<Item = WorkItem> {
+        self.work_items.encoded_of(driver)
     }
 
     /// The calls that wait for an argument, or are behind one that does, in no particular order.
     pub fn unsent_calls(&self) -> impl Iterator<Item = &Spec> {
-        self.lanes.unsent()
+        self.call_queues.unsent()
     }
 
     pub fn step(&self, id: StepId) -> Option<&Step> {
-        self.jobs.get(&id.job)?.step(id.index)
+        self.work_items.get(&id.work_item)?.step(id.index)
     }
 
     /// How this step has been cancelled, if it has been and is still open.
     pub fn cancellation(&self, id: StepId) -> Option<Cancel> {
-        self.job(id.job)?.annex.as_ref()?.cancelled.get(&id.index).copied()
+        self.work_item(id.work_item)?.extension.as_ref()?.cancelled.get(&id.index).copied()
     }
 
     /// Whether this is an unfinished call that was made here.
     pub fn is_call(&self, task: TaskId) -> bool {
-        self.lanes.find(task).is_some()
+        self.call_queues.find(task).is_some()
     }
 
     /// Whether a submission with this ID is here, or has left and is still being kept track of.
     pub fn is_under_way(&self, task: TaskId) -> bool {
         let has_left = self.expectations.leg(task).is_some() || self.forwards.contains_key(&task.actor());
-        has_left || self.jobs.contains_key(&task) || self.is_call(task)
+        has_left || self.work_items.contains_key(&task) || self.is_call(task)
     }
 
     pub fn registry(&self) -> ShardId {
@@ -317,50 +323,54 @@ impl Tables {
         self.unfinished
     }
 
-    pub fn job_count(&self) -> usize {
-        self.jobs.len()
+    pub fn work_item_count(&self) -> usize {
+        self.work_items.len()
     }
 
     /// A rough measure of how large a snapshot would be.
     pub fn entry_count(&self) -> usize {
-        let letters: usize = self.post.channels().map(|(_, channel)| channel.outbox.len()).sum();
-        self.jobs.len() + self.objects.count() + letters
+        let shard_messages: usize = self.shard_outbox.channels().map(|(_, channel)| channel.outbox.len()).sum();
+        self.work_items.len() + self.objects.count() + shard_messages
     }
 
-    pub fn lacks_arguments(&self, job: TaskId) -> bool {
-        self.lacking.contains_key(&job)
+    pub fn lacks_arguments(&self, work_item: TaskId) -> bool {
+        self.lacking.contains_key(&work_item)
     }
 
-    /// Every job for which [`Effect::Ready`] has been given: actors first, then each caller's oldest.
-    pub fn ready_jobs(&self) -> Vec<TaskId> {
-        let open = self.jobs.open().filter(|(_, job)| !job.is_dead()).map(|(id, job)| (job.actor.is_none(), *id));
-        let all = open.chain(self.jobs.shelved().map(|id| (true, id)));
+    /// Every work item for which [`Effect::Ready`] has been given: actors first, then each caller's oldest.
+    pub fn ready_work_items(&self) -> Vec<TaskId> {
+        let open = self
+            .work_items
+            .open()
+            .filter(|(_, work_item)| !work_item.is_dead())
+            .map(|(id, work_item)| (work_item.actor.is_none(), *id));
+        let all = open.chain(self.work_items.encoded().map(|id| (true, id)));
         let mut ready: Vec<_> = all.filter(|(_, id)| !self.lacking.contains_key(id)).collect();
         ready.sort_unstable();
         ready.into_iter().map(|(_, id)| id).collect()
     }
 
     /// Those of one placement group. Any other finds out about its group when it becomes ready.
-    pub fn ready_jobs_in(&self, group: GroupId) -> Vec<TaskId> {
-        let living = self.jobs.in_group(group).filter(|(_, job)| !job.is_dead());
+    pub fn ready_work_items_in(&self, group: GroupId) -> Vec<TaskId> {
+        let living = self.work_items.in_group(group).filter(|(_, work_item)| !work_item.is_dead());
         living.map(|(id, _)| id).filter(|id| !self.lacking.contains_key(id)).collect()
     }
 
     /// This shard's best guess at where the actor is.
     pub fn host(&self, actor: ActorId) -> ShardId {
         let heard = self.objects.host(actor).filter(|host| *host != self.shard);
-        if self.jobs.actor(actor).is_some() { self.shard } else { heard.unwrap_or_else(|| self.next_hop(actor)) }
+        if self.work_items.actor(actor).is_some() { self.shard } else { heard.unwrap_or_else(|| self.next_hop(actor)) }
     }
 
     fn hold_through(&mut self, id: ObjectId, route: &[ShardId]) {
-        let is_open = |shard: &ShardId| *shard != self.shard && !self.post.is_closed(*shard);
+        let is_open = |shard: &ShardId| *shard != self.shard && !self.shard_outbox.is_closed(*shard);
         let route = route.iter().copied().filter(|shard| id.owner() != self.shard && is_open(shard)).collect();
         self.objects.hold_through(id, route);
     }
 
     /// How many holds one record may give up. Later [`Record::Settle`]s see to the rest.
     fn release_ration(&self) -> usize {
-        self.post.ids_per_part().saturating_mul(PARTS_PER_RELEASE)
+        self.shard_outbox.ids_per_part().saturating_mul(PARTS_PER_RELEASE)
     }
 
     /// Following these hops from any shard ends at the actor or, if it has ended, at its owner.

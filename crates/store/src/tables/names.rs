@@ -13,7 +13,7 @@ use upwell_protocol::{ActorId, Failure, Name, ShardId, TaskId, Value, codec};
 
 use super::Tables;
 use super::delivery::Delivery;
-use super::record::Letter;
+use super::record::ShardMessage;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Names {
@@ -92,7 +92,7 @@ pub(super) fn claim(d: &mut Delivery, actor: ActorId, name: Name) {
     }
     let key = name.key.clone();
     if enter(d.tables, actor, name) {
-        d.send(actor.owner(), Letter::Won(actor));
+        d.send(actor.owner(), ShardMessage::Won(actor));
     } else {
         d.answer(actor.task, Failure::NameTaken(key).into());
     }
@@ -101,7 +101,8 @@ pub(super) fn claim(d: &mut Delivery, actor: ActorId, name: Name) {
 /// Returns whether the actor has the name now. One whose owner is lost could never give it back, so it gets none.
 pub(super) fn enter(tables: &mut Tables, actor: ActorId, Name { key, handle }: Name) -> bool {
     let listing = Listing { holder: Holder { actor, handle }, source: tables.shard, told: BTreeSet::new() };
-    !tables.post.is_closed(actor.owner()) && tables.names.listings.entry(key).or_insert(listing).holder.actor == actor
+    !tables.shard_outbox.is_closed(actor.owner())
+        && tables.names.listings.entry(key).or_insert(listing).holder.actor == actor
 }
 
 pub(super) fn list(d: &mut Delivery, task: TaskId, prefix: String) {
@@ -124,16 +125,16 @@ pub(super) fn unname(d: &mut Delivery, actor: ActorId, key: &str, killer: Option
 
 /// `route` is whom to ask if this shard does not know. The registry is given none.
 pub(super) fn look_up(d: &mut Delivery, key: &str, askers: Vec<Asker>, mut route: Vec<ShardId>) {
-    let (names, post) = (&mut d.tables.names, &d.tables.post);
+    let (names, shard_outbox) = (&mut d.tables.names, &d.tables.shard_outbox);
     if names.listings.contains_key(key) || d.tables.shard == d.tables.registry {
         return tell(d, key, askers);
     }
     if let Some(inquiry) = names.inquiries.get_mut(key) {
         return inquiry.latecomers.extend(askers);
     }
-    route.retain(|shard| !post.is_closed(*shard));
+    route.retain(|shard| !shard_outbox.is_closed(*shard));
     // Without the registry there is no route, and each asker's own shard fails its lookups.
-    if let Some((&next, rest)) = route.split_first().filter(|_| !post.is_closed(d.tables.registry)) {
+    if let Some((&next, rest)) = route.split_first().filter(|_| !shard_outbox.is_closed(d.tables.registry)) {
         let question = Hearsay::Ask(rest.to_vec());
         names.inquiries.insert(key.to_owned(), Inquiry { route, askers, latecomers: Vec::new() });
         say(d, next, key, question);
@@ -179,7 +180,7 @@ pub(super) fn mourn_shard(d: &mut Delivery, lost: ShardId) {
 }
 
 fn say(d: &mut Delivery, to: ShardId, key: &str, hearsay: Hearsay) {
-    d.send(to, Letter::Hearsay(key.to_owned(), hearsay));
+    d.send(to, ShardMessage::Hearsay(key.to_owned(), hearsay));
 }
 
 fn tell(d: &mut Delivery, key: &str, askers: Vec<Asker>) {
@@ -202,9 +203,9 @@ fn tell(d: &mut Delivery, key: &str, askers: Vec<Asker>) {
 }
 
 fn forget(d: &mut Delivery, key: &str, sequel: Option<Sequel>) {
-    let (names, post) = (&mut d.tables.names, &d.tables.post);
+    let (names, shard_outbox) = (&mut d.tables.names, &d.tables.shard_outbox);
     let mut told = names.listings.remove(key).map(|listing| listing.told).unwrap_or_default();
-    told.retain(|shard| !post.is_closed(*shard));
+    told.retain(|shard| !shard_outbox.is_closed(*shard));
     let recall = names.recalls.entry(key.to_owned()).or_default();
     recall.awaited.extend(&told);
     recall.sequels.extend(sequel);

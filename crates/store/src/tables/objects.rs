@@ -50,7 +50,7 @@ enum State {
         host: ShardId,
         next: Option<Box<Turn>>,
     },
-    Blob(Box<Custody>),
+    Blob(Box<RecoverySource>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,16 +65,16 @@ struct Sealed {
 pub struct Marks {
     /// For anyone: the value is copied.
     pub copied: Lsn,
-    /// For declared code, which dies with this node and replays the same: the value can be reproduced.
+    /// For deterministic code, which dies with this node and replays the same: the value can be reproduced.
     pub reproducible: Lsn,
     /// That holds only while nobody could cancel the task that made it.
     pub needs_privacy: bool,
-    /// The driver of the program that made it here. If that runs ahead, its own jobs need not wait at all.
+    /// The driver of the program that made it here. If that runs ahead, its own work items need not wait at all.
     pub program: Option<CallerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Custody {
+pub enum RecoverySource {
     /// Another shard's business.
     Foreign,
     Copied,
@@ -117,7 +117,7 @@ impl State {
     fn unknown(id: ObjectId, asked: bool) -> Self {
         match id {
             _ if id.is_actor() => State::Actor { host: id.owner(), next: None },
-            _ if id.is_blob() => State::Blob(Custody::Foreign.into()),
+            _ if id.is_blob() => State::Blob(RecoverySource::Foreign.into()),
             _ => State::Pending { asked, waiters: ThinVec::new() },
         }
     }
@@ -185,12 +185,12 @@ impl Objects {
         self.entries.get(&id)?.lender
     }
 
-    pub fn custody(&self, blob: BlobId) -> Option<&Custody> {
-        if let State::Blob(custody) = self.state(blob.object())? { Some(custody) } else { None }
+    pub fn recovery_source(&self, blob: BlobId) -> Option<&RecoverySource> {
+        if let State::Blob(recovery_source) = self.state(blob.object())? { Some(recovery_source) } else { None }
     }
 
     pub fn copied_blobs(&self) -> Vec<BlobId> {
-        self.blobs().filter(|id| matches!(self.custody(*id), Some(Custody::Copied))).collect()
+        self.blobs().filter(|id| matches!(self.recovery_source(*id), Some(RecoverySource::Copied))).collect()
     }
 
     fn blobs(&self) -> impl Iterator<Item = BlobId> {
@@ -199,7 +199,7 @@ impl Objects {
 
     /// The blobs that are kept once, in the order of their IDs.
     pub fn lineage_blobs(&self) -> Vec<BlobId> {
-        let is_kept_once = |id: &BlobId| matches!(self.custody(*id), Some(Custody::Lineage { .. }));
+        let is_kept_once = |id: &BlobId| matches!(self.recovery_source(*id), Some(RecoverySource::Lineage { .. }));
         let mut blobs: Vec<_> = self.blobs().filter(is_kept_once).collect();
         blobs.sort_unstable();
         blobs
@@ -226,8 +226,8 @@ impl Objects {
     /// Those of values and of lineage, and those that are yet to be given up.
     pub(super) fn inner_holds(&self) -> impl Iterator<Item = ObjectId> {
         let values = self.ids().filter_map(|id| self.value(id)).flat_map(|(value, _)| value.holds());
-        let recipes = self.blobs().filter_map(|blob| match self.custody(blob)? {
-            Custody::Lineage { recipe, .. } => Some(recipe.holds()),
+        let recipes = self.blobs().filter_map(|blob| match self.recovery_source(blob)? {
+            RecoverySource::Lineage { recipe, .. } => Some(recipe.holds()),
             _ => None,
         });
         values.chain(recipes.flatten()).chain(self.put_off.iter().copied())
@@ -247,22 +247,22 @@ impl Objects {
         if self.contains(id) { self.hold(id) } else { self.create(id) }
     }
 
-    /// Takes one hold on a blob that a client has named. If it is new, `custody` says how it is kept.
-    pub(super) fn admit_blob(&mut self, blob: BlobId, custody: impl FnOnce() -> Custody) {
+    /// Takes one hold on a blob that a client has named. If it is new, `recovery_source` says how it is kept.
+    pub(super) fn admit_blob(&mut self, blob: BlobId, recovery_source: impl FnOnce() -> RecoverySource) {
         if self.contains(blob.object()) {
             return self.hold(blob.object());
         }
         self.create(blob.object());
-        self.set_custody(blob, custody());
+        self.set_recovery_source(blob, recovery_source());
     }
 
-    pub(super) fn set_custody(&mut self, blob: BlobId, custody: Custody) {
-        if let Custody::Lineage { recipe, .. } = &custody {
+    pub(super) fn set_recovery_source(&mut self, blob: BlobId, recovery_source: RecoverySource) {
+        if let RecoverySource::Lineage { recipe, .. } = &recovery_source {
             self.hold_all(recipe.holds());
         }
         let state = self.state_mut(blob.object()).expect("the blob is held");
-        if let State::Blob(earlier) = std::mem::replace(state, State::Blob(custody.into()))
-            && let Custody::Lineage { recipe, .. } = *earlier
+        if let State::Blob(earlier) = std::mem::replace(state, State::Blob(recovery_source.into()))
+            && let RecoverySource::Lineage { recipe, .. } = *earlier
         {
             self.release_all(recipe.holds());
         }
@@ -347,8 +347,8 @@ impl Objects {
             State::Actor { host, .. } => {
                 self.chores.extend(lender.is_none().then_some(Chore::EndActor(id.task.actor(), host)))
             }
-            State::Blob(custody) => {
-                if let Custody::Lineage { recipe, .. } = *custody {
+            State::Blob(recovery_source) => {
+                if let RecoverySource::Lineage { recipe, .. } = *recovery_source {
                     inner.extend(recipe.holds());
                 }
                 self.chores.push_back(Chore::FreeBlob(id.task.blob()));

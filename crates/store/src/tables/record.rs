@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::session::{Branch, CallSite, Finish, Warning};
+use upwell_protocol::session::{CallSite, Finish, InputStream, Warning};
 use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, Peer, ShardId, SourceOffer, Spec,
     TaskId, Value, Yield,
@@ -16,14 +16,14 @@ use super::actor::{Call, Fence};
 use super::background::Extent;
 use super::crashes::Crash;
 use super::cuts::Link;
-use super::estates::{Ruling, Word};
 use super::groups::{Decision, Note};
-use super::job::{Job, StepId};
-use super::luggage::Bag;
 use super::names::Hearsay;
+use super::orphan_sets::{Ruling, Word};
+use super::ref_batch::Bag;
 use super::savepoints::Prefix;
 use super::streams::Piece;
 use super::succession::Roll;
+use super::work_item::{StepId, WorkItem};
 
 /// One input to the tables. Their whole state follows from these, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,9 +91,10 @@ pub enum Record {
     Leave(CallerId),
     /// The shards that later lookups ask in turn. The last is the registry.
     NameRoute(Vec<ShardId>),
-    /// The registry is lost, and `heir` takes its place. In the heir's own log, `owners` is every shard.
+    /// The registry is lost, and `successor` takes its place. In the successor's own log, `owners` is every shard.
     Succession {
-        heir: ShardId,
+        #[serde(rename = "heir")]
+        successor: ShardId,
         owners: Vec<ShardId>,
     },
 
@@ -113,7 +114,8 @@ pub enum Record {
     },
     /// More of how an actor's threads and coroutines took turns.
     Turns {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         piece: Bytes,
     },
     /// The actor's state after all steps before `step`, and this much of its background.
@@ -123,55 +125,63 @@ pub enum Record {
         state: Value,
         is_image: bool,
     },
-    /// The job's state in the middle of `step`, after this much of its history.
+    /// The work item's state in the middle of `step`, after this much of its history.
     Savepoint {
         step: StepId,
         covered: Prefix,
         state: Value,
     },
-    /// The job cannot be restored from its checkpoint or its savepoint, so it goes back to its fallback.
+    /// The work item cannot be restored from its checkpoint or its savepoint, so it goes back to its retained log.
     FallBack(TaskId),
-    /// The history behind the job's checkpoints is no longer worth keeping.
-    DropFallback(TaskId),
-    /// The job's image cannot be restored on that node.
+    /// The history behind the work item's checkpoints is no longer worth keeping.
+    #[serde(rename = "DropFallback")]
+    DropRetainedLog(TaskId),
+    /// The work item's image cannot be restored on that node.
     Unfit {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         node: Peer,
     },
     /// A dismissed actor's worker has run its hooks, and is to exit.
     Farewell(ActorId),
-    /// The job's process has no handle to these actors left, so the steps that have ended `before` that one, and those
-    /// `running`, let go. Values may be listed too: see [`super::abandonment`].
+    /// The work item's process has no handle to these actors left, so the steps that have ended `before` that one, and
+    /// those `running`, let go. Values may be listed too: see [`super::abandonment`].
     LetGo {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         before: u64,
         running: Vec<u64>,
         actors: Vec<ObjectId>,
     },
     /// The actor cannot be saved, and has kept no handle to itself from these calls, which are over.
     Disown {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         steps: Range<u64>,
     },
-    /// The job's worker died.
+    /// The work item's worker died.
     Crash {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         crash: Crash,
     },
     /// The task's worker died while running it or another, and there is no telling which.
     Suspect(TaskId),
     Fail {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         failure: Failure,
     },
     Move {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         to: ShardId,
         reason: MoveReason,
     },
 
     Group(GroupId, Decision),
-    Estate(CallerId, Ruling),
+    #[serde(rename = "Estate")]
+    OrphanSet(CallerId, Ruling),
     /// Tells these shards that a driver of this one has been out of touch for a while, or is so no longer.
     Absence {
         driver: CallerId,
@@ -188,12 +198,13 @@ pub enum Record {
         failure: Failure,
     },
 
-    /// The next letter from a shard, or the next part of one, as it was sent.
-    Letter {
+    /// The next shard message from a shard, or the next part of one, as it was sent.
+    #[serde(rename = "Letter")]
+    ShardMessage {
         from: ShardId,
         envelope: Bytes,
     },
-    /// A value that was asked for, and that holds nothing, has come ahead of its letter.
+    /// A value that was asked for, and that holds nothing, has come ahead of its shard message.
     Forwarded {
         object: ObjectId,
         value: Value,
@@ -211,20 +222,21 @@ pub enum Record {
     /// One more tick of the retention period has passed.
     Age,
 
-    /// The job's process as it is after all its outputs so far.
+    /// The work item's process as it is after all its outputs so far.
     Cut {
-        job: TaskId,
+        #[serde(rename = "job")]
+        work_item: TaskId,
         link: Box<Link>,
     },
-    /// The job makes an output that its chain does not cover.
+    /// The work item makes an output that its chain does not cover.
     Uncover(TaskId),
-    /// Nothing more will be added to the job's chain, which is behind.
+    /// Nothing more will be added to the work item's chain, which is behind.
     DropChain(TaskId),
-    /// The job cannot be restored from its chain, so it goes back to its history.
+    /// The work item cannot be restored from its chain, so it goes back to its history.
     FallBackFromChain(TaskId),
     /// No more of this program is to be started.
     Stop(CallerId),
-    /// The job's replay has differed, so it goes on from the chain that it has in reserve.
+    /// The work item's replay has differed, so it goes on from the chain that it has in reserve.
     TurnToReserve(TaskId),
     /// As [`Record::Resume`], by a primary of this format.
     ResumeIn(u32),
@@ -246,8 +258,9 @@ pub enum By {
         caller: CallerId,
         number: u64,
         driver: bool,
-        /// The job whose threads are asking, and whose calls so must not be overtaken.
-        job: Option<TaskId>,
+        /// The work item whose threads are asking, and whose calls so must not be overtaken.
+        #[serde(rename = "job")]
+        work_item: Option<TaskId>,
     },
     /// With a `slot`, the request enters the step's history.
     Step { step: StepId, slot: Option<Slot> },
@@ -256,7 +269,8 @@ pub enum By {
 /// Where a step remembers a request.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Slot {
-    pub branch: Branch,
+    #[serde(rename = "branch")]
+    pub input_stream: InputStream,
     pub question: Digest,
     pub site: Option<CallSite>,
 }
@@ -266,27 +280,31 @@ pub enum MoveReason {
     /// Towards its actor, its data or the node that it asked for.
     Preference,
     /// To where there is room.
-    Overflow,
+    #[serde(rename = "Overflow")]
+    Spillback,
     /// Out of a shard that is away from home. Placement starts afresh.
     Rescue,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
-    pub(super) letter: Letter,
+    #[serde(rename = "letter")]
+    pub(super) shard_message: ShardMessage,
     /// Values that the receiver would otherwise have to ask for.
     pub(super) values: Vec<(ObjectId, Value)>,
-    /// Where the sender last heard of the actors that the letter mentions.
+    /// Where the sender last heard of the actors that the shard message mentions.
     pub(super) hosts: Vec<(ActorId, ShardId)>,
     /// What the sender is borrowing and has not been lent yet, so that a hold there may keep nothing alive.
     pub(super) unsure: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Letter {
-    Job(Box<Job>),
-    /// Holds of the job that comes next.
-    Luggage(Bag),
+pub(super) enum ShardMessage {
+    #[serde(rename = "Job")]
+    WorkItem(Box<WorkItem>),
+    /// Holds of the work item that comes next.
+    #[serde(rename = "Luggage")]
+    RefBatch(Bag),
     Results {
         task: TaskId,
         values: Vec<Value>,
@@ -316,20 +334,21 @@ pub(super) enum Letter {
     },
     /// To a submission's owner: it went towards a lost shard, so its results may never come.
     GiveUp(TaskId),
-    /// Answers an [`Errand::Probe`].
+    /// Answers an [`ActorMessage::Probe`].
     ActorLost(ActorId),
     /// Passed along the actor's trail until it finds the actor.
     ToActor {
         actor: ActorId,
-        errand: Errand,
+        #[serde(rename = "errand")]
+        actor_message: ActorMessage,
     },
     /// To an actor's owner, from its new host.
     Hosting(ActorId),
     /// The actor has ended, so stop forwarding to it.
     Forget(ActorId),
 
-    /// Takes a hold, for an ID that came from outside the engine. A shard that has none itself borrows from the first of
-    /// these, or else from the owner.
+    /// Takes a hold, for an ID that came from outside the engine. A shard that has none itself borrows from the first
+    /// of these, or else from the owner.
     Borrow(ObjectId, Vec<ShardId>),
     /// Answers a borrow, once holds lead all the way to the owner.
     Lent(ObjectId),
@@ -339,7 +358,8 @@ pub(super) enum Letter {
     Value(ObjectId),
 
     Group(GroupId, Note),
-    Estate(CallerId, Word),
+    #[serde(rename = "Estate")]
+    OrphanSet(CallerId, Word),
     Absence(CallerId, Option<Absence>),
     /// These two go to the driver's shard.
     Warn(CallerId, Warning),
@@ -363,7 +383,7 @@ pub(super) enum Letter {
         prefix: String,
     },
     Hearsay(String, Hearsay),
-    /// To a named actor's owner, which passes it on to the registry as [`Letter::Unname`].
+    /// To a named actor's owner, which passes it on to the registry as [`ShardMessage::Unname`].
     Ended {
         actor: ActorId,
         key: String,
@@ -378,7 +398,7 @@ pub(super) enum Letter {
         killer: Option<TaskId>,
     },
     Spent(super::abandonment::Spent),
-    /// Answers an [`Errand::Fence`].
+    /// Answers an [`ActorMessage::Fence`].
     Entered(TaskId),
     /// To the driver's shard.
     OfferSource {
@@ -388,7 +408,7 @@ pub(super) enum Letter {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Errand {
+pub(super) enum ActorMessage {
     Call(Call),
     Cancel(Cancel),
     Kill {
@@ -415,21 +435,21 @@ pub(super) enum Kill {
     Ping,
 }
 
-impl Letter {
+impl ShardMessage {
     /// The submissions that it carries.
     fn specs(&self) -> impl Iterator<Item = &Spec> {
-        let (job, call) = match self {
-            Letter::Job(job) => (Some(job), None),
-            Letter::ToActor { errand: Errand::Call(call), .. } => (None, Some(&*call.spec)),
+        let (work_item, call) = match self {
+            ShardMessage::WorkItem(work_item) => (Some(work_item), None),
+            ShardMessage::ToActor { actor_message: ActorMessage::Call(call), .. } => (None, Some(&*call.spec)),
             _ => (None, None),
         };
-        job.into_iter().flat_map(|job| job.specs()).chain(call)
+        work_item.into_iter().flat_map(|work_item| work_item.specs()).chain(call)
     }
 
-    /// The objects whose values should travel with the letter.
+    /// The objects whose values should travel with the shard message.
     pub fn needs(&self) -> Vec<ObjectId> {
         match self {
-            Letter::Value(object) => vec![*object],
+            ShardMessage::Value(object) => vec![*object],
             _ => self.specs().flat_map(|spec| &spec.needs).copied().collect(),
         }
     }
@@ -438,13 +458,13 @@ impl Letter {
 impl Envelope {
     /// The sender holds each of these for the receiver, until the receiver releases it.
     pub fn holds(&self) -> Vec<ObjectId> {
-        let mut holds: Vec<_> = match &self.letter {
-            Letter::Job(job) => job.holds().collect(),
-            Letter::Luggage(bag) => bag.holds.clone(),
-            Letter::Estate(_, Word::Keep(group)) => vec![group.object()],
-            Letter::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
-            Letter::Yielded { piece, .. } => piece.holds().collect(),
-            Letter::ToActor { errand: Errand::Call(call), .. } => call.spec.holds().collect(),
+        let mut holds: Vec<_> = match &self.shard_message {
+            ShardMessage::WorkItem(work_item) => work_item.holds().collect(),
+            ShardMessage::RefBatch(bag) => bag.holds.clone(),
+            ShardMessage::OrphanSet(_, Word::Keep(group)) => vec![group.object()],
+            ShardMessage::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
+            ShardMessage::Yielded { piece, .. } => piece.holds().collect(),
+            ShardMessage::ToActor { actor_message: ActorMessage::Call(call), .. } => call.spec.holds().collect(),
             _ => Vec::new(),
         };
         holds.extend(self.values.iter().flat_map(|(_, value)| value.holds()));

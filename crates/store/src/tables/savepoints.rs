@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Conditions, Kind, ObjectId, Peer, TaskId, Value};
 
 use super::delivery::Delivery;
-use super::fallback::{self, Cut};
-use super::job::{Answer, Job, Progress, Step, StepId};
+use super::retained_log::{self, Cut};
 use super::submissions::admit_copied;
+use super::work_item::{Answer, Progress, Step, StepId, WorkItem};
 use super::{Effect, Tables};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Prefix {
     yielded: u32,
 }
 
-impl Job {
+impl WorkItem {
     /// All that the step has done so far.
     pub fn prefix(&self, index: u64) -> Option<Prefix> {
         let Step { history, inputs, held, .. } = self.step(index)?;
@@ -44,7 +44,7 @@ impl Job {
     }
 
     fn savepoint_before(&self, end: u64) -> Option<(u64, &Savepoint)> {
-        self.annex.as_ref()?.savepoints.range(..end).next_back().map(|(index, savepoint)| (*index, savepoint))
+        self.extension.as_ref()?.savepoints.range(..end).next_back().map(|(index, savepoint)| (*index, savepoint))
     }
 
     /// Whether a new worker would begin from a [`upwell_protocol::session::Capture`].
@@ -56,15 +56,15 @@ impl Job {
 pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Value) {
     let blob = admit_copied(tables, &state);
     tables.objects.hold_all(state.holds());
-    fallback::begin(tables, id.job);
-    let Tables { jobs, objects, .. } = &mut *tables;
-    let job = jobs.named(id.job);
-    let annex = job.annex.get_or_insert_default();
-    annex.deaths.retain(|index, deaths| *index != id.index || deaths.has_gone_back);
-    let earlier = annex.savepoints.remove(&id.index);
+    retained_log::begin(tables, id.work_item);
+    let Tables { work_items, objects, .. } = &mut *tables;
+    let work_item = work_items.named(id.work_item);
+    let extension = work_item.extension.get_or_insert_default();
+    extension.deaths.retain(|index, deaths| *index != id.index || deaths.has_gone_back);
+    let earlier = extension.savepoints.remove(&id.index);
     let mut freed: Vec<_> = earlier.iter().flat_map(|earlier| earlier.state.holds()).collect();
 
-    let step = job.step_mut(id.index);
+    let step = work_item.step_mut(id.index);
     assert_ne!(step.progress, Progress::Skipped, "a skipped call has no part in its actor's state");
     let mut front = step.cut(covered);
     let made = front.history.iter().filter_map(|it| if let Answer::Made(task) = it.answer { Some(task) } else { None });
@@ -74,24 +74,24 @@ pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Valu
     // The end of a task finds the streams that wait for it by its holds on their first links.
     let is_open_stream = |id: ObjectId| id == id.task.link(0) && unfinished.binary_search(&id.task).is_ok();
     front.held = step.held.extract_if(..covered.held, |id| !is_open_stream(*id)).collect();
-    freed.extend(job.put_aside(Cut::Front { index: id.index, front }));
+    freed.extend(work_item.put_aside(Cut::Front { index: id.index, front }));
 
     let savepoint = Savepoint { state, yielded: covered.yielded, unfinished };
-    job.annex.get_or_insert_default().savepoints.insert(id.index, savepoint);
+    work_item.extension.get_or_insert_default().savepoints.insert(id.index, savepoint);
     // That call has finished, so nothing will ever have to go back further.
-    if let Some((index, _)) = job.savepoint_before(id.index).filter(|(index, _)| !job.is_open(*index)) {
-        freed.extend(job.cut_before(index, None));
+    if let Some((index, _)) = work_item.savepoint_before(id.index).filter(|(index, _)| !work_item.is_open(*index)) {
+        freed.extend(work_item.cut_before(index, None));
     }
     tables.objects.release_gradually(freed.into_iter().chain(blob), tables.release_ration());
 }
 
-/// The job is to be placed again, and never on this life of that node.
+/// The work item is to be placed again, and never on this life of that node.
 pub(super) fn shun(d: &mut Delivery, id: TaskId, node: Peer) {
-    if let Kind::Task(demand) | Kind::Actor(demand, _) = &mut d.tables.jobs.named(id).spec_mut().kind {
-        let mut conditions = Conditions::clone(&demand.terms);
+    if let Kind::Task(demand) | Kind::Actor(demand, _) = &mut d.tables.work_items.named(id).spec_mut().kind {
+        let mut conditions = Conditions::clone(&demand.constraints);
         conditions.unfit.retain(|earlier| earlier.node != node.node);
         conditions.unfit.push(node);
-        demand.terms = conditions.into();
+        demand.constraints = conditions.into();
     }
     d.effects.push(Effect::Misplaced(id));
 }

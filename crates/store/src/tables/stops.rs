@@ -1,12 +1,12 @@
-//! The programs that an operator has stopped. A chain of brief tasks is never where a command last saw it, so each shard
-//! remembers to start no more of it.
+//! The programs that an operator has stopped. A chain of brief tasks is never where a command last saw it, so each
+//! shard remembers to start no more of it.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::CallerId;
 
-use super::job::Job;
+use super::work_item::WorkItem;
 
 /// By then nothing of the oldest is on its way anywhere.
 const MAX_STOPPED_PROGRAMS: usize = 256;
@@ -19,9 +19,9 @@ impl Stops {
         self.0.contains(&driver)
     }
 
-    /// Whether the job is not to be started.
-    pub fn forbid(&self, job: &Job) -> bool {
-        !job.is_detached && self.contains(job.spec().driver)
+    /// Whether the work item is not to be started.
+    pub fn forbid(&self, work_item: &WorkItem) -> bool {
+        !work_item.is_detached && self.contains(work_item.spec().driver)
     }
 
     pub(super) fn add(&mut self, driver: CallerId) {

@@ -1,7 +1,7 @@
 //! Results that come one by one, while their step is still running.
 //!
-//! The job counts what it has yielded, so an item is sent once however often the step is run. The submission's owner
-//! turns the items into a list of objects, which readers follow with ordinary gets and waits.
+//! The work item counts what it has yielded, so an item is sent once however often the step is run. The submission's
+//! owner turns the items into a list of objects, which readers follow with ordinary gets and waits.
 
 use std::collections::BTreeMap;
 
@@ -10,11 +10,11 @@ use upwell_protocol::{
     BlobId, CallerId, Cancel, Digest, Failure, Fingerprint, Flow, ObjectId, Spec, TaskId, Value, Yield,
 };
 
-use super::annex::Yielded;
 use super::delivery::Delivery;
-use super::job::{Job, StepId};
-use super::objects::{Custody, Marks};
-use super::record::Letter;
+use super::extension::Yielded;
+use super::objects::{Marks, RecoverySource};
+use super::record::ShardMessage;
+use super::work_item::{StepId, WorkItem};
 use super::{Tables, cancel};
 
 /// A re-run that has more items than this to repeat is matched with them by position alone.
@@ -27,7 +27,7 @@ pub(super) struct Stream {
     delivered: u32,
     /// How many items the reader has taken.
     consumed: u32,
-    /// What overtook an earlier item, because the job moved.
+    /// What overtook an earlier item, because the work item moved.
     early: BTreeMap<u32, Piece>,
 }
 
@@ -59,25 +59,32 @@ struct Standing {
 }
 
 impl Standing {
-    fn of(job: &Job, step: u64) -> Self {
+    fn of(work_item: &WorkItem, step: u64) -> Self {
         let standing = |&Yielded { count, digest, is_broken, .. }: &Yielded| Standing { count, digest, is_broken };
-        job.annex.as_ref().and_then(|annex| annex.yielded.get(&step)).map(standing).unwrap_or_default()
+        work_item
+            .extension
+            .as_ref()
+            .and_then(|extension| extension.yielded.get(&step))
+            .map(standing)
+            .unwrap_or_default()
     }
 }
 
-impl Job {
+impl WorkItem {
     /// So many of the step's last items, with their indices, or none if they are not all known.
     pub fn last_items(&self, step: u64, wanted: u32) -> Vec<(u32, Fingerprint)> {
-        let Some(so_far) = self.annex.as_ref().and_then(|annex| annex.yielded.get(&step)) else { return Vec::new() };
+        let Some(so_far) = self.extension.as_ref().and_then(|extension| extension.yielded.get(&step)) else {
+            return Vec::new();
+        };
         let Some(older) = so_far.recent.len().checked_sub(wanted as usize) else { return Vec::new() };
         (so_far.count - wanted..).zip(so_far.recent.iter().skip(older).copied()).collect()
     }
 }
 
 /// Whether recording this would do anything. Of the items that a re-run repeats, only the last is compared.
-pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
-    let so_far = Standing::of(job, step);
-    let is_open = job.is_open(step) && !so_far.is_broken && job.unwinding(step).is_none();
+pub fn is_news(work_item: &WorkItem, step: u64, yielded: &Yield) -> bool {
+    let so_far = Standing::of(work_item, step);
+    let is_open = work_item.is_open(step) && !so_far.is_broken && work_item.unwinding(step).is_none();
     is_open
         && match yielded.item {
             None => yielded.index < so_far.count,
@@ -88,10 +95,10 @@ pub fn is_news(job: &Job, step: u64, yielded: &Yield) -> bool {
 
 /// Passes on a new item, or ends a stream whose re-run has not repeated it.
 pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest, fingerprint }: Yield) {
-    let job = d.tables.jobs.named(id.job);
-    let spec = job.step(id.index).expect("a running step is in its job").spec.clone();
-    let program = job.spec().program_ahead();
-    let so_far = job.annex.get_or_insert_default().yielded.entry(id.index).or_default();
+    let work_item = d.tables.work_items.named(id.work_item);
+    let spec = work_item.step(id.index).expect("a running step is in its job").spec.clone();
+    let program = work_item.spec().program_ahead();
+    let so_far = work_item.extension.get_or_insert_default().yielded.entry(id.index).or_default();
     match item.filter(|_| index == so_far.count) {
         Some(item) => {
             (so_far.count, so_far.digest) = (index + 1, digest);
@@ -101,7 +108,7 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest,
             so_far.recent.push_back(fingerprint);
             let blob = item.blob().map(|blob| blob.id);
             if let Some(blob) = blob {
-                d.tables.objects.admit_blob(blob, || Custody::Copied);
+                d.tables.objects.admit_blob(blob, || RecoverySource::Copied);
             }
             send(d, &spec, index, Piece::Item(item));
             d.tables.objects.attribute([spec.id.link(index), spec.id.item(index)], d.lsn, program);
@@ -116,8 +123,8 @@ pub(super) fn produce(d: &mut Delivery, id: StepId, Yield { index, item, digest,
     }
 }
 
-/// The step is over, and so is its stream if it has one. A broken stream's end is sent again, since the job may have
-/// moved, and its failure would then overtake the first and end the stream as if nothing were amiss.
+/// The step is over, and so is its stream if it has one. A broken stream's end is sent again, since the work item may
+/// have moved, and its failure would then overtake the first and end the stream as if nothing were amiss.
 pub(super) fn finish(d: &mut Delivery, id: StepId) {
     let Some(spec) = d.tables.step(id).map(|step| step.spec.clone()).filter(|spec| spec.stream().is_some()) else {
         return;
@@ -125,7 +132,7 @@ pub(super) fn finish(d: &mut Delivery, id: StepId) {
     let Standing { count, is_broken, .. } = so_far(d.tables, id);
     let failure = is_broken.then(|| Failure::StreamDiverged { function: spec.label.clone() });
     send(d, &spec, count, Piece::End(failure));
-    let program = d.tables.jobs.named(id.job).spec().program_ahead();
+    let program = d.tables.work_items.named(id.work_item).spec().program_ahead();
     d.tables.objects.attribute([spec.id.link(count)], d.lsn, program);
 }
 
@@ -137,11 +144,11 @@ pub(super) fn abandon(d: &mut Delivery, id: StepId) {
 }
 
 fn so_far(tables: &Tables, id: StepId) -> Standing {
-    tables.jobs.get(&id.job).map(|job| Standing::of(job, id.index)).unwrap_or_default()
+    tables.work_items.get(&id.work_item).map(|work_item| Standing::of(work_item, id.index)).unwrap_or_default()
 }
 
 fn send(d: &mut Delivery, spec: &Spec, index: u32, piece: Piece) {
-    d.send(spec.id.owner(), Letter::Yielded { task: spec.id, index, piece });
+    d.send(spec.id.owner(), ShardMessage::Yielded { task: spec.id, index, piece });
 }
 
 pub(super) fn receive(d: &mut Delivery, task: TaskId, index: u32, piece: Piece) {
@@ -221,10 +228,10 @@ pub(super) fn stop_pacing_for(d: &mut Delivery, driver: CallerId) {
 }
 
 /// A stream cannot be passed on, so it has no reader once the task that made it has ended.
-pub(super) fn stop_pacing_for_task(d: &mut Delivery, job: &Job) {
-    if job.hops > 0 || !d.tables.streams.is_empty() {
-        for ObjectId { task, .. } in job.holds().filter(|id| *id == id.task.link(0)) {
-            d.send(task.owner(), Letter::Consumed { task, count: u32::MAX });
+pub(super) fn stop_pacing_for_task(d: &mut Delivery, work_item: &WorkItem) {
+    if work_item.hops > 0 || !d.tables.streams.is_empty() {
+        for ObjectId { task, .. } in work_item.holds().filter(|id| *id == id.task.link(0)) {
+            d.send(task.owner(), ShardMessage::Consumed { task, count: u32::MAX });
         }
     }
 }
@@ -236,7 +243,8 @@ pub(super) fn handle_loss(d: &mut Delivery) {
 
 /// Nothing says which shard a missing item was to come from, so once any is lost it may never come.
 fn end_if_gap_is_lost(d: &mut Delivery, task: TaskId) {
-    if d.tables.post.has_losses() && d.tables.streams.get(&task).is_some_and(|stream| !stream.early.is_empty()) {
+    if d.tables.shard_outbox.has_losses() && d.tables.streams.get(&task).is_some_and(|stream| !stream.early.is_empty())
+    {
         end(d, task, Some(Failure::Lost));
     }
 }

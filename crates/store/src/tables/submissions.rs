@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use upwell_protocol::{Failure, Kind, Lsn, ObjectId, Placement, Spec, TaskId, Value};
 
+use super::call_queues::Unsent;
 use super::delivery::Delivery;
-use super::job::{Answer, Job};
-use super::lanes::Unsent;
 use super::loss::Leg;
 use super::names::Asker;
-use super::objects::{Custody, Marks, Waiter};
-use super::record::{By, Errand, Kill, Letter};
+use super::objects::{Marks, RecoverySource, Waiter};
+use super::record::{ActorMessage, By, Kill, ShardMessage};
 use super::streams::Stream;
-use super::{Effect, Tables, errands, estates, names};
+use super::work_item::{Answer, WorkItem};
+use super::{Effect, Tables, actor_messages, names, orphan_sets};
 
 pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
@@ -21,26 +21,28 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     // Nothing answers the making of an actor that has no name.
     tables.unfinished += u64::from(spec.returns > 0 || !matches!(spec.kind, Kind::Actor(..)));
     let (caller, parent) = match by {
-        By::Lease { caller, job, .. } => (job.unwrap_or(TaskId { caller, position: u64::MAX }), None),
-        By::Step { step, .. } => (step.job, tables.jobs.get(&step.job).zip(tables.step(step))),
+        By::Lease { caller, work_item, .. } => (work_item.unwrap_or(TaskId { caller, position: u64::MAX }), None),
+        By::Step { step, .. } => (step.work_item, tables.work_items.get(&step.work_item).zip(tables.step(step))),
     };
-    let depth = parent.map_or(0, |(job, _)| job.depth.saturating_add(1));
-    // A call lends its driver to whatever it makes, but what another program's actor makes does not end with that driver.
-    let is_lent = |job: &Job| job.actor.is_some() && job.spec().driver != spec.driver;
-    let is_detached = tables.jobs.get(&caller).is_some_and(|job| job.is_detached || is_lent(job));
-    // A declared parent would submit this again, so the submission rests on no more than the parent does.
-    let sure_parent = parent.filter(|(job, step)| step.spec.deterministic && !job.spec().runs_ahead);
-    let rests_on = sure_parent.map_or(d.lsn, |(job, step)| job.basis_of(step));
+    let depth = parent.map_or(0, |(work_item, _)| work_item.depth.saturating_add(1));
+    // A call lends its driver to whatever it makes, but what another program's actor makes does not end with that
+    // driver.
+    let is_lent = |work_item: &WorkItem| work_item.actor.is_some() && work_item.spec().driver != spec.driver;
+    let is_detached =
+        tables.work_items.get(&caller).is_some_and(|work_item| work_item.is_detached || is_lent(work_item));
+    // A deterministic parent would submit this again, so the submission rests on no more than the parent does.
+    let sure_parent = parent.filter(|(work_item, step)| step.spec.deterministic && !work_item.spec().runs_ahead);
+    let rests_on = sure_parent.map_or(d.lsn, |(work_item, step)| work_item.basis_of(step));
     match &spec.kind {
-        Kind::Task(_) => add_job(d, spec, depth, is_detached, rests_on),
+        Kind::Task(_) => add_work_item(d, spec, depth, is_detached, rests_on),
         Kind::Actor(_, options) => {
             if !options.detached {
-                estates::note_making(d, by, &spec, options.group.is_some(), is_detached);
+                orphan_sets::note_making(d, by, &spec, options.group.is_some(), is_detached);
             }
             let is_detached = is_detached || options.detached;
-            let claim = options.name.clone().map(|name| Letter::Claim { actor: id.actor(), name });
+            let claim = options.name.clone().map(|name| ShardMessage::Claim { actor: id.actor(), name });
             // First, since the registry may be this shard, and answer at once.
-            add_job(d, spec, depth, is_detached, rests_on);
+            add_work_item(d, spec, depth, is_detached, rests_on);
             if let Some(claim) = claim {
                 ask_registry(d, id, claim);
             }
@@ -49,27 +51,28 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         &Kind::Call(actor) => {
             tables.objects.hold_all(spec.holds().chain([actor.object()]));
             let goes_alone = spec.is_concurrent() && tables.lacking_argument(&spec).is_some();
-            let barriers = tables.jobs.get_mut(&caller).map(|job| &mut job.barriers);
+            let barriers = tables.work_items.get_mut(&caller).map(|work_item| &mut work_item.barriers);
             let barrier = if goes_alone {
-                let barrier = barriers.and_then(|it| it.get(&actor).copied()).or(tables.lanes.barrier(caller, actor));
+                let barrier =
+                    barriers.and_then(|it| it.get(&actor).copied()).or(tables.call_queues.barrier(caller, actor));
                 barrier.inspect(|it| tables.objects.hold_all([*it]))
             } else {
-                // The call takes over the job's barrier, with its hold. Later calls are behind this one.
+                // The call takes over the work item's barrier, with its hold. Later calls are behind this one.
                 barriers.and_then(|it| it.remove(&actor))
             };
             let call = Unsent { spec: spec.clone(), barrier };
             let lacks_nothing = await_values(tables, id, call.spec.needs.iter().copied().chain(barrier));
-            tables.lanes.push(if goes_alone { id } else { caller }, actor, call);
+            tables.call_queues.push(if goes_alone { id } else { caller }, actor, call);
             if lacks_nothing {
                 d.proceed(id);
             }
         }
         &Kind::Kill { actor, restart } => {
             tables.expectations.expect_kill(id, actor);
-            errands::send(
+            actor_messages::send(
                 d,
                 actor,
-                Errand::Kill { task: id, manner: if restart { Kill::Restart } else { Kill::ForGood } },
+                ActorMessage::Kill { task: id, manner: if restart { Kill::Restart } else { Kill::ForGood } },
             );
         }
         &Kind::Ping(actor) => {
@@ -80,16 +83,19 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
                 return d.answer(id, doubt.into());
             }
             // By way of the owner, so as to come behind an `End` that it has sent.
-            d.send(actor.owner(), Letter::ToActor { actor, errand: Errand::Kill { task: id, manner: Kill::Ping } });
+            d.send(
+                actor.owner(),
+                ShardMessage::ToActor { actor, actor_message: ActorMessage::Kill { task: id, manner: Kill::Ping } },
+            );
         }
-        Kind::ListNames(prefix) => ask_registry(d, id, Letter::ListNames { task: id, prefix: prefix.clone() }),
+        Kind::ListNames(prefix) => ask_registry(d, id, ShardMessage::ListNames { task: id, prefix: prefix.clone() }),
         &Kind::ListWarnings(driver) => {
             tables.expectations.expect(id, Leg { from: tables.shard, to: driver.shard, hops: 0 });
-            d.send(driver.shard, Letter::ListWarnings { task: id, driver });
+            d.send(driver.shard, ShardMessage::ListWarnings { task: id, driver });
         }
         Kind::OfferSource(offer) => {
             tables.expectations.expect(id, Leg { from: tables.shard, to: offer.driver.shard, hops: 0 });
-            d.send(offer.driver.shard, Letter::OfferSource { task: id, offer: offer.clone() });
+            d.send(offer.driver.shard, ShardMessage::OfferSource { task: id, offer: offer.clone() });
         }
         Kind::Lookup(key) => look_up(d, id, key),
     }
@@ -112,31 +118,32 @@ pub(super) fn put(d: &mut Delivery, by: By, id: TaskId, value: Value, marks: Mar
 }
 
 fn look_up(d: &mut Delivery, id: TaskId, key: &str) {
-    let Tables { shard, registry, expectations, names, post, .. } = &mut *d.tables;
-    if names.route.is_empty() || post.is_closed(*registry) {
-        return ask_registry(d, id, Letter::Lookup { task: id, key: key.to_owned() });
+    let Tables { shard, registry, expectations, names, shard_outbox, .. } = &mut *d.tables;
+    if names.route.is_empty() || shard_outbox.is_closed(*registry) {
+        return ask_registry(d, id, ShardMessage::Lookup { task: id, key: key.to_owned() });
     }
     expectations.expect(id, Leg { from: *shard, to: *registry, hops: 0 });
     let route = names.route.clone();
     names::look_up(d, key, vec![Asker::Task(id)], route);
 }
 
-fn ask_registry(d: &mut Delivery, id: TaskId, question: Letter) {
+fn ask_registry(d: &mut Delivery, id: TaskId, question: ShardMessage) {
     let Tables { shard, registry, expectations, .. } = &mut *d.tables;
     expectations.expect(id, Leg { from: *shard, to: *registry, hops: 0 });
     d.send(d.tables.registry, question);
 }
 
-fn add_job(d: &mut Delivery, spec: Arc<Spec>, depth: u16, is_detached: bool, rests_on: Lsn) {
+fn add_work_item(d: &mut Delivery, spec: Arc<Spec>, depth: u16, is_detached: bool, rests_on: Lsn) {
     let (id, tables) = (spec.id, &mut *d.tables);
     // A named actor stays here until its claim is answered, so that nothing it writes to the registry overtakes that.
     let claim = spec.results().next().filter(|_| matches!(spec.kind, Kind::Actor(..)));
-    let mut job = Job::new(spec, depth, is_detached, rests_on);
-    job.takeovers_at_birth = tables.chains.takeovers;
-    tables.objects.hold_all(job.holds());
-    let lacks_nothing = await_values(tables, id, job.specs().flat_map(|spec| &spec.needs).copied().chain(claim));
-    let is_pinned = job.actor.is_none() && matches!(job.demand().placement, Placement::Node { soft: false, .. });
-    tables.jobs.insert(id, job);
+    let mut work_item = WorkItem::new(spec, depth, is_detached, rests_on);
+    work_item.takeovers_at_birth = tables.chains.takeovers;
+    tables.objects.hold_all(work_item.holds());
+    let lacks_nothing = await_values(tables, id, work_item.specs().flat_map(|spec| &spec.needs).copied().chain(claim));
+    let is_pinned =
+        work_item.actor.is_none() && matches!(work_item.demand().placement, Placement::Node { soft: false, .. });
+    tables.work_items.insert(id, work_item);
     if lacks_nothing {
         d.proceed(id);
     } else {
@@ -166,7 +173,7 @@ pub(super) fn hold(
             tables.leases.renew(caller, number, driver).hold(objects, &mut tables.objects)
         }
         By::Step { step, slot } => {
-            let step = tables.jobs.named(step.job).step_mut(step.index);
+            let step = tables.work_items.named(step.work_item).step_mut(step.index);
             tables.objects.hold_all(objects.into_iter().inspect(|id| step.held.push(*id)));
             if let Some((slot, (answer, submitted))) = slot.zip(answer) {
                 step.remember(slot, answer, submitted);
@@ -190,7 +197,7 @@ pub(super) fn create(
 /// Takes a hold on the value's blob, which the caller gives up once the value is stored.
 pub(super) fn admit_copied(tables: &mut Tables, value: &Value) -> Option<ObjectId> {
     let blob = value.blob()?.id;
-    tables.objects.admit_blob(blob, || Custody::Copied);
+    tables.objects.admit_blob(blob, || RecoverySource::Copied);
     Some(blob.object())
 }
 

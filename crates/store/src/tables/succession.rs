@@ -2,7 +2,7 @@
 //!
 //! An owner hears of each name that its actors win, and each name is given back through the owner. So what it has
 //! won and not given back is never another living actor's, and never a name whose actor's killer has been answered.
-//! The heir answers nothing until every shard has sent it that roll, or is lost.
+//! The successor answers nothing until every shard has sent it that roll, or is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{ActorId, Name, ShardId, TaskId};
 
 use super::delivery::Delivery;
-use super::record::Letter;
+use super::record::ShardMessage;
 use super::{Tables, names};
 
 pub(super) type Roll = BTreeMap<ActorId, Name>;
@@ -20,12 +20,13 @@ pub(super) type Roll = BTreeMap<ActorId, Name>;
 pub(super) struct Succession {
     /// The names of this shard's own actors, wherever those are.
     won: Roll,
-    /// Whether this shard knows of any heir. It then asks no shard but the registry, and answers none in its place.
+    /// Whether this shard knows of any successor. It then asks no shard but the registry, and answers none in its
+    /// place.
     has_happened: bool,
-    /// These three are the heir's. Rolls and questions may come before it has itself heard of the loss.
+    /// These three are the successor's. Rolls and questions may come before it has itself heard of the loss.
     unheard: BTreeSet<ShardId>,
     rolls: BTreeMap<ShardId, Roll>,
-    questions: Vec<Letter>,
+    questions: Vec<ShardMessage>,
 }
 
 impl Succession {
@@ -37,7 +38,7 @@ impl Succession {
         self.won.keys().copied()
     }
 
-    pub fn defer(&mut self, question: Letter) {
+    pub fn defer(&mut self, question: ShardMessage) {
         self.questions.push(question);
     }
 }
@@ -49,13 +50,13 @@ pub(super) fn may_answer(tables: &Tables) -> bool {
 
 /// The actor is still here, since it waits for this news. If it was killed meanwhile, its name is on the way back.
 pub(super) fn note_win(tables: &mut Tables, actor: ActorId) {
-    let living = tables.jobs.actor(actor).filter(|state| state.death.is_none());
+    let living = tables.work_items.actor(actor).filter(|state| state.death.is_none());
     tables.succession.won.extend(living.and_then(|state| Some((actor, state.options().name.clone()?))));
 }
 
 pub(super) fn give_back(d: &mut Delivery, actor: ActorId, key: String, killer: Option<TaskId>) {
     d.tables.succession.won.remove(&actor);
-    d.send(d.tables.registry, Letter::Unname { actor, key, killer });
+    d.send(d.tables.registry, ShardMessage::Unname { actor, key, killer });
 }
 
 /// Frees the name of an actor that is lost, if this shard owns it.
@@ -70,12 +71,12 @@ pub(super) fn mourn_shard(d: &mut Delivery, lost: ShardId) {
     open_if_all_heard(d);
 }
 
-pub(super) fn appoint(d: &mut Delivery, heir: ShardId, owners: Vec<ShardId>) {
-    let Tables { registry, names, succession, post, .. } = &mut *d.tables;
-    (*registry, names.route, succession.has_happened) = (heir, Vec::new(), true);
-    let is_unheard = |owner: &ShardId| !succession.rolls.contains_key(owner) && !post.is_closed(*owner);
+pub(super) fn appoint(d: &mut Delivery, successor: ShardId, owners: Vec<ShardId>) {
+    let Tables { registry, names, succession, shard_outbox, .. } = &mut *d.tables;
+    (*registry, names.route, succession.has_happened) = (successor, Vec::new(), true);
+    let is_unheard = |owner: &ShardId| !succession.rolls.contains_key(owner) && !shard_outbox.is_closed(*owner);
     succession.unheard = owners.into_iter().filter(is_unheard).collect();
-    d.send(heir, Letter::Roll(d.tables.succession.won.clone()));
+    d.send(successor, ShardMessage::Roll(d.tables.succession.won.clone()));
 }
 
 pub(super) fn take_roll(d: &mut Delivery, from: ShardId, roll: Roll) {

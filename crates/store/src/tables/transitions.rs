@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use upwell_protocol::ObjectId;
 
 use super::delivery::Delivery;
-use super::job::Answer;
-use super::objects::{Custody, Marks};
-use super::record::{By, Letter, Record};
+use super::objects::{Marks, RecoverySource};
+use super::record::{By, Record, ShardMessage};
+use super::work_item::Answer;
 use super::{
-    Effect, absences, cancel, crashes, cuts, estates, fallback, groups, loss, progress, restarts, savepoints, streams,
-    submissions, succession, unwinding,
+    Effect, absences, cancel, crashes, cuts, groups, loss, orphan_sets, progress, restarts, retained_log, savepoints,
+    streams, submissions, succession, unwinding,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -43,95 +43,96 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Cancel { by, cancel } => {
             submissions::note_request(tables, by);
-            d.send(cancel.task.owner(), Letter::Cancel(cancel));
+            d.send(cancel.task.owner(), ShardMessage::Cancel(cancel));
         }
         Record::Consume { by, task, count } => {
             submissions::note_request(tables, by);
-            d.send(task.owner(), Letter::Consumed { task, count });
+            d.send(task.owner(), ShardMessage::Consumed { task, count });
         }
         Record::Choose { by, ready } => submissions::hold(tables, by, [], Some((Answer::Ready(ready), None))),
         Record::Inputs { step, piece, is_provisional, has_marker } => {
-            let job = tables.jobs.named(step.job);
-            job.step_mut(step.index).add_inputs(&piece, is_provisional);
+            let work_item = tables.work_items.named(step.work_item);
+            work_item.step_mut(step.index).add_inputs(&piece, is_provisional);
             if is_provisional {
-                crashes::note_change(job, step.index, has_marker);
+                crashes::note_change(work_item, step.index, has_marker);
             }
         }
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
         Record::NameRoute(route) => tables.names.route = route,
-        Record::Succession { heir, owners } => succession::appoint(d, heir, owners),
+        Record::Succession { successor, owners } => succession::appoint(d, successor, owners),
         Record::Leave(caller) => {
             let is_driver = tables.leases.get(caller).is_some_and(|lease| lease.driver);
             tables.leases.end(caller, &mut tables.objects);
             if is_driver {
                 streams::stop_pacing_for(d, caller);
             }
-            estates::note_departure(d, caller);
+            orphan_sets::note_departure(d, caller);
         }
 
         Record::Finish { step, finish } => progress::finish_step(d, step, finish),
         Record::Yield { step, yielded } => streams::produce(d, step, yielded),
         Record::Skip { step, failure } => cancel::skip(d, step, failure),
-        Record::Turns { job, piece } => tables.jobs.named(job).background_mut().turns.push(piece),
+        Record::Turns { work_item, piece } => tables.work_items.named(work_item).background_mut().turns.push(piece),
         Record::Checkpoint { step, background, state, is_image } => {
-            fallback::begin(tables, step.job);
+            retained_log::begin(tables, step.work_item);
             progress::checkpoint(tables, step, background, state, is_image)
         }
         Record::Savepoint { step, covered, state } => savepoints::save(tables, step, covered, state),
-        Record::FallBack(job) => fallback::fall_back(d, job),
-        Record::DropFallback(job) => fallback::give_up(tables, job),
-        Record::Cut { job, link } => cuts::extend(tables, job, *link),
-        Record::Uncover(job) => cuts::uncover(tables, job),
-        Record::DropChain(job) => cuts::discard(tables, job),
-        Record::FallBackFromChain(job) => cuts::fall_back(d, job),
-        Record::TurnToReserve(job) => cuts::turn_to_reserve(tables, job),
-        Record::Unfit { job, node } => savepoints::shun(d, job, node),
-        Record::Farewell(actor) => super::errands::bid_farewell(d, actor),
-        Record::LetGo { job, before, running, actors } => {
-            super::abandonment::let_go(d, job, super::Reach { before, running: &running }, &actors)
+        Record::FallBack(work_item) => retained_log::fall_back(d, work_item),
+        Record::DropRetainedLog(work_item) => retained_log::give_up(tables, work_item),
+        Record::Cut { work_item, link } => cuts::extend(tables, work_item, *link),
+        Record::Uncover(work_item) => cuts::uncover(tables, work_item),
+        Record::DropChain(work_item) => cuts::discard(tables, work_item),
+        Record::FallBackFromChain(work_item) => cuts::fall_back(d, work_item),
+        Record::TurnToReserve(work_item) => cuts::turn_to_reserve(tables, work_item),
+        Record::Unfit { work_item, node } => savepoints::shun(d, work_item, node),
+        Record::Farewell(actor) => super::actor_messages::bid_farewell(d, actor),
+        Record::LetGo { work_item, before, running, actors } => {
+            super::abandonment::let_go(d, work_item, super::Reach { before, running: &running }, &actors)
         }
-        Record::Disown { job, steps } => {
-            let freed = d.tables.jobs.named(job).disown(steps);
+        Record::Disown { work_item, steps } => {
+            let freed = d.tables.work_items.named(work_item).disown(steps);
             d.tables.objects.release_all(freed);
         }
-        Record::Crash { job, crash } => crashes::crash(d, job, crash),
-        Record::Suspect(job) => tables.jobs.named(job).is_suspect = true,
-        Record::Fail { job, failure } => {
-            d.effects.extend(tables.jobs.named(job).actor.is_none().then_some(Effect::Stopped(job)));
-            progress::fail_job(d, job, failure)
+        Record::Crash { work_item, crash } => crashes::crash(d, work_item, crash),
+        Record::Suspect(work_item) => tables.work_items.named(work_item).is_suspect = true,
+        Record::Fail { work_item, failure } => {
+            d.effects.extend(tables.work_items.named(work_item).actor.is_none().then_some(Effect::Stopped(work_item)));
+            progress::fail_work_item(d, work_item, failure)
         }
-        Record::Move { job, to, reason } => progress::move_job(d, job, to, reason),
+        Record::Move { work_item, to, reason } => progress::move_work_item(d, work_item, to, reason),
 
         Record::Absence { driver, is_absent, shards } => absences::announce(d, driver, is_absent, shards),
-        Record::Estate(driver, ruling) => estates::rule(d, driver, ruling),
+        Record::OrphanSet(driver, ruling) => orphan_sets::rule(d, driver, ruling),
         Record::Stop(driver) => tables.stops.add(driver),
-        Record::Warn(driver, warning) => d.send(driver.shard, Letter::Warn(driver, warning)),
+        Record::Warn(driver, warning) => d.send(driver.shard, ShardMessage::Warn(driver, warning)),
         Record::Group(group, decision) => groups::decide(d, group, decision),
 
-        Record::Copied(blob) => tables.objects.set_custody(blob, Custody::Copied),
-        Record::Broken { blob, failure } => tables.objects.set_custody(blob, Custody::Broken(failure)),
+        Record::Copied(blob) => tables.objects.set_recovery_source(blob, RecoverySource::Copied),
+        Record::Broken { blob, failure } => tables.objects.set_recovery_source(blob, RecoverySource::Broken(failure)),
 
-        Record::Letter { from, envelope } => d.receive(from, &envelope),
+        Record::ShardMessage { from, envelope } => d.receive(from, &envelope),
         Record::Forwarded { object, value } => tables.objects.seal(object, value, Marks::default()),
-        Record::Acknowledged { by, count } => tables.post.acknowledge(by, count),
+        Record::Acknowledged { by, count } => tables.shard_outbox.acknowledge(by, count),
         Record::Lost(shard) => {
             loss::record(d, shard);
             groups::mourn(d, shard);
             absences::mourn(d, shard);
         }
         Record::Dropped { step, actors } => unwinding::note_dropped(tables, step, actors),
-        Record::Readmit(job) => unwinding::readmit(d, job),
+        Record::Readmit(work_item) => unwinding::readmit(d, work_item),
         Record::Unwind(step) => unwinding::try_again(tables, step),
         Record::Resume | Record::ResumeIn(_) => {
             if let Record::ResumeIn(format) = record {
                 d.tables.format = format;
             }
-            d.tables.jobs.open_mut().for_each(|(_, job)| job.count_restart());
+            d.tables.work_items.open_mut().for_each(|(_, work_item)| work_item.count_restart());
             restarts::lose_all(d);
             d.tables.chains.takeovers += 1;
             cancel::mark_unsure_parents(d.tables);
             groups::lapse(d);
-            let marked: BTreeSet<_> = d.tables.jobs.open().flat_map(|(_, job)| cancel::marked_steps(job)).collect();
+            let marked: BTreeSet<_> =
+                d.tables.work_items.open().flat_map(|(_, work_item)| cancel::marked_steps(work_item)).collect();
             d.effects.extend(marked.into_iter().map(Effect::Cancelled));
         }
         Record::Settle => tables.objects.settle(tables.release_ration()),

@@ -1,16 +1,17 @@
 //! Calls that have failed, and that their actor cannot do without, since others have seen what they did.
 //!
-//! Such a call is *unwound*: its caller gets its error at once, but it stays open. A new worker brings it back to where it
-//! was, and raises an exception in it there. It then finishes like any other call, with results that go to nobody.
+//! Such a call is *unwound*: its caller gets its error at once, but it stays open. A new worker brings it back to where
+//! it was, and raises an exception in it there. It then finishes like any other call, with results that go to nobody.
 //!
-//! Where an actor has several threads, only a replay can tell whether a call was seen. So it is first left out *on trial*.
+//! Where an actor has several threads, only a replay can tell whether a call was seen. So it is first left out *on
+//! trial*.
 
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Cancel, Failure, ObjectId, TaskId};
 
 use super::delivery::Delivery;
-use super::job::{Job, Progress, StepId};
 use super::record::{By, Record};
+use super::work_item::{Progress, StepId, WorkItem};
 use super::{Effect, Tables, cancel, cuts};
 
 /// The first format whose logs are applied with these rules.
@@ -40,22 +41,22 @@ enum Stage {
     Due,
 }
 
-impl Job {
+impl WorkItem {
     fn unwindings(&self) -> impl Iterator<Item = (u64, &Unwinding)> {
-        self.annex.iter().flat_map(|annex| &annex.unwindings).map(|(index, it)| (*index, it))
+        self.extension.iter().flat_map(|extension| &extension.unwindings).map(|(index, it)| (*index, it))
     }
 
     fn unwinding_mut(&mut self, index: u64) -> &mut Unwinding {
         let fresh = Unwinding { stage: Stage::Running, dropped: Vec::new(), was_cancelled: false, workers: 0 };
-        self.annex.get_or_insert_default().unwindings.entry(index).or_insert(fresh)
+        self.extension.get_or_insert_default().unwindings.entry(index).or_insert(fresh)
     }
 
     /// `None` unless the call is to be unwound.
     pub fn unwinding(&self, index: u64) -> Option<&Unwinding> {
-        self.annex.as_ref()?.unwindings.get(&index).filter(|it| it.stage == Stage::Due)
+        self.extension.as_ref()?.unwindings.get(&index).filter(|it| it.stage == Stage::Due)
     }
 
-    /// Declared code records nothing, and so no replay would know where it had been stopped.
+    /// Deterministic code records nothing, and so no replay would know where it had been stopped.
     pub fn can_unwind(&self, index: u64) -> bool {
         !self.spec().keeps_no_history() && self.step(index).is_some_and(|step| !step.spec.deterministic)
     }
@@ -76,7 +77,10 @@ impl Job {
     }
 
     fn has_dropped_actors(&self, index: u64) -> bool {
-        self.annex.as_ref().and_then(|annex| annex.unwindings.get(&index)).is_some_and(|it| !it.dropped.is_empty())
+        self.extension
+            .as_ref()
+            .and_then(|extension| extension.unwindings.get(&index))
+            .is_some_and(|it| !it.dropped.is_empty())
     }
 
     /// Whether the actor's state without its open calls may hold any of these.
@@ -89,7 +93,7 @@ impl Job {
 }
 
 pub(super) fn note_dropped(tables: &mut Tables, id: StepId, actors: Vec<ObjectId>) {
-    let dropped = &mut tables.jobs.named(id.job).unwinding_mut(id.index).dropped;
+    let dropped = &mut tables.work_items.named(id.work_item).unwinding_mut(id.index).dropped;
     dropped.extend(actors);
     dropped.sort_unstable();
     dropped.dedup();
@@ -98,23 +102,23 @@ pub(super) fn note_dropped(tables: &mut Tables, id: StepId, actors: Vec<ObjectId
 /// For a call whose caller has just been given this failure.
 pub(super) fn give_up(d: &mut Delivery, id: StepId, failure: &Failure) {
     let may_unwind = d.tables.format >= SINCE_FORMAT;
-    let job = d.tables.jobs.named(id.job);
-    let may_unwind = may_unwind && job.can_unwind(id.index);
+    let work_item = d.tables.work_items.named(id.work_item);
+    let may_unwind = may_unwind && work_item.can_unwind(id.index);
     let was_cancelled = matches!(failure, Failure::Cancelled { .. });
     // Any other that is cancelled has not begun.
-    let is_cut_short = job.crashes > 0 && !job.spec().is_concurrent() && job.has_shown(id.index);
-    if may_unwind && (if was_cancelled { is_cut_short } else { job.has_dropped_actors(id.index) }) {
-        job.unwinding_mut(id.index).was_cancelled = was_cancelled;
+    let is_cut_short = work_item.crashes > 0 && !work_item.spec().is_concurrent() && work_item.has_shown(id.index);
+    if may_unwind && (if was_cancelled { is_cut_short } else { work_item.has_dropped_actors(id.index) }) {
+        work_item.unwinding_mut(id.index).was_cancelled = was_cancelled;
         make_due(d, id);
     } else if may_unwind
         && matches!(failure, Failure::CallCrashed { .. })
-        && let Some(turns) = job.background().map(|background| background.turns.len())
+        && let Some(turns) = work_item.background().map(|background| background.turns.len())
     {
-        job.unwinding_mut(id.index).stage = Stage::OnTrial { turns };
-        job.step_mut(id.index).progress = Progress::Skipped;
-        let annex = job.annex.get_or_insert_default();
-        annex.cancelled.remove(&id.index);
-        annex.chain.iter_mut().for_each(|chain| chain.handle_trial(id.index));
+        work_item.unwinding_mut(id.index).stage = Stage::OnTrial { turns };
+        work_item.step_mut(id.index).progress = Progress::Skipped;
+        let extension = work_item.extension.get_or_insert_default();
+        extension.cancelled.remove(&id.index);
+        extension.chain.iter_mut().for_each(|chain| chain.handle_trial(id.index));
     } else {
         cancel::leave_out(d.tables, id);
     }
@@ -122,26 +126,26 @@ pub(super) fn give_up(d: &mut Delivery, id: StepId, failure: &Failure) {
 
 /// It counts as cancelled, since it need not repeat all that it had done.
 fn make_due(d: &mut Delivery, id: StepId) {
-    let job = d.tables.jobs.named(id.job);
-    job.unwinding_mut(id.index).stage = Stage::Due;
-    let cancel = Cancel { task: job.step_mut(id.index).spec.id, force: false, recursive: false, serial: 0 };
-    job.annex.get_or_insert_default().cancelled.insert(id.index, cancel);
+    let work_item = d.tables.work_items.named(id.work_item);
+    work_item.unwinding_mut(id.index).stage = Stage::Due;
+    let cancel = Cancel { task: work_item.step_mut(id.index).spec.id, force: false, recursive: false, serial: 0 };
+    work_item.extension.get_or_insert_default().cancelled.insert(id.index, cancel);
     d.effects.push(Effect::Cancelled(id));
 }
 
 /// The replay without the calls on trial has differed, so all that it has recorded is void.
 pub(super) fn readmit(d: &mut Delivery, id: TaskId) {
-    let stages: Vec<_> = d.tables.jobs.named(id).unwindings().map(|(index, it)| (index, it.stage)).collect();
+    let stages: Vec<_> = d.tables.work_items.named(id).unwindings().map(|(index, it)| (index, it.stage)).collect();
     for (index, stage) in stages {
         if let Stage::OnTrial { turns } = stage {
-            let job = d.tables.jobs.named(id);
-            job.background_mut().turns.truncate(turns);
-            job.step_mut(index).progress = Progress::Open;
-            job.upset(d.lsn);
-            make_due(d, StepId { job: id, index });
+            let work_item = d.tables.work_items.named(id);
+            work_item.background_mut().turns.truncate(turns);
+            work_item.step_mut(index).progress = Progress::Open;
+            work_item.upset(d.lsn);
+            make_due(d, StepId { work_item: id, index });
         }
     }
-    if d.tables.jobs.named(id).has_reserve() {
+    if d.tables.work_items.named(id).has_reserve() {
         cuts::turn_to_reserve(d.tables, id);
     }
 }
@@ -149,11 +153,11 @@ pub(super) fn readmit(d: &mut Delivery, id: TaskId) {
 /// The actor is about to be given a worker. The second to go on from a cut also cancels the call's tasks. If that could
 /// not unwind it, no other could.
 pub(super) fn try_again(tables: &mut Tables, id: StepId) {
-    let unwinding = tables.jobs.named(id.job).unwinding_mut(id.index);
+    let unwinding = tables.work_items.named(id.work_item).unwinding_mut(id.index);
     unwinding.workers = unwinding.workers.saturating_add(1);
     let workers = unwinding.workers;
     if workers >= MAX_UNWINDINGS {
-        cuts::discard(tables, id.job);
+        cuts::discard(tables, id.work_item);
     }
     if workers > MAX_UNWINDINGS {
         cancel::leave_out(tables, id);
@@ -166,12 +170,12 @@ pub(super) fn end_trial(tables: &mut Tables, record: &Record) {
         Record::Submit { by: By::Step { step, .. }, .. }
         | Record::Finish { step, .. }
         | Record::Yield { step, .. }
-        | Record::Checkpoint { step, .. } => step.job,
-        Record::Cut { job, .. } => *job,
+        | Record::Checkpoint { step, .. } => step.work_item,
+        Record::Cut { work_item, .. } => *work_item,
         _ => return,
     };
     let on_trial = |(index, it): (u64, &Unwinding)| matches!(it.stage, Stage::OnTrial { .. }).then_some(index);
-    while let Some(index) = tables.jobs.get(&id).and_then(|job| job.unwindings().find_map(on_trial)) {
-        cancel::leave_out(tables, StepId { job: id, index });
+    while let Some(index) = tables.work_items.get(&id).and_then(|work_item| work_item.unwindings().find_map(on_trial)) {
+        cancel::leave_out(tables, StepId { work_item: id, index });
     }
 }

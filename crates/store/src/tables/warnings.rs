@@ -1,4 +1,5 @@
-//! The warnings that a program has had. Its driver's shard keeps them, so they outlive any node, and each is given once.
+//! The warnings that a program has had. Its driver's shard keeps them, so they outlive any node, and each is given
+//! once.
 
 use std::collections::BTreeMap;
 

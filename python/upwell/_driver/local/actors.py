@@ -26,7 +26,7 @@ _ONE_AT_A_TIME = Concurrency(is_async=False, limits={DEFAULT_GROUP: 1})
 
 
 class LocalActor:
-    """It has what the runtime context reads of a `HostedActor`."""
+    """It has what the runtime context reads of a `ActorInstance`."""
 
     settings: ActorSettings
     recovered = False

@@ -7,10 +7,10 @@ from typing import Any
 
 from upwell._core.process import Attachment, thread
 from upwell._driver.local.steps import Step, current
-from upwell._worker.run.task_context import Performance
+from upwell._worker.run.task_context import TaskRun
 
 
-class Performer:
+class TaskContext:
     """Belongs to the step that made it."""
 
     def __init__(self, _session: object) -> None:
@@ -28,7 +28,7 @@ class Performer:
 
     def receipt(self, _step: bytes, _index: int) -> Any:
         """Something that is ready, since a generator here is never held back."""
-        return self._step.recipe.subject
+        return self._step.recipe.match_key
 
 
 def enter(step: Step, attachment: Attachment) -> None:
@@ -42,5 +42,5 @@ async def perform(step: Step, attachment: Attachment, find: Callable[[], Any], *
     enter(step, attachment)
     run: Any = step
     opened = step.recipe.label, step.recipe.returns, step.args, [need.result() for need in step.needs]
-    results, _ = await Performance(attachment.session, run, opened, is_async=is_async).perform(find)
+    results, _ = await TaskRun(attachment.session, run, opened, is_async=is_async).perform(find)
     step.finish(results)

@@ -20,7 +20,7 @@ from upwell._core.generators import ObjectRefGenerator
 from upwell._core.process import Attachment, Process, process, thread
 from upwell._core.serialization import dumps
 from upwell._driver.local.actors import LocalActor
-from upwell._driver.local.running import Performer, perform
+from upwell._driver.local.running import TaskContext, perform
 from upwell._driver.local.steps import Recipe, Step, Values, current, give_way, once_done
 from upwell._native import ObjectRef, Session
 from upwell._worker.run.task_context import complete
@@ -51,7 +51,7 @@ class LocalSession:
             actor.die("its driver has shut down")
         self._real.close()
 
-    def submit(self, recipe: Any, args: Any, needs: list[ObjectRef[Any]], _subject: int = 0) -> Any:
+    def submit(self, recipe: Any, args: Any, needs: list[ObjectRef[Any]], _match_key: int = 0) -> Any:
         if not isinstance(recipe, Recipe):
             return self._real.submit(recipe, args, needs)
         if recipe.name and recipe.name[0] in self._living_names():
@@ -122,9 +122,9 @@ class LocalSession:
         """Returns whether it has begun, or else has to wait."""
         if step.kind == "call":
             caller = current.get()
-            step.actor = self._actors[step.recipe.subject]
+            step.actor = self._actors[step.recipe.match_key]
             return step.actor.admit(step, caller and (caller.actor or caller))
-        target, attachment = self._load(step.recipe.subject)
+        target, attachment = self._load(step.recipe.match_key)
         if step.kind == "task":
             return _on_a_thread(step, lambda: _run_task(step, attachment, target))
         step.actor = self._actors[step.results[0]] = LocalActor(step, target, attachment)
@@ -193,7 +193,7 @@ class Caller:
 class _SharedProcess(Process):
     """What is true of a whole worker is here true of one step."""
 
-    engine: Any = types.SimpleNamespace(Recipe=Recipe, Caller=Caller, Performer=Performer)
+    engine: Any = types.SimpleNamespace(Recipe=Recipe, Caller=Caller, TaskContext=TaskContext)
 
     @property
     def actor(self) -> Any:  # type: ignore[override]

@@ -51,7 +51,7 @@ class Values:
 class Recipe:
     kind: str
     label: str
-    subject: ObjectRef[Any]
+    match_key: ObjectRef[Any]
     """Its code or, for a call, its actor."""
     returns: int = 1
     resources: dict[str, float] = dataclasses.field(default_factory=dict)
@@ -73,12 +73,12 @@ class Recipe:
     def call(label: str, actor: ObjectRef[Any], _deterministic: bool, returns: int) -> Recipe:
         return Recipe("call", label, actor, returns)
 
-    def with_extras(self, *, manner: bytes = b"", is_paced: bool | None = None, **_limits: Any) -> Recipe:
+    def with_extra_options(self, *, manner: bytes = b"", is_paced: bool | None = None, **_limits: Any) -> Recipe:
         return dataclasses.replace(self, manner=manner, is_stream=is_paced is not None)
 
 
 class Step:
-    """It has what the runtime context and a `Performance` read of a `Run`."""
+    """It has what the runtime context and a `TaskRun` read of a `Run`."""
 
     finished = False
     deterministic = True

@@ -1,4 +1,4 @@
-"""A job's own files in its checkpoints, be those pickles or images.
+"""A work item's own files in its checkpoints, be those pickles or images.
 
 A checkpoint holds a chain of links, each with the blocks that had changed since the one before. All but the last few
 are objects in the store, which later checkpoints share. A restore makes again what is lost, and writes over nothing.
@@ -40,12 +40,13 @@ _Stamp = tuple[int, int, int, int]
 
 
 class Saved(NamedTuple):
-    job: str
+    work_item: str
     links: list[bytes]
     """The IDs of those in the store."""
     tail: bytes
     paths: dict[str, bool]
-    """Those that are carried and that the job has made itself, each with whether all in it is the job's too."""
+    """Those that are carried and that the work item has made itself, each with whether all in it is the work item's
+    too."""
     unique: set[str]
     mounts: dict[str, disks.Disk]
     temporary: list[str]
@@ -62,7 +63,8 @@ class Outcome(NamedTuple):
     displaced: dict[str, str]
     newly_displaced: list[str]
     in_place: dict[str, bool]
-    """Every path of the checkpoint's that has the job's own file here, with whether all in it is the job's too."""
+    """Every path of the checkpoint's that has the work item's own file here, with whether all in it is the work item's
+    too."""
     unique: set[str]
     appended: dict[str, int]
     former: list[_Stamp]
@@ -84,7 +86,7 @@ class _Link(NamedTuple):
 class _Chain:
     def __init__(self) -> None:
         OwnFiles.begin_chain()
-        self.job = owned.job_name()
+        self.work_item = owned.work_item_name()
         self.links: list[_Link] = []
         self.tail = b""
         self.marked: set[str] = set()
@@ -112,7 +114,7 @@ class _Chain:
 
 _chain: _Chain | None = None
 _former: list[_Stamp] = []
-"""What the job has left on other disks. It may come back to one."""
+"""What the work item has left on other disks. It may come back to one."""
 _mounts: dict[str, disks.Disk] = {}
 """As of the last checkpoint."""
 _refused: tuple[int, float] | None = None
@@ -142,7 +144,7 @@ def save() -> Saved | None:
         appended = _disown_shared_logs()
         _mounts, temporary = disks.mounts(), disks.temporary_folders()
         chain, _chain = _chain, None  # If this fails, the next begins another.
-        if chain is None or chain.job != owned.job_name() or chain.is_wasteful():
+        if chain is None or chain.work_item != owned.work_item_name() or chain.is_wasteful():
             chain = _Chain()
         OwnFiles.look({point: _is_private(point, disk) for point, disk in _mounts.items()}, temporary)
         _extend(chain)
@@ -150,12 +152,12 @@ def save() -> Saved | None:
             return None
         for path in carried - chain.marked - appended.keys():  # Native code's have had no mark so far.
             if not owned.is_adopted(path):
-                owned.mark(path, chain.job)
+                owned.mark(path, chain.work_item)
         chain.marked = carried
         _chain, links = chain, [link.ref._id for link in chain.links]
         paths = {path: is_tree for path, is_tree in OwnFiles.paths() if path in carried}
         return Saved(
-            job=chain.job,
+            work_item=chain.work_item,
             links=links,
             tail=chain.tail,
             paths=paths,
@@ -212,7 +214,7 @@ def _is_private(point: str, disk: disks.Disk) -> bool:
 
 
 def put_back(saved: Saved) -> Outcome:
-    """Before anything of the job's runs, or has a file opened for it."""
+    """Before anything of the work item's runs, or has a file opened for it."""
 
     def links() -> Iterator[bytes]:
         yield from (contents.fetch(adopt(link)) for link in saved.links)
@@ -256,7 +258,7 @@ class _Restore:
                 self._make(path, entry, found)
 
     def _is_lost(self, path: str, entry: FileEntry, *, is_absent: bool) -> bool:
-        """If not, it has been removed or replaced since, by the job or by another, and so it stays."""
+        """If not, it has been removed or replaced since, by the work item or by another, and so it stays."""
         folder = os.path.dirname(path)
         if disks.is_debugging():  # With a private view of the disks, it is given what it would otherwise miss.
             return is_absent and not disks.is_guarded and not segments.is_segment(path)
@@ -270,7 +272,7 @@ class _Restore:
 
     def _was_set_aside(self, path: str, entry: FileEntry) -> bool:
         """By a replay that had begun to make it again, and was given up for a cut in reserve."""
-        prefix = os.path.basename(owned.hidden_name(path, self._saved.job)) + "-"
+        prefix = os.path.basename(owned.hidden_name(path, self._saved.work_item)) + "-"
         folders = map(str, PurePath(path).parents)
         places = (os.path.join(it, name) for it in folders for name in self._hidden_in(it) if name.startswith(prefix))
         return any(found and found[:2] == (entry.inode, entry.born_ns) for found in map(_stamp_of, places))
@@ -278,7 +280,7 @@ class _Restore:
     def _make(self, path: str, entry: FileEntry, found: _Stamp | None) -> None:
         is_folder = stat.S_ISDIR(entry.mode)
         if found and self._is_left_over(path, found, is_folder=is_folder):
-            owned.set_aside(path, self._saved.job)
+            owned.set_aside(path, self._saved.work_item)
         elif found and (os.path.isdir(path) if is_folder else path in self._saved.appended):
             self._in_place.update([path] if is_folder else [])
             return  # A folder may have the files of others too, and a log goes on in each machine's own.
@@ -294,20 +296,20 @@ class _Restore:
             os.symlink(entry.target or "", self._displace(path) if disks.exists(path) else path)
 
     def _is_left_over(self, path: str, found: _Stamp, *, is_folder: bool) -> bool:
-        """Whether what has the path here is the job's own, from another attempt."""
+        """Whether what has the path here is the work item's own, from another attempt."""
         if path in self._saved.displaced.values() or path in self._saved.unique:
             return True
-        return not is_folder and (found in self._saved.former or owned.is_marked(path, self._saved.job))
+        return not is_folder and (found in self._saved.former or owned.is_marked(path, self._saved.work_item))
 
     def _displace(self, path: str) -> str:
         self._newly_displaced.append(path)
-        self._made[path] = owned.displace(path, self._saved.job)
+        self._made[path] = owned.displace(path, self._saved.work_item)
         return self._made[path]
 
     def finish(self) -> Outcome:
         for path, draft in self.drafts.items():
             entry = self._listing[path]
-            owned.mark(draft, self._saved.job)
+            owned.mark(draft, self._saved.work_item)
             disks.flush(draft)
             try:
                 os.link(draft, path)
@@ -355,7 +357,7 @@ def _are_equal(one: str, other: str) -> bool:
 
 
 def take_back(outcome: Outcome) -> None:
-    """The job cannot be restored here after all."""
+    """The work item cannot be restored here after all."""
     with unrecorded():
         for place in reversed(outcome.rebuilt):
             with contextlib.suppress(OSError):
@@ -363,7 +365,7 @@ def take_back(outcome: Outcome) -> None:
 
 
 def go_on(outcome: Outcome | None) -> None:
-    """In the process that runs the job from now on."""
+    """In the process that runs the work item from now on."""
     with unrecorded():
         for path, _ in OwnFiles.paths():
             if disks.is_lost(path, disks.disk_among(_mounts, path)):

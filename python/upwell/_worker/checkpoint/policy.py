@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 from upwell._core import ref_futures
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects import gpus
 from upwell._worker.effects.files import maps
 from upwell._worker.replay import outside
@@ -14,17 +14,17 @@ if TYPE_CHECKING:
     from upwell._drill.probe import Probe
     from upwell._native import Outgoing, Run
     from upwell._worker.checkpoint.image.imaging import Snapshotter
-    from upwell._worker.run.actors import HostedActor
+    from upwell._worker.run.actors import ActorInstance
 
-_is_worth_a_look, _take_noise = Recorder.is_worth_a_look, Noise.take_at_reply
-_replace_has_read = Noise.replace_has_read
+_is_worth_a_look, _take_nondeterminism = Recorder.is_worth_a_look, Nondeterminism.take_at_reply
+_replace_has_read = Nondeterminism.replace_has_read
 
 
 class CheckpointPolicy:
     def __init__(self, snapshots: Snapshotter, probe: Probe | None) -> None:
         self._snapshots, self._probe = snapshots, probe
 
-    def with_reply(self, actor: HostedActor, run: Run, checkpoint: Outgoing | None) -> Outgoing | None:
+    def with_reply(self, actor: ActorInstance, run: Run, checkpoint: Outgoing | None) -> Outgoing | None:
         """For a step that has run alone, and may have a `checkpoint` already. An image is kept before this returns."""
         if gpus.are_present and not actor.uses_gpu:
             actor.look_for_gpu()
@@ -40,27 +40,27 @@ class CheckpointPolicy:
             self._snapshots.cuts.begin()  # Their callbacks will race with the next calls.
         return checkpoint
 
-    def is_due_when_alone(self, actor: HostedActor, run: Run) -> bool:
+    def is_due_when_alone(self, actor: ActorInstance, run: Run) -> bool:
         """For a call that may overlap others. Its checkpoint goes with the next reply that does not."""
         if gpus.are_present:
             actor.look_for_gpu()
-        if _is_noisy(actor):
+        if _is_nondeterministic(actor):
             self._snapshots.cuts.begin(is_needed=True)
-            actor.has_unsaved_noise |= actor.is_due_for_noise(run)
-        is_noisy = actor.has_unsaved_noise and actor.inputs.is_saveable and actor.uses_pickles()
-        return not run.finished and (is_noisy or (actor.uses_gpu and actor.is_due_for_gpu(run)))
+            actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
+        is_nondeterministic = actor.has_unsaved_nondeterminism and actor.inputs.is_saveable and actor.uses_pickles()
+        return not run.finished and (is_nondeterministic or (actor.uses_gpu and actor.is_due_for_gpu(run)))
 
-    def _is_due(self, actor: HostedActor, run: Run) -> bool:
+    def _is_due(self, actor: ActorInstance, run: Run) -> bool:
         """Whether a replay of the step might not come to the same state."""
         needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
-        is_noisy, locked = _is_noisy(actor), self._snapshots.locked_files
-        if is_noisy and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
+        is_nondeterministic, locked = _is_nondeterministic(actor), self._snapshots.locked_files
+        if is_nondeterministic and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
             self._snapshots.cuts.begin(is_needed=True)
-            is_noisy = actor.is_due_for_noise(run) and not self._snapshots.cuts.can_be_had()
+            is_nondeterministic = actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.can_be_had()
         return bool(
             needs_pickle
             or actor.settings.checkpoint == "every_call"
-            or (is_noisy and actor.is_due_for_noise(run))
+            or (is_nondeterministic and actor.is_due_for_nondeterminism(run))
             or (self._probe is not None and self._probe.wants_checkpoint(actor))
             or (actor.uses_gpu and actor.is_due_for_gpu(run))
             or (actor.watch is not None and actor.watch.is_due())
@@ -68,13 +68,13 @@ class CheckpointPolicy:
             or (locked.files and (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies())
         )
 
-    def _have_maps_outrun_image(self, actor: HostedActor) -> bool:
+    def _have_maps_outrun_image(self, actor: ActorInstance) -> bool:
         # The reply's cut holds them. A segment's maker was seen to be replayed in spite of cuts.
-        if Noise.has_net() and self._snapshots.cuts.cover_outputs() and not maps.has_segments():
+        if Nondeterminism.has_net() and self._snapshots.cuts.cover_outputs() and not maps.has_segments():
             return False
         return actor.has_images_with_replies() and self._snapshots.open_files.have_maps_outrun_image()
 
 
-def _is_noisy(actor: HostedActor) -> bool:
+def _is_nondeterministic(actor: ActorInstance) -> bool:
     """Since it was last asked."""
-    return _take_noise() | actor.asks_who_it_is | actor.needs_saving_for_finalizers()
+    return _take_nondeterminism() | actor.asks_who_it_is | actor.needs_saving_for_finalizers()

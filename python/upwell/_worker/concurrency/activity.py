@@ -1,4 +1,4 @@
-"""Tells a strand that is computing in a library from one that is waiting in it, by asking the kernel.
+"""Tells a logical thread that is computing in a library from one that is waiting in it, by asking the kernel.
 
 Two that compute side by side may race for an array, in an order that nothing records. So one keeps its turn while it
 computes, for as long as the others can be asked to wait.
@@ -11,7 +11,7 @@ import time
 
 from upwell._native import read_without_yielding
 
-_LOCK_PATIENCE_S = 0.02
+_LOCK_TIMEOUT_S = 0.02
 """A wait for the interpreter's lock, or for a library's own threads, looks like one for a lock that is held."""
 _FUTEX = b"202" if platform.machine() == "x86_64" else b"98"
 
@@ -34,7 +34,7 @@ class Activity:
         is_running = call in (b"running", b"-1")  # The second is a page fault.
         if is_running or cpu_ns != self._last_ns:
             self._active_at, self._last_ns = now, cpu_ns
-        is_held_up = call == _FUTEX and now - self._active_at < _LOCK_PATIENCE_S
+        is_held_up = call == _FUTEX and now - self._active_at < _LOCK_TIMEOUT_S
         return (cpu_ns - self._first_ns) / 1e9 if is_running or is_held_up else None
 
 

@@ -65,17 +65,17 @@ def _intercept_lock(kind: Any, turns: Turns, is_free: Callable[[Any], bool]) -> 
     take = kind.acquire
 
     def acquire(lock: Any, blocking: bool = True, timeout: float = -1) -> bool:
-        strand = here.strand
-        if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+        logical_thread = here.logical_thread
+        if logical_thread is None or logical_thread.is_pinned or not (request := users_request(sys._getframe(1))):
             return take(lock, blocking, timeout)  # type: ignore[no-any-return]
-        strand.reach(request, may_yield=True)
+        logical_thread.reach(request, may_yield=True)
         try:
-            if not strand.part.turns and take(lock, False):
+            if not logical_thread.part.turns and take(lock, False):
                 return True
             limit = 0 if not blocking else None if timeout < 0 else timeout
-            return strand.wait(lock, lambda: take(lock, False), lambda: is_free(lock), limit)
+            return logical_thread.wait(lock, lambda: take(lock, False), lambda: is_free(lock), limit)
         finally:
-            strand.go_on()
+            logical_thread.go_on()
 
     _replace(
         kind,
@@ -91,14 +91,16 @@ def _intercept_conditions(turns: Turns) -> None:
     restore = reentrant._acquire_restore
 
     def acquire_restore(lock: Any, state: tuple[int, int]) -> None:
-        strand = here.strand
-        if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+        logical_thread = here.logical_thread
+        if logical_thread is None or logical_thread.is_pinned or not (request := users_request(sys._getframe(1))):
             return restore(lock, state)  # type: ignore[no-any-return]
-        strand.reach(request)
-        strand.wait(lock, lambda: lock.acquire(False), lambda: repr(lock).startswith("<unlocked"), None, may_halt=False)
+        logical_thread.reach(request)
+        logical_thread.wait(
+            lock, lambda: lock.acquire(False), lambda: repr(lock).startswith("<unlocked"), None, may_halt=False
+        )
         for _ in range(state[0] - 1):
             lock.acquire()
-        strand.go_on()
+        logical_thread.go_on()
 
     _replace(reentrant, _acquire_restore=acquire_restore, _release_save=_telling(turns, reentrant._release_save))
 
@@ -116,45 +118,50 @@ def _intercept_simple_queues(turns: Turns) -> None:
     take, give = kind.get, _telling(turns, kind.put)
 
     def get(items: Any, block: bool = True, timeout: float | None = None) -> Any:
-        strand = here.strand
-        if strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+        logical_thread = here.logical_thread
+        if logical_thread is None or logical_thread.is_pinned or not (request := users_request(sys._getframe(1))):
             return take(items, block, timeout)
-        strand.reach(request, may_yield=True)
+        logical_thread.reach(request, may_yield=True)
         try:
-            strand.wait(items, lambda: not items.empty(), lambda: not items.empty(), timeout if block else 0)
+            logical_thread.wait(items, lambda: not items.empty(), lambda: not items.empty(), timeout if block else 0)
             return take(items, False)
         finally:
-            strand.go_on()
+            logical_thread.go_on()
 
     def put(items: Any, item: Any, block: bool = True, timeout: float | None = None) -> None:
-        strand = here.strand
+        logical_thread = here.logical_thread
         # The garbage collector puts None in an executor's queue, at no fixed point.
-        if item is None or strand is None or strand.is_pinned or not (request := users_request(sys._getframe(1))):
+        if (
+            item is None
+            or logical_thread is None
+            or logical_thread.is_pinned
+            or not (request := users_request(sys._getframe(1)))
+        ):
             return give(items, item)  # type: ignore[no-any-return]
-        strand.reach(request)
+        logical_thread.reach(request)
         give(items, item)
-        strand.go_on()
+        logical_thread.go_on()
 
     _replace(kind, get=get, put=put, put_nowait=put)
 
 
 def _intercept_threads() -> None:
-    """A thread has ended when its strand has, which the operating system learns a little later."""
+    """A thread has ended when its logical thread has, which the operating system learns a little later."""
     join_for_real, is_alive_for_real = threading.Thread.join, threading.Thread.is_alive
 
     def join(thread: threading.Thread, timeout: float | None = None) -> None:
-        strand, other = here.strand, getattr(thread, "_upwell_strand", None)
-        if other is not None and other.is_over and strand is None:
+        logical_thread, other = here.logical_thread, getattr(thread, "_upwell_logical_thread", None)
+        if other is not None and other.is_over and logical_thread is None:
             return None
-        if strand is None or other is None or other is strand or strand.is_pinned:
+        if logical_thread is None or other is None or other is logical_thread or logical_thread.is_pinned:
             return join_for_real(thread, timeout)
-        strand.reach(users_request(sys._getframe(1)) or True)
-        strand.wait(other, lambda: other.is_over, lambda: other.is_over, timeout and max(timeout, 0))
-        strand.go_on()
+        logical_thread.reach(users_request(sys._getframe(1)) or True)
+        logical_thread.wait(other, lambda: other.is_over, lambda: other.is_over, timeout and max(timeout, 0))
+        logical_thread.go_on()
 
     def is_alive(thread: threading.Thread) -> bool:
-        strand = getattr(thread, "_upwell_strand", None)
-        return not strand.is_over if strand else is_alive_for_real(thread)
+        logical_thread = getattr(thread, "_upwell_logical_thread", None)
+        return not logical_thread.is_over if logical_thread else is_alive_for_real(thread)
 
     threading.Thread.join, threading.Thread.is_alive = join, is_alive  # type: ignore[assignment, method-assign]
 
@@ -165,8 +172,8 @@ def _order_futures() -> None:
 
     def number(future: Any) -> None:
         initialise(future)
-        if (strand := here.strand) and users_request(sys._getframe(1)):
-            future._upwell_hash = strand.next_hash()
+        if (logical_thread := here.logical_thread) and users_request(sys._getframe(1)):
+            future._upwell_hash = logical_thread.next_hash()
 
     _base.id = hash  # type: ignore[attr-defined]  # It takes the locks of futures in that order.
     Future.__init__ = number  # type: ignore[assignment, method-assign]
@@ -174,32 +181,41 @@ def _order_futures() -> None:
 
 
 def _timeout_clock() -> float:
-    strand = here.strand
-    return strand.waited_s if strand and not strand.is_pinned and users_request(sys._getframe(1)) else time.monotonic()
+    logical_thread = here.logical_thread
+    return (
+        logical_thread.waited_s
+        if logical_thread and not logical_thread.is_pinned and users_request(sys._getframe(1))
+        else time.monotonic()
+    )
 
 
 def _sleep(seconds: float) -> bool:
-    strand = here.strand
-    if strand is None or strand.is_pinned or not seconds >= 0 or not users_request(sys._getframe(1)):
+    logical_thread = here.logical_thread
+    if logical_thread is None or logical_thread.is_pinned or not seconds >= 0 or not users_request(sys._getframe(1)):
         return False
-    if pause.hides_noise and not strand.is_background:
+    if pause.hides_nondeterminism and not logical_thread.is_background:
         return False  # The user has paused the recording, so a replay may sleep more often or less, as a library may.
-    is_polling = pause.hides_noise and not strand.loop
-    strand.reach_unrecorded(is_end=False) if is_polling else strand.reach()
+    is_polling = pause.hides_nondeterminism and not logical_thread.loop
+    logical_thread.reach_unrecorded(is_end=False) if is_polling else logical_thread.reach()
     try:
-        if is_polling and strand.has_gone_on_here():
+        if is_polling and logical_thread.has_gone_on_here():
             return False
-        strand.wait(strand.name, _never, _never, max(seconds, 1e-9))
+        logical_thread.wait(logical_thread.name, _never, _never, max(seconds, 1e-9))
         return True
     finally:
-        strand.go_on()
+        logical_thread.go_on()
 
 
 def _end_pause() -> None:
     """A replay that has slept less takes the turns of the other sleeps here."""
-    if (strand := here.strand) and strand.is_background and not strand.loop and not strand.is_pinned:
-        strand.reach_unrecorded(is_end=True)
-        strand.go_on()
+    if (
+        (logical_thread := here.logical_thread)
+        and logical_thread.is_background
+        and not logical_thread.loop
+        and not logical_thread.is_pinned
+    ):
+        logical_thread.reach_unrecorded(is_end=True)
+        logical_thread.go_on()
 
 
 def _never() -> bool:

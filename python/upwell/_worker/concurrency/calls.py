@@ -9,13 +9,13 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Protocol
 
 from upwell._core.process import process, thread
-from upwell._native import Performer
+from upwell._native import TaskContext
 from upwell._remote.interface import ActorExit
 from upwell._worker.concurrency.lulls import Lulls
 from upwell._worker.effects.files import maps
 from upwell._worker.replay import markers, unwinding
 from upwell._worker.replay.spawning import here
-from upwell._worker.run.task_context import Performance
+from upwell._worker.run.task_context import TaskRun
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing, Run, Session
@@ -54,14 +54,14 @@ class Call:
         self.halt: unwinding.Halt | None = None
         self._classes_named: Counter[str] = Counter()
 
-    def enter(self, performer: Performer) -> None:
+    def enter(self, task_context: TaskContext) -> None:
         """Has the calling thread act for this call."""
-        performer.act_for(self.id)
+        task_context.act_for(self.id)
         thread.run, thread.label, thread.classes_named = self.run, self.label, self._classes_named
 
     @staticmethod
-    def leave(performer: Performer, background: bytes | None) -> None:
-        performer.act_for(background)
+    def leave(task_context: TaskContext, background: bytes | None) -> None:
+        task_context.act_for(background)
         thread.run = thread.classes_named = None
 
 
@@ -71,10 +71,10 @@ class Overlap(abc.ABC):
     def __init__(self, session: Session, stage: Stage, concurrency: Concurrency, turns: Turns) -> None:
         self.turns = turns
         self._session = session
-        self._performer = Performer(session)
+        self._task_context = TaskContext(session)
         self._stage = stage
         self._is_async = concurrency.is_async
-        self._open: dict[bytes, Performance] = {}
+        self._open: dict[bytes, TaskRun] = {}
         self._leaving: set[bytes | None] = set()
         """The calls that have asked to end the actor, and those that had yet to begin. Its death is their answer."""
         self._held: tuple[Call, Outcome] | None = None
@@ -85,22 +85,22 @@ class Overlap(abc.ABC):
 
     def start(self, run: Run, find_method: Callable[[str], Callable[..., Any]]) -> None:
         if self._leaving:
-            return self._performer.act_for(None)
-        performance = Performance(self._session, run, run.open(), is_async=self._is_async)
-        if self._performer.is_cancelled(run.id) and not self._has_begun_before(run.id):
-            return self._performer.withdraw()
+            return self._task_context.act_for(None)
+        task_run = TaskRun(self._session, run, run.open(), is_async=self._is_async)
+        if self._task_context.is_cancelled(run.id) and not self._has_begun_before(run.id):
+            return self._task_context.withdraw()
         if process.actor and process.actor.recovered:
-            unwinding.foresee(self._performer, run)
-        self._performer.act_for(None)
-        self._open[run.id] = performance
+            unwinding.foresee(self._task_context, run)
+        self._task_context.act_for(None)
+        self._open[run.id] = task_run
         self._lulls.begin_call(run.id)
-        self._begin(Call(run, performance.label), performance, lambda: find_method(performance.label))
-        if self._performer.is_cancelled(run.id):
+        self._begin(Call(run, task_run.label), task_run, lambda: find_method(task_run.label))
+        if self._task_context.is_cancelled(run.id):
             self.cancel(run.id)
 
     def _end(self, call: Call, outcome: Outcome) -> None:
-        if here.strand:
-            here.strand.pin_reply()
+        if here.logical_thread:
+            here.logical_thread.pin_reply()
         maps.end_call()
         if call.id in self._leaving:
             return
@@ -112,7 +112,7 @@ class Overlap(abc.ABC):
                 return self._reply(call, outcome)
             self._stage.finish_lines()
             call.is_over, self._held = True, (call, outcome)
-            self._performer.wake()
+            self._task_context.wake()
             self._changed.notify_all()
 
     def _reply(self, call: Call, outcome: Outcome) -> None:
@@ -126,7 +126,7 @@ class Overlap(abc.ABC):
             (call, outcome), self._held = self._held, None
             self._forget(call)
             checkpoint = None if self._open else save()
-            self._performer.act_for(call.id)
+            self._task_context.act_for(call.id)
             self._stage.finish_call(outcome, checkpoint)
 
     def leave(self, step: bytes | None) -> None:
@@ -177,7 +177,7 @@ class Overlap(abc.ABC):
     def cancel(self, step: bytes) -> None: ...
 
     @abc.abstractmethod
-    def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None: ...
+    def _begin(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]]) -> None: ...
 
     @abc.abstractmethod
     def _has_begun_before(self, step: bytes) -> bool:

@@ -97,7 +97,7 @@ class _Images:
                 _raw.bind(sock, address)
         except OSError as error:
             if not peer:  # One that has a peer is given an address as it connects.
-                turns = self.mailboxes[0]._strand.turns
+                turns = self.mailboxes[0]._logical_thread.turns
                 then = "It keeps trying." if error.errno == errno.EADDRINUSE else "That is another machine's address."
                 turns.warn("datagrams", f"was recovered, but cannot receive datagrams at {address}: {error}. {then}")
                 if error.errno == errno.EADDRINUSE:
@@ -144,10 +144,15 @@ def _send_again(sock: Any) -> None:
 
 def follows(sock: Any) -> bool:
     """Not if the other end may be the actor's own thread or child, which must be sent the same."""
-    if not (strand := here.strand) or not strand.loop or sock.type != socket.SOCK_DGRAM or not Recorder.is_recording():
+    if (
+        not (logical_thread := here.logical_thread)
+        or not logical_thread.loop
+        or sock.type != socket.SOCK_DGRAM
+        or not Recorder.is_recording()
+    ):
         return False
     if sock not in _is_followed:
-        has_thread = any(it.thread and not it.is_pooled for it in list(strand.turns.strands.values()))
+        has_thread = any(it.thread and not it.is_pooled for it in list(logical_thread.turns.logical_threads.values()))
         _is_followed[sock] = replayed(_FOLLOWED, lambda: not has_thread and not conversations.may_die_too("localhost"))
     return _is_followed[sock]
 

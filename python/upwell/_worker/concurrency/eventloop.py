@@ -1,4 +1,5 @@
-"""An async actor's event loop, which is one strand, and does the same again whenever it is given the same mail."""
+"""An async actor's event loop, which is one logical thread, and does the same again whenever it is given the same
+mail."""
 
 from __future__ import annotations
 
@@ -10,10 +11,10 @@ from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import Any
 
 from upwell._core.process import process
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.concurrency import datagrams
 from upwell._worker.concurrency.calls import Call
-from upwell._worker.concurrency.logical_threads import Strand
+from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.mail import Mailbox
 from upwell._worker.concurrency.transports import Connections, Transport
 from upwell._worker.effects.files import maps
@@ -72,21 +73,25 @@ class Loop(asyncio.SelectorEventLoop):
     _default_executor: Any
     _write_to_self: Callable[[], None]
 
-    def __init__(self, group: str, size: int, strand: Strand) -> None:
+    def __init__(self, group: str, size: int, logical_thread: LogicalThread) -> None:
         self.group = group
-        self.strand = strand
+        self.logical_thread = logical_thread
         self.room = asyncio.Semaphore(size)
         self.call: Call | None = None
         """The one that has started the task which is running."""
-        self.mailbox = Mailbox(strand, lambda handle: self._ready.append(handle), Connections(self))
+        self.mailbox = Mailbox(logical_thread, lambda handle: self._ready.append(handle), Connections(self))
         process.snapshot_hooks.append(self.mailbox.connections)
         self.strangers = itertools.count()
         """Numbers the callbacks from threads that take no turns."""
-        if strand.turns.is_recorded:
+        if logical_thread.turns.is_recorded:
             datagrams.follow(self.mailbox)
         super().__init__(self.mailbox)
-        for alarm in self.mailbox, self._ssock, self._csock:  # Or else they would be noise once it had had a child.
-            Noise.mark_as_recorded(alarm.fileno(), False)
+        for alarm in (
+            self.mailbox,
+            self._ssock,
+            self._csock,
+        ):  # Or else they would be nondeterminism once it had had a child.
+            Nondeterminism.mark_as_recorded(alarm.fileno(), False)
         self.set_task_factory(self._make_task)
 
     def _make_task(self, _loop: object, coroutine: Any, **options: Any) -> Task:
@@ -96,30 +101,34 @@ class Loop(asyncio.SelectorEventLoop):
         return task
 
     def time(self) -> float:
-        return self._as_before(self.strand.turns.script.now())
+        return self._as_before(self.logical_thread.turns.script.now())
 
     def call_later(self, delay: float, callback: Any, *args: Any, context: Any = None) -> asyncio.TimerHandle:  # type: ignore[override]
-        return self.call_at(self.strand.turns.script.now() + delay, callback, *args, context=context)
+        return self.call_at(self.logical_thread.turns.script.now() + delay, callback, *args, context=context)
 
     def call_at(self, when: float, callback: Any, *args: Any, context: Any = None) -> asyncio.TimerHandle:  # type: ignore[override]
         """The time itself is recorded, so a delay may come from anywhere."""
         return super().call_at(self._as_before(when), callback, *args, context=context)
 
     def _as_before(self, time: float) -> float:
-        strand = self.strand
-        return strand.read(float(time)) if here.strand is strand and not strand.resume else time
+        logical_thread = self.logical_thread
+        return (
+            logical_thread.read(float(time))
+            if here.logical_thread is logical_thread and not logical_thread.resume
+            else time
+        )
 
     def create_future(self) -> Future:
-        future, strand = Future(loop=self), self.strand
-        strand.made += 1
-        future.number, future.made_at = strand.made, strand.turn_at
-        if self.call and strand.turns.script.has_raw_input and sys._getframe(1).f_code in _WAITS_FOR_EVENTS:
-            strand.turns.script.precedence.note_wait(self.call.id, future)
+        future, logical_thread = Future(loop=self), self.logical_thread
+        logical_thread.made += 1
+        future.number, future.made_at = logical_thread.made, logical_thread.turn_at
+        if self.call and logical_thread.turns.script.has_raw_input and sys._getframe(1).f_code in _WAITS_FOR_EVENTS:
+            logical_thread.turns.script.precedence.note_wait(self.call.id, future)
         return future
 
     def begin(self, coroutine: Any, call: Call | None, **options: Any) -> Task:
         task = Task.__new__(Task)
-        task.number = self.strand.made = self.strand.made + 1
+        task.number = self.logical_thread.made = self.logical_thread.made + 1
         Task.__init__(task, Acting(self, coroutine, call), loop=self, **options)
         return task
 
@@ -130,16 +139,16 @@ class Loop(asyncio.SelectorEventLoop):
 
     def call_soon_threadsafe(self, callback: Any, *args: Any, context: Any = None) -> asyncio.Handle:  # type: ignore[override]
         subject = args[0] if args and type(args[0]) is Future else getattr(callback, "__self__", None)
-        strand, since, name = here.strand, self.strand.turn_at, ("stranger", 0)
+        logical_thread, since, name = here.logical_thread, self.logical_thread.turn_at, ("stranger", 0)
         if type(subject) is Future:
             subject.posts += 1
             name, since = (subject.number, subject.posts), subject.made_at  # type: ignore[assignment]
-        elif strand is self.strand:
+        elif logical_thread is self.logical_thread:
             return self.call_soon(callback, *args, context=context)
-        elif strand and not strand.is_pinned:
-            strand.reach()
-            name = strand.name, strand.point[0]  # type: ignore[assignment]
-            strand.go_on()
+        elif logical_thread and not logical_thread.is_pinned:
+            logical_thread.reach()
+            name = logical_thread.name, logical_thread.point[0]  # type: ignore[assignment]
+            logical_thread.go_on()
         else:
             name = "stranger", next(self.strangers)
         handle = asyncio.Handle(callback, args, self, context)
@@ -149,7 +158,7 @@ class Loop(asyncio.SelectorEventLoop):
 
     def records(self, host: str) -> bool:
         """Whether a connection to it is recorded."""
-        if not self.strand.turns.is_recorded or not Recorder.is_recording():
+        if not self.logical_thread.turns.is_recorded or not Recorder.is_recording():
             return False
         return not self._as_before(conversations.may_die_too(host))
 
@@ -179,7 +188,7 @@ class Loop(asyncio.SelectorEventLoop):
         return transport, transport.get_protocol()
 
     def _make_datagram_transport(self, sock: Any, *args: Any, **keywords: Any) -> Any:
-        if self.strand.turns.is_recorded:
+        if self.logical_thread.turns.is_recorded:
             datagrams.follows(sock)  # It may be ready before it has been used.
         return super()._make_datagram_transport(sock, *args, **keywords)  # type: ignore[misc]
 
@@ -221,52 +230,52 @@ class Acting(Coroutine[Any, Any, Any]):
             method, argument = self.coroutine.throw, asyncio.CancelledError()
         if call is None or call.is_over:
             self._call = call if call and call.halt else None
-            if maps.paths and not loop.strand.resume:
-                maps.overlapping.look(loop.strand.point, is_coroutine=True)
+            if maps.paths and not loop.logical_thread.resume:
+                maps.overlapping.look(loop.logical_thread.point, is_coroutine=True)
             return method(argument)
-        strand = loop.strand
+        logical_thread = loop.logical_thread
         loop.call = call
-        strand.leave_background()
-        call.enter(strand.turns.performer)
+        logical_thread.leave_background()
+        call.enter(logical_thread.turns.task_context)
         try:
             if maps.paths:
                 maps.overlapping.look()
             if unwinding.halts and self.coroutine is call.coroutine:
-                halt = strand.halt = unwinding.halts.get(call.id)
-                if halt and halt.is_due(strand):
+                halt = logical_thread.halt = unwinding.halts.get(call.id)
+                if halt and halt.is_due(logical_thread):
                     return self.coroutine.throw(halt.error(None))
             return method(argument)
         except BaseException:
             call.gathered.pop(self.coroutine, None)
             raise
         finally:
-            loop.call = strand.halt = None
-            call.leave(strand.turns.performer, strand.turns.background)
-            strand.enter_background()
+            loop.call = logical_thread.halt = None
+            call.leave(logical_thread.turns.task_context, logical_thread.turns.background)
+            logical_thread.enter_background()
 
     def _ends_with(self, call: Call, halt: unwinding.Halt) -> bool:
         """A task that `gather` has made is the call's alone. The rest are ended too once one may have crashed again."""
-        strand = self._loop.strand
+        logical_thread = self._loop.logical_thread
         if self._has_been_cancelled or self.coroutine is call.coroutine:
             return False
         if not halt.stops_short and self.coroutine not in call.gathered:
             self._has_been_cancelled = self._is_suspected(call, halt)
             return self._has_been_cancelled
         if not halt.has_raised:
-            if not halt.is_due(strand):
+            if not halt.is_due(logical_thread):
                 return False
-            strand.leave_background()
-            call.enter(strand.turns.performer)
+            logical_thread.leave_background()
+            call.enter(logical_thread.turns.task_context)
             halt.fix_place(None)
-            call.leave(strand.turns.performer, strand.turns.background)
-            strand.enter_background()
+            call.leave(logical_thread.turns.task_context, logical_thread.turns.background)
+            logical_thread.enter_background()
         self._has_been_cancelled = True
         return True
 
     def _is_suspected(self, call: Call, halt: unwinding.Halt) -> bool:
         is_suspected = (halt.has_raised or halt.is_forced) and halt.suspects_tasks()
         if halt.has_raised:  # A replay knows no earlier that the call has failed.
-            is_suspected = bool(self._loop.strand.read(float(is_suspected)))
+            is_suspected = bool(self._loop.logical_thread.read(float(is_suspected)))
         if is_suspected and process.actor:
             trouble = f"has lost another worker since {call.label} failed, so the tasks that it left are cancelled."
             process.actor.warn("tasks", trouble)

@@ -17,7 +17,7 @@ from upwell._worker.replay.contents import NO_STEP
 from upwell._worker.replay.spawning import here
 
 if TYPE_CHECKING:
-    from upwell._worker.concurrency.logical_threads import Strand
+    from upwell._worker.concurrency.logical_threads import LogicalThread
 
 
 def note_phase(phase: str, _info: object) -> None:
@@ -25,14 +25,14 @@ def note_phase(phase: str, _info: object) -> None:
     here.is_collecting = phase == "start"
 
 
-def request(strand: Strand, name: str, make: Callable[..., Any], *args: Any) -> Any:
+def request(logical_thread: LogicalThread, name: str, make: Callable[..., Any], *args: Any) -> Any:
     """A finalizer that waits for a call which is left out is given None."""
-    turns = strand.turns
-    step = turns.background if strand.is_background or not thread.run else thread.run.id
-    here.strand, strand.is_pinned, branch = None, name in ("submit", "kill"), Recorder.enter(None)
-    turns.performer.act_for(NO_STEP)
+    turns = logical_thread.turns
+    step = turns.background if logical_thread.is_background or not thread.run else thread.run.id
+    here.logical_thread, logical_thread.is_pinned, input_stream = None, name in ("submit", "kill"), Recorder.enter(None)
+    turns.task_context.act_for(NO_STEP)
     try:
-        if strand.is_pinned:
+        if logical_thread.is_pinned:
             call = _digest_of_submission(*args[1:]) if name == "submit" else args[1]._id
             if turns.script.finalized[call]:
                 turns.script.finalized[call] -= 1
@@ -40,9 +40,9 @@ def request(strand: Strand, name: str, make: Callable[..., Any], *args: Any) -> 
             turns.script.record(FINALIZED, b"", (0, 0), call)
         return make(*args)
     finally:
-        turns.performer.act_for(step)
-        Recorder.enter(branch)
-        here.strand, strand.is_pinned = strand, False
+        turns.task_context.act_for(step)
+        Recorder.enter(input_stream)
+        here.logical_thread, logical_thread.is_pinned = logical_thread, False
 
 
 def _digest_of_submission(recipe: Any, args: Any, needs: list[Any], _subject: object = None) -> bytes:

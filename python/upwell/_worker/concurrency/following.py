@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from upwell._worker.concurrency.logical_threads import PATIENCE_S, Strand
+from upwell._worker.concurrency.logical_threads import TIMEOUT_S, LogicalThread
 from upwell._worker.replay.timeouts import WakingClock
 
 _LOOK_S = 0.001
@@ -26,10 +26,10 @@ class Follower:
         self._owed: collections.deque[Callable[[], Any]] = collections.deque()
         """The first is under way."""
         self._lock = _thread.allocate_lock()
-        self._patience_s = 0.0
+        self._max_wait_s = 0.0
         """Twice as long as the reads that are owed first took."""
 
-    def read(self, strand: Strand, read: Callable[[], Any], *, is_logged: bool, is_owed: bool) -> Any:
+    def read(self, logical_thread: LogicalThread, read: Callable[[], Any], *, is_logged: bool, is_owed: bool) -> Any:
         """Returns None if it is logged. It is owed if there is a new child to read from."""
 
         def read_now() -> Any:
@@ -40,23 +40,24 @@ class Follower:
             return read()
 
         def recall(note: tuple[float] | None) -> Any:
-            self._patience_s += 2 * note[0] if note else 0.0
-            after = strand.part.turns[1] if len(strand.part.turns) > 1 else None
-            if after and not (type(after.detail) is tuple and after.point[0] == strand.point[0] + 1):
-                strand.pay_debt()  # It does not just read on, and may be about to use what the child has announced.
+            self._max_wait_s += 2 * note[0] if note else 0.0
+            after = logical_thread.part.turns[1] if len(logical_thread.part.turns) > 1 else None
+            if after and not (type(after.detail) is tuple and after.point[0] == logical_thread.point[0] + 1):
+                # It does not just read on, and may be about to use what the child has announced.
+                logical_thread.pay_debt()
             return read_now()
 
         began_at = time.monotonic()
-        if strand.debt == self.catch_up:
-            strand.debt = None
-        strand.reach()
+        if logical_thread.debt == self.catch_up:
+            logical_thread.debt = None
+        logical_thread.reach()
         try:
             if is_owed:
                 self._owe(read)
-                strand.debt = self.catch_up
-            return strand.step_out(read_now, recall, lambda _: (time.monotonic() - began_at,))
+                logical_thread.debt = self.catch_up
+            return logical_thread.step_out(read_now, recall, lambda _: (time.monotonic() - began_at,))
         finally:
-            strand.go_on()
+            logical_thread.go_on()
 
     def _owe(self, read: Callable[[], Any]) -> None:
         with self._lock:
@@ -75,6 +76,6 @@ class Follower:
 
     def catch_up(self) -> None:
         clock = WakingClock()
-        while self._owed and clock.elapsed_s() < PATIENCE_S + self._patience_s:
+        while self._owed and clock.elapsed_s() < TIMEOUT_S + self._max_wait_s:
             time.sleep(_LOOK_S)
-        self._patience_s = 0.0
+        self._max_wait_s = 0.0

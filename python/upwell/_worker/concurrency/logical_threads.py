@@ -12,7 +12,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from upwell._native import ProtectedMaps, Recorder, Tape
+from upwell._native import InputLog, ProtectedMaps, Recorder
 from upwell._worker.concurrency import own_loops
 from upwell._worker.concurrency.positions import Trap
 from upwell._worker.concurrency.schedule import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
@@ -28,11 +28,11 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 # How long a replay waits for what an earlier run found ready, beyond twice the time that that waited for it.
-PATIENCE_S = 5.0
-# How often a strand looks at what it waits for, in case that was freed by a means that tells nobody.
+TIMEOUT_S = 5.0
+# How often a logical thread looks at what it waits for, in case that was freed by a means that tells nobody.
 _LOOK_S = 1.0
 # How long a replay waits for a lock that a loop may be holding outside the turns.
-_LOOSE_PATIENCE_S = 0.1
+_LOOSE_TIMEOUT_S = 0.1
 _NAME_BYTES = 8
 # How many places each `unrecorded` block has for its sleeps, between two points.
 _BLOCK_DEPTH = 1 << 40
@@ -40,8 +40,8 @@ _BLOCK_DEPTH = 1 << 40
 lock_for_real, unlock_for_real = _thread.LockType.acquire, _thread.LockType.release
 
 
-class Strand:
-    """Its name is the same in every run: a step's ID, or else derived from the strand that started it."""
+class LogicalThread:
+    """Its name is the same in every run: a step's ID, or else derived from the logical thread that started it."""
 
     trap: Trap
     thread: Any = None
@@ -64,9 +64,9 @@ class Strand:
     halt: Halt | None = None
     """Of the call that it is running, if that is to be unwound."""
     blocked_at = 0.0
-    tape: Tape | None = None
-    """Has its inputs, unless it is a step, which has a tape of its own."""
-    _tape_since: Point = 0, 0
+    input_log: InputLog | None = None
+    """Has its inputs, unless it is a step, which has an input log of its own."""
+    _input_log_since: Point = 0, 0
 
     def __init__(self, turns: Turns, name: bytes, label: str, *, is_pooled: bool = False) -> None:
         self.turns = turns
@@ -99,47 +99,47 @@ class Strand:
         self.request: FrameType | bool = False
         self._gate = _thread.allocate_lock()
         lock_for_real(self._gate)
-        turns.strands[name] = self
+        turns.logical_threads[name] = self
 
     def begin(self, lane: Lane | None = None) -> None:
-        """Makes this the calling thread's strand, and waits for its first turn."""
+        """Makes this the calling thread's logical thread, and waits for its first turn."""
         self.ident, self.trap = threading.get_ident(), Trap(self._catch_up)
-        here.strand, self.native_id = self, threading.get_native_id()
+        here.logical_thread, self.native_id = self, threading.get_native_id()
         self.is_pinned = True
         self.turns.take(self, TURN, lane)
         self.go_on()
 
     def begin_in_background(self) -> None:
-        self.turns.performer.act_for(self.turns.background)
+        self.turns.task_context.act_for(self.turns.background)
         Recorder.enter(None)
         if self.turns.is_recorded:
-            self.part.tapes = {self.point: bytearray()} | self.part.tapes
+            self.part.input_logs = {self.point: bytearray()} | self.part.input_logs
         self.is_background = True
         self.begin()
 
     def enter_background(self) -> None:
         self.is_background = True
-        Recorder.mount(self.tape)
+        Recorder.mount(self.input_log)
 
     def leave_background(self) -> None:
         self.is_background = False
         Recorder.mount(None)
 
-    def change_tape(self) -> None:
+    def change_input_log(self) -> None:
         """If the next one has become due, as a turn begins."""
-        while (since := next(iter(self.part.tapes), None)) is not None and since <= self.point:
-            self.tape, self._tape_since = Tape(bytes(self.part.tapes.pop(since))), since
+        while (since := next(iter(self.part.input_logs), None)) is not None and since <= self.point:
+            self.input_log, self._input_log_since = InputLog(bytes(self.part.input_logs.pop(since))), since
         if self.is_background:
-            Recorder.mount(self.tape)
+            Recorder.mount(self.input_log)
 
     def record_inputs(self) -> None:
         """Before anything that it has done can be seen."""
-        if self.tape and (inputs := self.tape.take()):
-            self.turns.script.record(INPUTS, self.name, self._tape_since, inputs)
+        if self.input_log and (inputs := self.input_log.take()):
+            self.turns.script.record(INPUTS, self.name, self._input_log_since, inputs)
 
     def is_alone(self) -> bool:
-        """Whether no other strand can come between two of its turns."""
-        return self.loop is not None and len(self.turns.strands) == 1
+        """Whether no other logical thread can come between two of its turns."""
+        return self.loop is not None and len(self.turns.logical_threads) == 1
 
     def end(self) -> None:
         if not self.is_pinned:
@@ -147,18 +147,18 @@ class Strand:
         if self.part.turns:
             self.turns.diverge(self, "ended sooner than before")
         self.trap.clear()
-        here.strand, self.is_over, self.request = None, True, False
-        del self.turns.strands[self.name]
+        here.logical_thread, self.is_over, self.request = None, True, False
+        del self.turns.logical_threads[self.name]
         self.turns.loose.discard(self)
         self.turns.wake_waiters(self)
         self.turns.release(self)
 
-    def child(self, label: str, *, is_pooled: bool = False) -> Strand:
+    def child(self, label: str, *, is_pooled: bool = False) -> LogicalThread:
         self.reach()
         if not is_pooled:
             own_loops.intercept()
         name = hashlib.blake2b(b"%s %d" % (self.name, self.point[0]), digest_size=_NAME_BYTES).digest()
-        return Strand(self.turns, name, label, is_pooled=is_pooled)
+        return LogicalThread(self.turns, name, label, is_pooled=is_pooled)
 
     def next_hash(self) -> int:
         """For something that it makes, and that must have the same place in a set in every run."""
@@ -337,7 +337,7 @@ class Strand:
         return None
 
     def step_out(self, work: Callable[[], T], again: Callable[[Any], T] | None = None, note: Any = None) -> T:
-        """Does something that may block, beside the other strands. After `reach`.
+        """Does something that may block, beside the other logical threads. After `reach`.
 
         If it is to be done otherwise in a replay, `again` is given what `note` made of its result.
         """
@@ -368,13 +368,13 @@ class Strand:
         may_halt: bool = True,
     ) -> bool:
         """Takes a lock or the like, unless the time runs out. After `reach`."""
-        until_s, patience_s = None if timeout is None else self.waited_s + timeout, PATIENCE_S
+        until_s, max_wait_s = None if timeout is None else self.waited_s + timeout, TIMEOUT_S
         while True:
             if self.halt and may_halt:
                 self.halt_if_due()
             if self._handed_over_here():
                 waited_s = self._hand_over() or 0.0
-                patience_s += 2 * abs(waited_s)
+                max_wait_s += 2 * abs(waited_s)
             elif take():
                 return True
             elif timeout == 0:
@@ -384,7 +384,7 @@ class Strand:
                     self._hand_over()
                 continue
             elif self.part.turns or self.is_finished:
-                self._insist(is_ready, patience_s)
+                self._insist(is_ready, max_wait_s)
                 continue
             else:
                 left_s = None if until_s is None else until_s - self.waited_s
@@ -396,17 +396,17 @@ class Strand:
                 return False
 
     def _is_let_go_by_a_loop(self, thing: object, is_ready: Callable[[], bool]) -> bool:
-        """A strand's own loop takes the lock that all executors share, for a moment and with no turn."""
+        """A logical thread's own loop takes the lock that all executors share, for a moment and with no turn."""
         shared = getattr(sys.modules.get("concurrent.futures.thread"), "_global_shutdown_lock", None)
         # It starts a thread meanwhile, which takes long on a busy machine.
-        clock, patience_s = WakingClock(), PATIENCE_S if thing is shared else _LOOSE_PATIENCE_S
+        clock, max_wait_s = WakingClock(), TIMEOUT_S if thing is shared else _LOOSE_TIMEOUT_S
         while not is_ready():
             # A loop is not known to be loose until after its first use of an executor.
-            others = list(self.turns.strands.values() if thing is shared else self.turns.loose)
+            others = list(self.turns.logical_threads.values() if thing is shared else self.turns.loose)
             is_any_running = any(it.is_outside and it is not self for it in others)
-            if not is_any_running or clock.elapsed_s() > patience_s:
+            if not is_any_running or clock.elapsed_s() > max_wait_s:
                 return is_ready()
-            self.doze(_LOOSE_PATIENCE_S / 200)
+            self.doze(_LOOSE_TIMEOUT_S / 200)
         return True
 
     def _block(self, thing: object, is_ready: Callable[[], bool], timeout: float | None, *, may_halt: bool) -> float:
@@ -430,11 +430,11 @@ class Strand:
         self.is_ready = None
         return waited_s or 0.0
 
-    def _insist(self, is_ready: Callable[[], bool], patience_s: float) -> None:
+    def _insist(self, is_ready: Callable[[], bool], max_wait_s: float) -> None:
         """An earlier run did not wait here, so whatever is in the way must be outside the turns, and about to go."""
         clock, pause_s = WakingClock(), 1e-5
         while not is_ready():
-            if clock.elapsed_s() > patience_s:
+            if clock.elapsed_s() > max_wait_s:
                 return self.turns.diverge(self, "waited where it had not before")
             if self.turns.make_way(self):
                 clock, pause_s = WakingClock(), 1e-5

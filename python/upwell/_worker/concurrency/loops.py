@@ -13,7 +13,7 @@ from upwell._remote.extras import DEFAULT_GROUP
 from upwell._remote.interface import ActorExit
 from upwell._worker.concurrency.calls import Call, Overlap, Stage
 from upwell._worker.concurrency.eventloop import Loop, Task, order_sets
-from upwell._worker.concurrency.logical_threads import Strand
+from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.precedence import CANCELLATION, HOOK, UNWINDING
 from upwell._worker.replay import unwinding
 
@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from upwell._native import Run, Session
     from upwell._remote.extras import Concurrency
     from upwell._worker.concurrency.turns import Turns
-    from upwell._worker.run.task_context import Outcome, Performance
+    from upwell._worker.run.task_context import Outcome, TaskRun
 
 
 class Loops(Overlap):
@@ -29,8 +29,8 @@ class Loops(Overlap):
         super().__init__(session, stage, concurrency, turns)
         self.loops = {}
         for group, size in concurrency.limits.items():
-            strand = Strand(turns, b"loop " + group.encode(), "its event loop")
-            self.loops[group] = strand.loop = Loop(group, size, strand)
+            logical_thread = LogicalThread(turns, b"loop " + group.encode(), "its event loop")
+            self.loops[group] = logical_thread.loop = Loop(group, size, logical_thread)
         self._tasks: dict[bytes, Task] = {}
         self._cancellable: dict[bytes, Loop] = {}
         self._is_spinning = False
@@ -43,7 +43,7 @@ class Loops(Overlap):
 
     def _spin(self, loop: Loop) -> None:
         asyncio.set_event_loop(loop)
-        loop.strand.begin_in_background()
+        loop.logical_thread.begin_in_background()
         while True:
             try:
                 loop.run_forever()
@@ -66,9 +66,9 @@ class Loops(Overlap):
                 settle, outcome = done.set_exception, error
             if call:
                 call.is_over = True
-            loop.strand.pin()
+            loop.logical_thread.pin()
             settle(outcome)
-            loop.strand.go_on()
+            loop.logical_thread.go_on()
 
         loop = self.loops[DEFAULT_GROUP]
         loop.post_call(call.id if call else HOOK, lambda: loop.begin(serve(), call))
@@ -100,28 +100,30 @@ class Loops(Overlap):
                 halt.is_forced = True
                 self._tasks[step].cancel_alone()
 
-        if (performance := self._open.get(step)) and not (halt := unwinding.halt_of(self._performer, step)).strand:
-            loop = self.loops[performance.manner.group]
-            halt.follow(loop.strand)
-            if self._performer.is_to_unwind(step) or self.turns.script.precedence.has(step + UNWINDING):
+        if (task_run := self._open.get(step)) and not (
+            halt := unwinding.halt_of(self._task_context, step)
+        ).logical_thread:
+            loop = self.loops[task_run.manner.group]
+            halt.follow(loop.logical_thread)
+            if self._task_context.is_to_unwind(step) or self.turns.script.precedence.has(step + UNWINDING):
                 loop.post_call(step + UNWINDING, interrupt)
 
     def _has_begun_before(self, step: bytes) -> bool:
         return self.turns.script.precedence.has(step)
 
-    def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None:
-        loop, precedence = self.loops[performance.manner.group], self.turns.script.precedence
+    def _begin(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]]) -> None:
+        loop, precedence = self.loops[task_run.manner.group], self.turns.script.precedence
 
         async def serve() -> None:
             try:
                 async with loop.room:
                     if self._leaving:
                         return self.leave(call.id)
-                    loop.strand.label = f"its event loop, which had last begun {call.label},"
-                    self._performer.announce()
-                    outcome = await performance.perform(find_method)
+                    loop.logical_thread.label = f"its event loop, which had last begun {call.label},"
+                    self._task_context.announce()
+                    outcome = await task_run.perform(find_method)
             except asyncio.CancelledError:
-                outcome = performance.cancelled()
+                outcome = task_run.cancelled()
             except ActorExit:
                 return self.leave(call.id)
             end(outcome)
@@ -134,7 +136,7 @@ class Loops(Overlap):
             precedence.end(call.id)
             self._end(call, outcome)
             self._cancellable.pop(call.id, None)
-            loop.strand.go_on()
+            loop.logical_thread.go_on()
 
         def check(task: asyncio.Task[None]) -> None:
             """Nobody awaits the task, so whatever escaped from it would leave its call unanswered."""
@@ -142,9 +144,9 @@ class Loops(Overlap):
                 if not task.cancelled():
                     return task.result()
                 # It has been cancelled before its first line.
-                call.enter(self._performer)
-                end(performance.cancelled())
-                call.leave(self._performer, self.turns.background)
+                call.enter(self._task_context)
+                end(task_run.cancelled())
+                call.leave(self._task_context, self.turns.background)
             except BaseException as error:
                 self._stage.die_of(error)
 

@@ -12,7 +12,7 @@ import time
 _LULL_S = 0.02
 # A call is waited for until it is this many times as old as the slowest that has lately finished, within a limit.
 _SLOWNESS = 2
-_MAX_PATIENCE_S = 10.0
+_MAX_TIMEOUT_S = 10.0
 # The last checkpoint must be this many times as old as that, and older by the next factor after each wait in vain.
 _LEAST_AGE_RATIO = 10
 _BACKOFF = 4
@@ -22,7 +22,7 @@ class Lulls:
     def __init__(self) -> None:
         self._began_at: dict[bytes, float] = {}
         """Of the running calls, the oldest first."""
-        self._slowest_s = self._patience_s = 0.0
+        self._slowest_s = self._max_wait_s = 0.0
         self.start_afresh()
 
     def start_afresh(self) -> None:
@@ -37,13 +37,13 @@ class Lulls:
         self._slowest_s = max(self._slowest_s, time.monotonic() - self._began_at.pop(call))
 
     def begin_wait(self) -> None:
-        self._patience_s, self._slowest_s = min(_SLOWNESS * self._slowest_s, _MAX_PATIENCE_S), 0.0
-        if time.monotonic() - self._saved_at < self._least_age_ratio * self._patience_s:
-            self._patience_s = 0.0
+        self._max_wait_s, self._slowest_s = min(_SLOWNESS * self._slowest_s, _MAX_TIMEOUT_S), 0.0
+        if time.monotonic() - self._saved_at < self._least_age_ratio * self._max_wait_s:
+            self._max_wait_s = 0.0
         elif self.wait_s() > _LULL_S:
             self._least_age_ratio *= _BACKOFF
 
     def wait_s(self) -> float:
         """How long to wait for the next call to finish."""
         oldest_at = next(iter(self._began_at.copy().values()), 0.0)  # Calls end on other threads.
-        return max(oldest_at + self._patience_s - time.monotonic(), _LULL_S)
+        return max(oldest_at + self._max_wait_s - time.monotonic(), _LULL_S)

@@ -16,7 +16,7 @@ from typing import Any
 
 from upwell._core import ref_futures
 from upwell._worker.concurrency import datagrams
-from upwell._worker.concurrency.logical_threads import PATIENCE_S, Strand
+from upwell._worker.concurrency.logical_threads import TIMEOUT_S, LogicalThread
 from upwell._worker.concurrency.precedence import Mark
 from upwell._worker.concurrency.schedule import MAIL
 from upwell._worker.concurrency.transports import Connections
@@ -35,13 +35,15 @@ Events = list[tuple[selectors.SelectorKey, int]]
 class Mailbox(selectors.DefaultSelector):
     """Each item has a name that is the same in every run."""
 
-    def __init__(self, strand: Strand, deliver: Callable[[asyncio.Handle], None], connections: Connections) -> None:
+    def __init__(
+        self, logical_thread: LogicalThread, deliver: Callable[[asyncio.Handle], None], connections: Connections
+    ) -> None:
         super().__init__()
         self.connections = connections
         self.is_idle = False
         """Its loop has nothing to do, and is waiting."""
         self.registered = 0
-        self._strand = strand
+        self._logical_thread = logical_thread
         self._deliver = deliver
         self._calls: collections.OrderedDict[Hashable, asyncio.Handle] = collections.OrderedDict()
         self._callbacks: collections.OrderedDict[Hashable, tuple[asyncio.Handle, float]] = collections.OrderedDict()
@@ -49,7 +51,7 @@ class Mailbox(selectors.DefaultSelector):
         """Of the files that are watched, by their descriptors. The loop's own alarm is the first."""
         self._quota, self._round_began = 1, 0.0
         self._is_awaited = False
-        self._precedence = strand.turns.script.precedence
+        self._precedence = logical_thread.turns.script.precedence
         self._is_holding = False
 
     def __bool__(self) -> bool:
@@ -76,45 +78,45 @@ class Mailbox(selectors.DefaultSelector):
 
     def _tell(self) -> bool:
         if self._is_awaited:
-            with self._strand.turns.mutex:
-                self._strand.wake()
+            with self._logical_thread.turns.mutex:
+                self._logical_thread.wake()
         return self.is_idle
 
     def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
         key = super().register(fileobj, events, data)
         self._numbers[key.fd], self.registered = self.registered, self.registered + 1
-        self._strand.turns.script.has_raw_input |= self.registered > 1
+        self._logical_thread.turns.script.has_raw_input |= self.registered > 1
         return key
 
     def select(self, timeout: float | None = None) -> Events:
-        strand = self._strand
-        if strand.resume:
+        logical_thread = self._logical_thread
+        if logical_thread.resume:
             if timeout == 0:
                 return []
-            strand.resume()
-            strand.step_out(lambda: None)
+            logical_thread.resume()
+            logical_thread.step_out(lambda: None)
             timeout = 0
         else:
-            strand.reach(may_yield=True)
-        took_s, last_turn_at, events = time.monotonic() - self._round_began, strand.turn_at, None
+            logical_thread.reach(may_yield=True)
+        took_s, last_turn_at, events = time.monotonic() - self._round_began, logical_thread.turn_at, None
         self.connections.end_round(is_last=timeout != 0)
-        if datagrams.unanswered and not strand.part.readings:
+        if datagrams.unanswered and not logical_thread.part.readings:
             datagrams.go_live(self.get_map())
-        if timeout != 0 and not strand.part.turns and not strand.part.readings:
+        if timeout != 0 and not logical_thread.part.turns and not logical_thread.part.readings:
             self.is_idle = True
             if not self._next_call() and not self._callbacks and not self.connections.news:
                 timeout = min(timeout or _HOLD_TICK_S, _HOLD_TICK_S) if self._is_holding else timeout
-                events = strand.step_out(functools.partial(super().select, timeout))
+                events = logical_thread.step_out(functools.partial(super().select, timeout))
             self.is_idle = False
         if events is None:
-            strand.hand_over_as_before()
-        if not (before := strand.foresee(tuple)) or (repeated := self._repeat(*before)) is None:
+            logical_thread.hand_over_as_before()
+        if not (before := logical_thread.foresee(tuple)) or (repeated := self._repeat(*before)) is None:
             events = events or (super().select(0) if len(self._numbers) > 1 else [])
             self._take_in(events, took_s, last_turn_at)
         else:
             events = repeated
         self._round_began = time.monotonic()
-        strand.go_on()
+        logical_thread.go_on()
         return events
 
     def _take_in(self, events: Events, took_s: float, awaited_since: float) -> None:
@@ -132,48 +134,48 @@ class Mailbox(selectors.DefaultSelector):
             names.append(name)
             self._deliver(self._take_call(name))
         ready = [(self._numbers[key.fd], mask) for key, mask in events if self._numbers[key.fd]]
-        script = self._strand.turns.script
+        script = self._logical_thread.turns.script
         marks, self._precedence.news = self._precedence.news, []
         mail = names, ready, script.now() - awaited_since, marks
         news = self.connections.take_in() if self.connections.news else None
-        script.record(MAIL, self._strand.name, self._strand.point, (*mail, news) if news else mail)
+        script.record(MAIL, self._logical_thread.name, self._logical_thread.point, (*mail, news) if news else mail)
 
     def _repeat(
         self, names: list[Any], ready: list[tuple[int, int]], waited_s: float, _marks: list[Mark], news: Any = ()
     ) -> Events | None:
         """None if it cannot. Nothing is delivered then, so that the record stays true for a later replay."""
-        strand = self._strand
+        logical_thread = self._logical_thread
         if not self._precedence.allows(names):
-            strand.turns.go_another_way()
+            logical_thread.turns.go_another_way()
             return None
-        clock, patience_s = WakingClock(), PATIENCE_S + 2 * waited_s
+        clock, max_wait_s = WakingClock(), TIMEOUT_S + 2 * waited_s
         self._is_awaited = True
-        has_come = all(self._await(name, clock, patience_s) for name in names)
+        has_come = all(self._await(name, clock, max_wait_s) for name in names)
         self._is_awaited = False
-        if not has_come or (events := self._await_input(ready, clock, patience_s)) is None:
+        if not has_come or (events := self._await_input(ready, clock, max_wait_s)) is None:
             return None
-        if strand.part.readings:  # Another strand may have abandoned the script meanwhile.
-            strand.part.readings.popleft()
+        if logical_thread.part.readings:  # Another logical thread may have abandoned the script meanwhile.
+            logical_thread.part.readings.popleft()
         self._precedence.news.clear()
         for name in names:
             self._deliver(self._take_call(name) if name in self._calls else self._callbacks.pop(name)[0])
         if news and not self.connections.repeat(news):
-            strand.turns.diverge(strand, "had received something that was not recorded", is_loss=True)
+            logical_thread.turns.diverge(logical_thread, "had received something that was not recorded", is_loss=True)
         return events
 
-    def _await(self, name: Hashable, clock: WakingClock, patience_s: float) -> bool:
+    def _await(self, name: Hashable, clock: WakingClock, max_wait_s: float) -> bool:
         while name not in self._calls and name not in self._callbacks:
             # The node sends every call in the end, and a value that was read before can be had again.
-            if type(name) is not bytes and not ref_futures.are_any_awaited() and clock.elapsed_s() > patience_s:
-                self._strand.turns.diverge(self._strand, "awaited something that never came")
+            if type(name) is not bytes and not ref_futures.are_any_awaited() and clock.elapsed_s() > max_wait_s:
+                self._logical_thread.turns.diverge(self._logical_thread, "awaited something that never came")
                 return False
-            self._strand.doze(_REPLAY_TICK_S)
+            self._logical_thread.doze(_REPLAY_TICK_S)
         return True
 
-    def _await_input(self, ready: list[tuple[int, int]], clock: WakingClock, patience_s: float) -> Events | None:
+    def _await_input(self, ready: list[tuple[int, int]], clock: WakingClock, max_wait_s: float) -> Events | None:
         watched = {self._numbers[key.fd]: key.events for key in self.get_map().values()} if ready else {}
         if not all(watched.get(number, 0) & mask for number, mask in ready):
-            self._strand.turns.go_another_way()
+            self._logical_thread.turns.go_another_way()
             return None
         recorded = datagrams.descriptors() if ready else ()
         given = [(key, key.events) for key in self.get_map().values() if key.fd in recorded]
@@ -181,8 +183,10 @@ class Mailbox(selectors.DefaultSelector):
             found = {self._numbers[key.fd]: (key, mask) for key, mask in (*super().select(0), *given)}
             if all(number in found and found[number][1] & mask for number, mask in ready):
                 return [(found[number][0], mask) for number, mask in ready]
-            if clock.elapsed_s() > patience_s:
-                self._strand.turns.diverge(self._strand, "was not sent the input that it had read", is_loss=True)
+            if clock.elapsed_s() > max_wait_s:
+                self._logical_thread.turns.diverge(
+                    self._logical_thread, "was not sent the input that it had read", is_loss=True
+                )
                 return None
-            self._strand.doze(min(tick / 10_000, _REPLAY_TICK_S))
+            self._logical_thread.doze(min(tick / 10_000, _REPLAY_TICK_S))
         return []

@@ -39,17 +39,23 @@ def _adapt(asyncio: Any) -> None:
     @functools.wraps(sleep_for_real)
     def sleep(*args: Any, **keywords: Any) -> Any:
         """Any other loop is given the real coroutine, which a checkpoint knows."""
-        strand, loop = here.strand, asyncio._get_running_loop()
-        is_own = loop and strand and strand.thread and not strand.is_pooled and not hasattr(loop, "_upwell_is_open")
+        logical_thread, loop = here.logical_thread, asyncio._get_running_loop()
+        is_own = (
+            loop
+            and logical_thread
+            and logical_thread.thread
+            and not logical_thread.is_pooled
+            and not hasattr(loop, "_upwell_is_open")
+        )
         if is_own and not _rounds_of(loop) and origins[sys._getframe(1).f_code.co_filename] is Origin.USER:
-            return sleep_and_take_turn(strand, *args, **keywords)
+            return sleep_and_take_turn(logical_thread, *args, **keywords)
         return sleep_for_real(*args, **keywords)
 
-    async def sleep_and_take_turn(strand: Any, *args: Any, **keywords: Any) -> Any:
-        strand.turns.set_free(strand)
+    async def sleep_and_take_turn(logical_thread: Any, *args: Any, **keywords: Any) -> Any:
+        logical_thread.turns.set_free(logical_thread)
         result = await sleep_for_real(*args, **keywords)
-        strand.reach()
-        strand.go_on()
+        logical_thread.reach()
+        logical_thread.go_on()
         return result
 
     sleep.__module__ = asyncio.__name__  # It is pickled by that name.
@@ -77,31 +83,42 @@ def _opening(real: Any) -> Any:
 
     class Method:
         def __get__(self, loop: Any, cls: Any = None) -> Any:
-            return (real if hasattr(loop, "strand") else call).__get__(loop, cls)
+            return (real if hasattr(loop, "logical_thread") else call).__get__(loop, cls)
 
     return Method()
 
 
 class _Round:
-    """Which locks a strand's own loop takes for its futures differs from run to run, so they count as a library's."""
+    """Which locks a logical thread's own loop takes for its futures differs from run to run, so they count as a
+    library's."""
 
     def __init__(self, real: Any) -> None:
         self._real = real
 
     def __get__(self, loop: Any, cls: Any = None) -> Any:
-        is_own = loop is not None and (here.strand or _rounds_of(loop)) and not hasattr(loop, "strand")
+        is_own = loop is not None and (here.logical_thread or _rounds_of(loop)) and not hasattr(loop, "logical_thread")
         return functools.partial(self._run, loop) if is_own else self._real.__get__(loop, cls)
 
     def _run(self, loop: Any) -> None:
-        strand = here.strand
-        is_threads = strand and strand.thread and not strand.is_pooled and strand.turns.is_recorded
-        if strand and is_threads and not hasattr(loop, "_upwell_rounds") and not hasattr(loop, "_upwell_has_input"):
-            loop._upwell_rounds = Rounds(loop, strand)
+        logical_thread = here.logical_thread
+        is_threads = (
+            logical_thread
+            and logical_thread.thread
+            and not logical_thread.is_pooled
+            and logical_thread.turns.is_recorded
+        )
+        if (
+            logical_thread
+            and is_threads
+            and not hasattr(loop, "_upwell_rounds")
+            and not hasattr(loop, "_upwell_has_input")
+        ):
+            loop._upwell_rounds = Rounds(loop, logical_thread)
         if (rounds := _rounds_of(loop)) and rounds.run():
             return
-        if strand and hasattr(loop, "_upwell_is_open"):
-            strand.turns.loose.add(strand)
-            if strand.thread and not strand.is_pooled:
-                strand.turns.set_free(strand)
-                strand.turns.end_early_turn(strand)
+        if logical_thread and hasattr(loop, "_upwell_is_open"):
+            logical_thread.turns.loose.add(logical_thread)
+            if logical_thread.thread and not logical_thread.is_pooled:
+                logical_thread.turns.set_free(logical_thread)
+                logical_thread.turns.end_early_turn(logical_thread)
         self._real(loop)

@@ -1,7 +1,8 @@
-"""Where in the user's code a strand was preempted, and how to stop it there again.
+"""Where in the user's code a logical thread was preempted, and how to stop it there again.
 
-A strand can be preempted only while it has let go of the interpreter's lock, which mostly means in a library. That call
-goes on beside the other strands. A *trap* then stops the strand before the next instruction of the user's own.
+A logical thread can be preempted only while it has let go of the interpreter's lock, which mostly means in a library.
+That call goes on beside the other logical threads. A *trap* then stops the logical thread before the next instruction
+of the user's own.
 """
 
 from __future__ import annotations

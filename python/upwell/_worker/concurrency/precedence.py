@@ -10,7 +10,7 @@ from upwell._worker.replay.timeouts import WakingClock
 
 BEGUN, ENDED = 0, -1
 HOOK, CANCELLATION, UNWINDING = b"hook", b" cancelled", b" unwound"
-_PATIENCE_S = 30.0
+_TIMEOUT_S = 30.0
 """Beyond twice the time that a call first took, since one that has gone another way may never end."""
 
 Mark = tuple[bytes, int]
@@ -105,7 +105,7 @@ class Precedence:
             if not is_held or not is_call(oldest) or (oldest, BEGUN) in self._passed:
                 return oldest
             self._clock = self._clock or WakingClock()
-            if self._clock.elapsed_s() < _PATIENCE_S + (2 * self._marks[0][1] if due else 0):
+            if self._clock.elapsed_s() < _TIMEOUT_S + (2 * self._marks[0][1] if due else 0):
                 break
             self._clock = None
             if due:

@@ -1,7 +1,8 @@
-"""Makes synchronisation points of a strand's requests to the engine.
+"""Makes synchronisation points of a logical thread's requests to the engine.
 
 Whatever it makes, it makes in a turn, so a replay finds the history of the actor's background in the same order. It
-then waits beside the other strands. The node records a step's choices, and those of the background are among the turns.
+then waits beside the other logical threads. The node records a step's choices, and those of the background are among
+the turns.
 """
 
 from __future__ import annotations
@@ -16,12 +17,12 @@ from typing import TYPE_CHECKING, Any
 from upwell._core import ref_futures
 from upwell._core.errors import is_error
 from upwell._core.recording import unrecorded
-from upwell._native import Performer, Session
+from upwell._native import Session, TaskContext
 from upwell._worker.concurrency import finalizing
 from upwell._worker.replay.spawning import here
 
 if TYPE_CHECKING:
-    from upwell._worker.concurrency.logical_threads import Strand
+    from upwell._worker.concurrency.logical_threads import LogicalThread
 
 _begin_batch, _end_batch = Session.begin_batch, Session.end_batch
 
@@ -32,7 +33,7 @@ def intercept() -> None:
         _wrap(Session, name, _make)
     for name in ("kill", "lookup", "list_names", "group_layout"):
         _wrap(Session, name, _show)
-    _wrap(Performer, "yield_item", _show)
+    _wrap(TaskContext, "yield_item", _show)
     _wrap(Session, "get_one", _get_one)
     _wrap(Session, "get", _get)
     _wrap(Session, "wait", _wait)
@@ -45,69 +46,71 @@ def _wrap(owner: Any, name: str, in_turn: Callable[..., Any]) -> None:
     original = getattr(owner, name)
 
     def request(*args: Any) -> Any:
-        strand = here.strand
-        if strand is None or strand.is_pinned:
+        logical_thread = here.logical_thread
+        if logical_thread is None or logical_thread.is_pinned:
             return original(*args)
-        if here.is_collecting and strand.turns.is_recorded:
-            return finalizing.request(strand, name, original, *args)
+        if here.is_collecting and logical_thread.turns.is_recorded:
+            return finalizing.request(logical_thread, name, original, *args)
         try:
-            return in_turn(strand, original, *args)
+            return in_turn(logical_thread, original, *args)
         finally:
-            strand.go_on()
+            logical_thread.go_on()
 
     setattr(owner, name, request)
 
 
-def _show(strand: Strand, request: Callable[..., Any], *args: Any) -> Any:
-    strand.pin()
+def _show(logical_thread: LogicalThread, request: Callable[..., Any], *args: Any) -> Any:
+    logical_thread.pin()
     return request(*args)
 
 
-def _make(strand: Strand, make: Callable[..., Any], session: Session, *args: Any) -> Any:
-    strand.pin()
-    if strand.open_batches or strand.is_alone():
+def _make(logical_thread: LogicalThread, make: Callable[..., Any], session: Session, *args: Any) -> Any:
+    logical_thread.pin()
+    if logical_thread.open_batches or logical_thread.is_alone():
         return make(session, *args)
-    if not strand.is_background and any(type(each) is bytes for each in args):
+    if not logical_thread.is_background and any(type(each) is bytes for each in args):
         # Its step has a history of its own, and nobody can change what it sends.
-        strand.reach()
-        return strand.step_out(lambda: make(session, *args))
+        logical_thread.reach()
+        return logical_thread.step_out(lambda: make(session, *args))
     _begin_batch(session)
     try:
         return make(session, *args)
     finally:
-        strand.reach()
-        strand.step_out(lambda: _end_batch(session))
+        logical_thread.reach()
+        logical_thread.step_out(lambda: _end_batch(session))
 
 
-def _open_batch(strand: Strand, begin: Callable[..., None], session: Session) -> None:
-    strand.reach()
-    strand.open_batches += 1
+def _open_batch(logical_thread: LogicalThread, begin: Callable[..., None], session: Session) -> None:
+    logical_thread.reach()
+    logical_thread.open_batches += 1
     begin(session)
 
 
-def _close_batch(strand: Strand, end: Callable[..., None], session: Session) -> None:
-    strand.reach()
-    strand.open_batches -= 1
-    strand.step_out(lambda: end(session))
+def _close_batch(logical_thread: LogicalThread, end: Callable[..., None], session: Session) -> None:
+    logical_thread.reach()
+    logical_thread.open_batches -= 1
+    logical_thread.step_out(lambda: end(session))
 
 
-def _read(strand: Strand, ask: Callable[[], Any]) -> Any:
-    strand.halt_in_place_of_read()
+def _read(logical_thread: LogicalThread, ask: Callable[[], Any]) -> Any:
+    logical_thread.halt_in_place_of_read()
     try:
-        return strand.step_out(ask)
+        return logical_thread.step_out(ask)
     finally:
-        strand.halt_if_due()
+        logical_thread.halt_if_due()
 
 
-def _get_one(strand: Strand, get_one: Callable[..., Any], session: Session, ref: Any) -> Any:
-    strand.reach()
-    return _read(strand, lambda: get_one(session, ref))
+def _get_one(logical_thread: LogicalThread, get_one: Callable[..., Any], session: Session, ref: Any) -> Any:
+    logical_thread.reach()
+    return _read(logical_thread, lambda: get_one(session, ref))
 
 
-def _get(strand: Strand, get: Callable[..., Any], session: Session, refs: list[Any], timeout_s: float | None) -> Any:
-    strand.reach()
-    if not strand.is_background:
-        return _read(strand, lambda: get(session, refs, timeout_s))
+def _get(
+    logical_thread: LogicalThread, get: Callable[..., Any], session: Session, refs: list[Any], timeout_s: float | None
+) -> Any:
+    logical_thread.reach()
+    if not logical_thread.is_background:
+        return _read(logical_thread, lambda: get(session, refs, timeout_s))
 
     def ask() -> tuple[Any, Any]:
         """The answer, and either whether it was late or the place of the ref whose error it is."""
@@ -125,10 +128,12 @@ def _get(strand: Strand, get: Callable[..., Any], session: Session, refs: list[A
         asked = [refs[ending[0]]] if type(ending) is list else refs
         return None if ending is True else get(session, asked, None), ending
 
-    return strand.step_out(ask, again, note=lambda answer: answer[1])[0]
+    return logical_thread.step_out(ask, again, note=lambda answer: answer[1])[0]
 
 
-def _wait(strand: Strand, wait: Callable[..., Any], session: Session, refs: list[Any], *limits: Any) -> Any:
+def _wait(
+    logical_thread: LogicalThread, wait: Callable[..., Any], session: Session, refs: list[Any], *limits: Any
+) -> Any:
     def again(places: set[int] | None) -> Any:
         if places is None:  # It raised.
             return wait(session, refs, *limits)
@@ -139,17 +144,17 @@ def _wait(strand: Strand, wait: Callable[..., Any], session: Session, refs: list
         ready = set(answer[0])
         return {place for place, ref in enumerate(refs) if ref in ready}
 
-    strand.reach()
-    if not strand.is_background:
-        return _read(strand, lambda: wait(session, refs, *limits))
-    return strand.step_out(lambda: wait(session, refs, *limits), again, note)
+    logical_thread.reach()
+    if not logical_thread.is_background:
+        return _read(logical_thread, lambda: wait(session, refs, *limits))
+    return logical_thread.step_out(lambda: wait(session, refs, *limits), again, note)
 
 
-def _relay(strand: Strand, future_of: Callable[[Any], Future[Any]], ref: Any) -> Future[Any]:
+def _relay(logical_thread: LogicalThread, future_of: Callable[[Any], Future[Any]], ref: Any) -> Future[Any]:
     """The future is settled in a turn of its own, and so are its callbacks called."""
-    courier = strand.child("the future of a ref")
+    courier = logical_thread.child("the future of a ref")
     future: Future[Any] = Future()
-    vars(future)["_upwell_hash"] = strand.next_hash()
+    vars(future)["_upwell_hash"] = logical_thread.next_hash()
 
     def settle(arrived: Future[Any]) -> None:
         courier.begin_in_background()

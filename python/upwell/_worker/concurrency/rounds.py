@@ -1,7 +1,7 @@
 """Records the rounds of an event loop that an actor's thread runs for itself: which mail and timers each took in.
 
-That lasts while the loop runs only the user's own code, for refs, timers and other strands. A library's input may take
-other rounds in a replay, so at the first sign of any the loop is *let loose*, and left to `own_loops`.
+That lasts while the loop runs only the user's own code, for refs, timers and other logical threads. A library's input
+may take other rounds in a replay, so at the first sign of any the loop is *let loose*, and left to `own_loops`.
 """
 
 from __future__ import annotations
@@ -23,11 +23,11 @@ from upwell._worker.replay.spawning import here
 from upwell._worker.replay.timeouts import WakingClock
 
 if TYPE_CHECKING:
-    from upwell._worker.concurrency.logical_threads import Strand
+    from upwell._worker.concurrency.logical_threads import LogicalThread
 
 _MAX_ROUNDS = 100_000
 """Such an actor has no checkpoint, so its record would grow for as long as its loop turns."""
-_PATIENCE_S = 5.0
+_TIMEOUT_S = 5.0
 _TICK_S = 0.0005
 _LONGEST_WAIT_S = 3600.0
 _LOOSE, _LEFT_OUT = "loose", "left out"
@@ -40,10 +40,10 @@ class _When(float):
 
 
 class Rounds:
-    def __init__(self, loop: Any, strand: Strand) -> None:
+    def __init__(self, loop: Any, logical_thread: LogicalThread) -> None:
         self.is_loose = False
         self.must_be_loose = False
-        self._loop, self._strand = loop, strand
+        self._loop, self._logical_thread = loop, logical_thread
         self._mail: dict[Hashable, Any] = {}
         self._sent: collections.Counter[bytes] = collections.Counter()
         self._timers: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
@@ -63,23 +63,23 @@ class Rounds:
 
     def _create_future(self) -> Any:
         future = type(self._loop).create_future(self._loop)
-        if here.strand is self._strand:
+        if here.logical_thread is self._logical_thread:
             future.upwell_number = next(self._numbers)
         return future
 
     def post(self, asker: types.FrameType, callback: Any, *args: Any, context: Any = None) -> Any:
         """For `call_soon_threadsafe`. None if the loop is to have it as usual."""
-        strand, asyncio = here.strand, sys.modules["asyncio"]
+        logical_thread, asyncio = here.logical_thread, sys.modules["asyncio"]
         settles_future = args and getattr(callback, "__name__", None) == "_set_state"
         name: Hashable = getattr(args[0], "upwell_number", None) if settles_future else None
-        if self.is_loose or (name is None and strand is self._strand):
+        if self.is_loose or (name is None and logical_thread is self._logical_thread):
             return None
-        if name is None and strand and users_request(asker):
-            self._sent[strand.name] += 1
-            name = strand.name, self._sent[strand.name]
+        if name is None and logical_thread and users_request(asker):
+            self._sent[logical_thread.name] += 1
+            name = logical_thread.name, self._sent[logical_thread.name]
         self._loop._check_closed()
         handle = asyncio.Handle(callback, args, self._loop, context)
-        with self._strand.turns.mutex:
+        with self._logical_thread.turns.mutex:
             if self.is_loose:
                 return None
             self.must_be_loose |= name is None
@@ -89,53 +89,53 @@ class Rounds:
 
     def run(self) -> bool:
         """One round. False if the loop is loose."""
-        strand = self._strand
-        if self.is_loose or here.strand is not strand:
+        logical_thread = self._logical_thread
+        if self.is_loose or here.logical_thread is not logical_thread:
             return self._let_loose()
-        if strand.part.readings:
-            if strand.part.readings[0].detail == _LOOSE:
-                strand.part.readings.popleft()
+        if logical_thread.part.readings:
+            if logical_thread.part.readings[0].detail == _LOOSE:
+                logical_thread.part.readings.popleft()
                 return self._let_loose()
-            if strand.part.readings[0].detail == _LEFT_OUT:
+            if logical_thread.part.readings[0].detail == _LEFT_OUT:
                 return self._leave_turns()
         elif self.must_be_loose or self._rounds > _MAX_ROUNDS or len(self._loop._selector.get_map()) > 1:
-            strand.turns.script.record(READING, strand.name, strand.point, _LOOSE)
+            logical_thread.turns.script.record(READING, logical_thread.name, logical_thread.point, _LOOSE)
             return self._let_loose()
-        self._rounds, strand.is_in_round = self._rounds + 1, True
+        self._rounds, logical_thread.is_in_round = self._rounds + 1, True
         try:
             return self._run_round()
         finally:
-            strand.is_in_round = False
+            logical_thread.is_in_round = False
 
     def _run_round(self) -> bool:
-        strand = self._strand
+        logical_thread = self._logical_thread
         self._drop_cancelled_timers()
-        strand.reach_within(may_yield=True)
+        logical_thread.reach_within(may_yield=True)
         try:
-            if not strand.part.turns and not strand.part.readings:
-                if strand.turns.script.turns:  # Its next round comes after the replay.
-                    strand.step_out(lambda: None)
+            if not logical_thread.part.turns and not logical_thread.part.readings:
+                if logical_thread.turns.script.turns:  # Its next round comes after the replay.
+                    logical_thread.step_out(lambda: None)
                 elif not self._loop._ready and not self._loop._stopping:
                     self._wait()
-            strand.hand_over_as_before()
-            if not strand.part.readings:
+            logical_thread.hand_over_as_before()
+            if not logical_thread.part.readings:
                 self._take_in()
             elif not self._repeat():
-                strand.turns.script.record(READING, strand.name, strand.point, _LEFT_OUT)
+                logical_thread.turns.script.record(READING, logical_thread.name, logical_thread.point, _LEFT_OUT)
                 return self._leave_turns()
         finally:
-            strand.go_on()
+            logical_thread.go_on()
         self._run_handles()
         return True
 
     def _leave_turns(self) -> bool:
         """A replay has gone another way, as when its code polls something that is not recorded."""
-        self._strand.turns.leave_out(self._strand)
+        self._logical_thread.turns.leave_out(self._logical_thread)
         return self._let_loose()
 
     def _let_loose(self) -> bool:
         if not self.is_loose:
-            with self._strand.turns.mutex:
+            with self._logical_thread.turns.mutex:
                 self._loop._ready.extend(self._mail.values())
                 self._mail.clear()
                 self.is_loose = True
@@ -154,12 +154,12 @@ class Rounds:
         wait_s = min(loop._scheduled[0]._when - loop.time(), _LONGEST_WAIT_S) if loop._scheduled else _LONGEST_WAIT_S
         loop._read_from_self()
         if wait_s > 0 and not self._mail and not loop._ready:
-            self._strand.step_out(lambda: loop._selector.select(wait_s))
+            self._logical_thread.step_out(lambda: loop._selector.select(wait_s))
             self.must_be_loose |= bool(loop._ready)  # Something has come by another way.
 
     def _take_in(self) -> None:
-        loop, strand = self._loop, self._strand
-        with strand.turns.mutex:
+        loop, logical_thread = self._loop, self._logical_thread
+        with logical_thread.turns.mutex:
             names = [] if self.must_be_loose else list(self._mail)
             loop._ready.extend(map(self._mail.pop, names))
         now, timers = loop.time() + loop._clock_resolution, []
@@ -171,38 +171,38 @@ class Rounds:
                 self.must_be_loose |= type(timer._when) is not _When
                 timers.append(getattr(timer._when, "number", None))
                 loop._ready.append(timer)
-        strand.turns.script.record(READING, strand.name, strand.point, (names, timers))
+        logical_thread.turns.script.record(READING, logical_thread.name, logical_thread.point, (names, timers))
 
     def _repeat(self) -> bool:
         """Returns whether it could."""
-        strand, clock = self._strand, WakingClock()
-        reading = strand.part.readings[0]
-        names, numbers = reading.detail if reading.point == strand.point else ((), [-1])
+        logical_thread, clock = self._logical_thread, WakingClock()
+        reading = logical_thread.part.readings[0]
+        names, numbers = reading.detail if reading.point == logical_thread.point else ((), [-1])
         timers: list[Any] = [self._timers.get(number) for number in numbers]
         may_come = all(timer and timer._scheduled and not timer._cancelled for timer in timers)
         for name in names:
             while may_come and name not in self._mail:
-                strand.doze(_TICK_S)
-                may_come = clock.elapsed_s() < _PATIENCE_S or ref_futures.are_any_awaited()
-        with strand.turns.mutex:
-            if not may_come or not strand.part.readings:
+                logical_thread.doze(_TICK_S)
+                may_come = clock.elapsed_s() < _TIMEOUT_S or ref_futures.are_any_awaited()
+        with logical_thread.turns.mutex:
+            if not may_come or not logical_thread.part.readings:
                 return False
-            strand.part.readings.popleft()
+            logical_thread.part.readings.popleft()
             self._loop._ready.extend([*map(self._mail.pop, names), *timers])
         return True
 
     def _run_handles(self) -> None:
-        ready, strand = self._loop._ready, self._strand
-        last = due[0] if (due := strand.part.readings) and due[0].detail == _LOOSE else None
+        ready, logical_thread = self._loop._ready, self._logical_thread
+        last = due[0] if (due := logical_thread.part.readings) and due[0].detail == _LOOSE else None
         if last:  # A library's replay may go on at once where it had waited, and so past the end of this round.
-            strand.turns.loose.add(strand)
+            logical_thread.turns.loose.add(logical_thread)
         for _ in range(len(ready)):
             if (handle := ready.popleft())._cancelled:
                 continue
             task = getattr(handle._callback, "__self__", None)
-            if not last or strand.point < last.point:  # It may have been preempted in asyncio's code.
-                strand.reach_within()
-                strand.go_on()
+            if not last or logical_thread.point < last.point:  # It may have been preempted in asyncio's code.
+                logical_thread.reach_within()
+                logical_thread.go_on()
             try:
                 handle._run()
             finally:

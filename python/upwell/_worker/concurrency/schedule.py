@@ -13,10 +13,10 @@ from upwell._native import Recorder
 from upwell._worker.concurrency.precedence import BEGUN, CANCELLATION, UNWINDING, Mark, Precedence, is_call
 
 if TYPE_CHECKING:
-    from upwell._native import PastTurns, Performer
+    from upwell._native import PastTurns, TaskContext
 
 TURN = 0
-"""A strand took a turn at a synchronisation point."""
+"""A logical thread took a turn at a synchronisation point."""
 PREEMPTION = 1
 """Its turn was taken from it after that point: somewhere that the detail says, or else just before the next."""
 RETURN = 2
@@ -26,7 +26,7 @@ READING = 3
 MAIL = 4
 """Its event loop took in calls and callbacks from outside."""
 INPUTS = 5
-"""It read clocks, entropy or files for the background. The point is the one from which it has had that tape."""
+"""It read clocks, entropy or files for the background. The point is the one from which it has had that input log."""
 _ANCHOR = 6
 """From this the actor's clock can go on on another machine."""
 _RESTART = 8
@@ -35,14 +35,15 @@ FINALIZED = 9
 """A finalizer made the call that has this digest."""
 
 Point = tuple[int, int]
-"""How often a strand's own code has asked to synchronise, and how far into the latest request the strand is."""
+"""How often a logical thread's own code has asked to synchronise, and how far into the latest request the logical
+thread is."""
 Lane = tuple[str, int]
 """A concurrency group, and one of its threads. It is the detail of a call's first turn."""
 
 
 class Entry(NamedTuple):
     kind: int
-    strand: bytes
+    logical_thread: bytes
     point: Point
     at: float
     detail: Any
@@ -51,19 +52,19 @@ class Entry(NamedTuple):
 
 
 class Part:
-    """What one strand has yet to repeat."""
+    """What one logical thread has yet to repeat."""
 
     def __init__(self) -> None:
         self.turns: collections.deque[Entry] = collections.deque()
         self.readings: collections.deque[Entry] = collections.deque()
-        self.tapes: dict[Point, bytearray] = {}
+        self.input_logs: dict[Point, bytearray] = {}
         """By the point at which each begins. A checkpoint begins a new one, since it cuts off the old one's start."""
 
 
 class Script:
-    def __init__(self, performer: Performer, past: list[PastTurns], *, is_recorded: bool) -> None:
+    def __init__(self, task_context: TaskContext, past: list[PastTurns], *, is_recorded: bool) -> None:
         self._is_recorded = is_recorded
-        self._note = performer.note_turn
+        self._note = task_context.note_turn
         self.recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
         self.total_bytes = self.recorded_bytes
         """Whatever the checkpoints."""
@@ -113,17 +114,17 @@ class Script:
                 self.has_gaps = True
                 self.record(_RESTART, b"", (0, 0), entry.place)
                 return
-            if entry.strand in skipped:
+            if entry.logical_thread in skipped:
                 self.has_gaps = True
             elif entry.kind in (READING, MAIL):
-                self.parts[entry.strand].readings.append(entry)
+                self.parts[entry.logical_thread].readings.append(entry)
             elif entry.kind == INPUTS:
-                self.parts[entry.strand].tapes.setdefault(entry.point, bytearray()).extend(entry.detail)
+                self.parts[entry.logical_thread].input_logs.setdefault(entry.point, bytearray()).extend(entry.detail)
             elif entry.kind in (TURN, PREEMPTION, RETURN):
                 if entry.kind == TURN and entry.point == (0, 0) and entry.detail:
-                    self._lanes[entry.strand] = entry.detail
+                    self._lanes[entry.logical_thread] = entry.detail
                     self.owed[entry.detail] += 1
-                self.parts[entry.strand].turns.append(entry)
+                self.parts[entry.logical_thread].turns.append(entry)
                 self.turns.extend([entry] if entry.kind != PREEMPTION else [])
 
     def take_lane(self, step: bytes) -> Lane | None:
@@ -132,7 +133,8 @@ class Script:
         return lane
 
     def abandon(self, parts: list[Part]) -> None:
-        """What is left is not repeated, by this replay or a later one. `parts` are those that strands have taken."""
+        """What is left is not repeated, by this replay or a later one. `parts` are those that logical threads have
+        taken."""
         if places := [left[0].place for left in (self.turns, *(part.readings for part in parts)) if left]:
             self.record(_RESTART, b"", (0, 0), min(places))
         self.is_abandoned = True
@@ -149,14 +151,14 @@ class Script:
     def resume_clock(self, at: float) -> None:
         self._clock_offset_s += max(at - self.now(), 0.0)
 
-    def record(self, kind: int, strand: bytes, point: Point, detail: Any = None) -> float:
+    def record(self, kind: int, logical_thread: bytes, point: Point, detail: Any = None) -> float:
         """Returns the time. The entry goes ahead of whatever the worker sends next."""
         if not self._is_anchored:
             self._is_anchored = True
             self.record(_ANCHOR, b"", (0, 0), Recorder.save_timeline())
         at = self.now()
         if self._is_recorded:
-            encoded = marshal.dumps((kind, strand, point, at, detail))
+            encoded = marshal.dumps((kind, logical_thread, point, at, detail))
             self._note(encoded, False)
             self.recorded_bytes += len(encoded)
             self.total_bytes += len(encoded)

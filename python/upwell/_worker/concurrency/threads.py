@@ -1,4 +1,4 @@
-"""A threaded actor has a pool of threads for each concurrency group, and each of its calls is a strand.
+"""A threaded actor has a pool of threads for each concurrency group, and each of its calls is a logical thread.
 
 A replay runs each call on the thread that it had, since a thread may keep state of its own.
 """
@@ -19,7 +19,7 @@ from upwell._worker.concurrency.calls import Call, Overlap, Stage
 from upwell._worker.concurrency.schedule import Lane
 from upwell._worker.replay import unwinding
 from upwell._worker.replay.spawning import here
-from upwell._worker.run.task_context import Performance, complete
+from upwell._worker.run.task_context import TaskRun, complete
 
 if TYPE_CHECKING:
     from upwell._native import Run, Session
@@ -86,43 +86,39 @@ class Threads(Overlap):
     def cancel(self, step: bytes) -> None:
         """A thread cannot be interrupted, so this affects only a call that has never begun."""
         if not self._has_begun_before(step) and (call := self._queued.pop(step, None)):
-            self._performer.act_for(step)
-            self._performer.withdraw()
+            self._task_context.act_for(step)
+            self._task_context.withdraw()
             self._forget(call)
 
     def _has_begun_before(self, step: bytes) -> bool:
-        return step in self.turns.script.parts or step in self.turns.strands
+        return step in self.turns.script.parts or step in self.turns.logical_threads
 
-    def _begin(self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]]) -> None:
+    def _begin(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]]) -> None:
         self._queued[call.id] = call
-        self._pools[performance.manner.group].submit(
-            call.id, functools.partial(self._serve, call, performance, find_method)
-        )
+        self._pools[task_run.manner.group].submit(call.id, functools.partial(self._serve, call, task_run, find_method))
 
-    def _serve(
-        self, call: Call, performance: Performance, find_method: Callable[[], Callable[..., Any]], lane: Lane
-    ) -> None:
+    def _serve(self, call: Call, task_run: TaskRun, find_method: Callable[[], Callable[..., Any]], lane: Lane) -> None:
         if self._queued.pop(call.id, None) is None:
             return
         try:
-            call.enter(self._performer)
+            call.enter(self._task_context)
             if self.turns.is_recorded:
                 self.turns.begin_step(call.run, lane)
             if self._leaving:
                 return self.leave(call.id)
-            self._performer.announce()
-            self._end(call, complete(performance.perform(functools.partial(_unless_halted, call, find_method))))
+            self._task_context.announce()
+            self._end(call, complete(task_run.perform(functools.partial(_unless_halted, call, find_method))))
         except ActorExit:
             self.leave(call.id)
         except BaseException as error:
             self._stage.die_of(error)
         finally:
-            call.leave(self._performer, None)
-            if here.strand:
-                here.strand.end()
+            call.leave(self._task_context, None)
+            if here.logical_thread:
+                here.logical_thread.end()
 
 
 def _unless_halted(call: Call, find_method: Callable[[], Callable[..., Any]]) -> Callable[..., Any]:
-    if (halt := unwinding.halts.get(call.id)) and here.strand:
-        here.strand.begin_halt(halt)
+    if (halt := unwinding.halts.get(call.id)) and here.logical_thread:
+        here.logical_thread.begin_halt(halt)
     return find_method()

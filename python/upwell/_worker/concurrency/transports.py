@@ -63,7 +63,7 @@ class Connections:
         if self.has_unsaved_end:
             self.has_unsaved_end = False
             outside.save()
-        if self.behind and not self._loop.strand.part.readings:
+        if self.behind and not self._loop.logical_thread.part.readings:
             self._rounds += 1
             if is_last or self._rounds > _MAX_QUIET_ROUNDS:
                 behind, self.behind, self._rounds = self.behind, {}, 0
@@ -76,7 +76,7 @@ class Connections:
 
     def take_in(self) -> list[Event]:
         """Returns what to record."""
-        events, turns = [], self._loop.strand.turns
+        events, turns = [], self._loop.logical_thread.turns
         for _ in range(len(self.news)):
             transport, wire, kind, detail = self.news.popleft()
             if wire is not transport.wire:
@@ -105,7 +105,7 @@ class Connections:
 
         The others could be sent again only from the log. Once that is long, a recovered actor finds them reset.
         """
-        total_bytes = self._loop.strand.turns.script.total_bytes
+        total_bytes = self._loop.logical_thread.turns.script.total_bytes
         talking = [(it, it.wire) for it in self.open.values() if it.wire and not it.is_idle]
         if any(total_bytes - it.began_at_bytes > _MAX_RESENT_BYTES for it, _ in talking):
             self._left_out = [(transport, wire, wire.ask("suspend")) for transport, wire in talking]
@@ -171,13 +171,13 @@ class Transport(_FlowControl):  # type: ignore[misc]
 
     def __init__(self, loop: Loop, factory: Any, dial: Dial, tls: Any) -> None:
         super().__init__(loop=loop)
-        self.number = loop.strand.made = loop.strand.made + 1
+        self.number = loop.logical_thread.made = loop.logical_thread.made + 1
         self.wire: Wire | None = None
         self.is_idle = False
         """It is between two HTTP requests."""
         self.is_cut = False
         """The start of its conversation is behind the image that it has come back in."""
-        self.began_at_bytes = loop.strand.turns.script.total_bytes
+        self.began_at_bytes = loop.logical_thread.turns.script.total_bytes
         self._protocol: Any = None
         self._factory, self._dial, self._tls, self._context = factory, dial, tls, contextvars.copy_context()
         self._held: list[tuple[Any, ...]] = []
@@ -214,7 +214,7 @@ class Transport(_FlowControl):  # type: ignore[misc]
 
     def begin_request(self, method: str, *, is_change: bool) -> None:
         self.is_idle, self._is_change = False, is_change
-        self.began_at_bytes = self._loop.strand.turns.script.total_bytes
+        self.began_at_bytes = self._loop.logical_thread.turns.script.total_bytes
         if method != "HEAD":
             self._send("await_response")
 
@@ -230,7 +230,7 @@ class Transport(_FlowControl):  # type: ignore[misc]
         self._is_unsaved = False
 
     def _is_replaying(self) -> bool:
-        return bool(self._loop.strand.part.readings)
+        return bool(self._loop.logical_thread.part.readings)
 
     def _send(self, *command: Any) -> None:
         if self.wire:

@@ -18,7 +18,7 @@ from upwell._worker.effects.network.responses import SHORT_BODY_BYTES
 
 Dial = Callable[[asyncio.Protocol], Awaitable[Any]]
 
-_PATIENCE_S = 30.0
+_TIMEOUT_S = 30.0
 """For an answer that an earlier connection was given."""
 _HOP_S = 1.0
 """For the relay to answer."""
@@ -150,7 +150,7 @@ class Wire(asyncio.Protocol):
     async def _receive(self) -> None:
         with contextlib.suppress(asyncio.TimeoutError):
             if not self._has_eof and not self._loss:
-                return await asyncio.wait_for(self._wait(), _PATIENCE_S)
+                return await asyncio.wait_for(self._wait(), _TIMEOUT_S)
         raise self._refusal()
 
     @staticmethod

@@ -15,7 +15,7 @@ from upwell._worker.replay.native_reads import NativeReads
 if TYPE_CHECKING:
     from upwell._native import Outgoing, Run
 
-_SMALL_TAPE_BYTES = 16 << 10
+_SMALL_INPUT_LOG_BYTES = 16 << 10
 _UNRECORDED = site_of("unrecorded read")
 
 
@@ -50,8 +50,8 @@ class CallInputs:
         has_differed = Recorder.take_difference()
         if is_saved_anyway:
             return None
-        tape_bytes, has_gap = usage or (0, False)
-        is_cheaper = tape_bytes > max(_SMALL_TAPE_BYTES, self.state_bytes)
+        input_log_bytes, has_gap = usage or (0, False)
+        is_cheaper = input_log_bytes > max(_SMALL_INPUT_LOG_BYTES, self.state_bytes)
         is_due = self.is_saveable and (is_cheaper or has_gap or is_unrecorded or has_differed)
         checkpoint = self._save() if is_due else None
         if checkpoint is None and is_unrecorded:

@@ -20,13 +20,13 @@ _FIRST_INDICES = site_of("gpus")
 
 _has_replayed = False
 _indices: list[int] = []
-"""By which the job knows its devices, among those that the node itself can see."""
+"""By which the work item knows its devices, among those that the node itself can see."""
 _order: list[int] = []
-"""All of those devices, in an order that puts the job's at these indices, if they are not there anyway."""
+"""All of those devices, in an order that puts the work item's at these indices, if they are not there anyway."""
 
 
 def use(indices: list[int]) -> None:
-    """The process ends with this job."""
+    """The process ends with this work item."""
     _indices[:] = indices
     process.gpu_ids = _names(indices)
 

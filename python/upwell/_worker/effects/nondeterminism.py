@@ -1,4 +1,5 @@
-"""*Noise* is what no replay would repeat: a system call that the net has noted, unrecorded entropy, or an address.
+"""*Nondeterminism* is what no replay would repeat: a system call that the net has noted, unrecorded entropy, or an
+address.
 
 The process is saved before anybody is shown what may rest on it.
 """
@@ -18,7 +19,7 @@ from upwell._core.high_descriptors import out_of_the_way
 from upwell._core.process import attached, process
 from upwell._core.recording import Excuse, recall, record, site_of
 from upwell._core.serialization import dumps
-from upwell._native import Noise, Performer
+from upwell._native import Nondeterminism, TaskContext
 from upwell._worker.effects.files import questions
 from upwell._worker.patching import sites
 
@@ -40,11 +41,11 @@ _trace: int | None = None
 
 def install() -> None:
     with contextlib.suppress(OSError):  # Its node has found the same, and `upwell status` says so.
-        Noise.prepare_net([os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)])
-    Noise.watch()
+        Nondeterminism.prepare_net([os.path.join(prefix, "lib") for prefix in (sys.prefix, sys.base_prefix)])
+    Nondeterminism.watch()
     _salt_expat()
-    Noise.watch_id(_is_users)
-    gc.callbacks.append(Noise.note_collection)
+    Nondeterminism.watch_id(_is_users)
+    gc.callbacks.append(Nondeterminism.note_collection)
     questions.replace_all(_IN_TLS, _ignoring)
     for name in "create_module", "exec_module":  # Most that draw as they load do so for an allocator, or for hashes.
         setattr(ExtensionFileLoader, name, _ignoring(getattr(ExtensionFileLoader, name), name))
@@ -58,10 +59,10 @@ def begin() -> None:
         with out_of_the_way():
             _trace = os.open(os.path.join(folder, str(os.getpid())), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         faulthandler.register(_TRACE_SIGNAL, _trace, all_threads=False)
-        Noise.trace(_trace, _TRACE_SIGNAL)
-    Noise.start_net()
-    os.register_at_fork(before=Noise.before_fork)  # So late that it runs ahead of those that take locks.
-    Noise.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
+        Nondeterminism.trace(_trace, _TRACE_SIGNAL)
+    Nondeterminism.start_net()
+    os.register_at_fork(before=Nondeterminism.before_fork)  # So late that it runs ahead of those that take locks.
+    Nondeterminism.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
 
 
 def trace(line: str) -> None:
@@ -69,14 +70,14 @@ def trace(line: str) -> None:
         os.write(_trace, f"{line}\n".encode())
 
 
-def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:
+def shim_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None:
     """What a replay's results are compared by, if not by themselves.
 
     Not every actor can be saved with every reply. One whose replay shows other addresses, and no more, goes on,
     unless it has a cut in reserve.
     """
     actor = process.actor
-    if actor is None or run.deterministic or not (digests := Noise.look_at_results(results)):
+    if actor is None or run.deterministic or not (digests := Nondeterminism.look_at_results(results)):
         return None
     if actor.settings.must_be_exact:
         return None
@@ -84,7 +85,7 @@ def stand_in_for(run: Run, results: list[Outgoing | Failure]) -> Outgoing | None
     if not run.finished:
         record(_REPLY, whole)
     elif recall(_REPLY) not in (None, (whole,)):
-        Performer(attached().session).report_doubt()
+        TaskContext(attached().session).report_doubt()
         actor.warn(
             "addresses",
             "has been recovered, and its objects have other addresses than its replies showed, by `id` or a `repr`.",
@@ -103,10 +104,10 @@ def _is_users(filename: str) -> bool:
 
 def _ignoring(real: Any, _name: str) -> Any:
     def call(*args: Any, **keywords: Any) -> Any:
-        was_ignored = Noise.set_ignored(True)
+        was_ignored = Nondeterminism.set_ignored(True)
         try:
             return real(*args, **keywords)
         finally:
-            Noise.set_ignored(was_ignored)
+            Nondeterminism.set_ignored(was_ignored)
 
     return call

@@ -1,6 +1,6 @@
 """Records the time that NumPy reads in C, for `np.datetime64("now")` and `"today"`.
 
-The loader has written the address of libc's `time` among NumPy's imports, and that of a stand-in is put in its place.
+The loader has written the address of libc's `time` among NumPy's imports, and that of a shim is put in its place.
 """
 
 from __future__ import annotations

@@ -1,4 +1,5 @@
-"""No replay would get a signal at the same point, so a run of its handler is noise: the process is saved after it."""
+"""No replay would get a signal at the same point, so a run of its handler is nondeterminism: the process is saved after
+it."""
 
 from __future__ import annotations
 
@@ -7,7 +8,7 @@ import signal
 from types import CodeType, FrameType
 from typing import Any
 
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 
@@ -24,10 +25,10 @@ class _Heard:
         try:
             self.handler(number, frame)
         except BaseException:
-            Noise.note()
+            Nondeterminism.note()
             raise
         if self._is_users:
-            Noise.note()
+            Nondeterminism.note()
 
 
 def as_given(handler: Any) -> Any:
@@ -52,7 +53,7 @@ def install() -> None:
     def pause() -> None:
         """Even an empty handler ends it."""
         real_pause()
-        Noise.note()
+        Nondeterminism.note()
 
     sites.replace(signal, "pause", pause)
     sites.replace(signal, "signal", set_handler)

@@ -11,7 +11,7 @@ from types import CodeType, FrameType, FunctionType
 from typing import Any
 
 from upwell._core.recording import site_of
-from upwell._native import Recorder, StandIn
+from upwell._native import Recorder, Shim
 
 _ENGINE = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _STANDARD = os.path.dirname(os.__file__) + os.sep
@@ -47,7 +47,7 @@ def note_package(folder: str) -> None:
 
 
 def caller() -> FrameType | None:
-    """For a stand-in: the frame that called it, unless that is the engine's or nothing is being recorded."""
+    """For a shim: the frame that called it, unless that is the engine's or nothing is being recorded."""
     if not Recorder.is_recording():
         return None
     frame = sys._getframe(1).f_back
@@ -115,7 +115,7 @@ def replace(owner: Any, name: str, replacement: Any, guard: Any = None) -> Any:
     if isinstance(owner, type):
         functools.update_wrapper(replacement, original)
     else:
-        replacement = StandIn(replacement, guard) if guard or hasattr(replacement, "__code__") else replacement
+        replacement = Shim(replacement, guard) if guard or hasattr(replacement, "__code__") else replacement
         functools.update_wrapper(replacement, original, updated=())
         replacement.__module__, replacement.__qualname__ = owner.__name__, name
     setattr(owner, name, replacement)

@@ -25,7 +25,7 @@ _LOG_LISTENER = "logging/handlers.py"
 _WAITING = tuple(
     _STANDARD + name for name in ("threading.py", "queue.py", "contextlib.py", "asyncio/", _LOG_LISTENER, *_FUTURES)
 )
-_STAND_INS = tuple(
+_SHIMS = tuple(
     _OURS + "_worker/" + name
     for name in (
         "replay/spawning.py",
@@ -46,7 +46,7 @@ class _Origins(dict[str, Origin]):
 
     def __missing__(self, file: str) -> Origin:
         is_library = file.startswith((_STANDARD, _OURS, "<frozen ")) or any(each in file for each in _INSTALLED)
-        if file.startswith(_WAITING + _STAND_INS):
+        if file.startswith(_WAITING + _SHIMS):
             self[file] = Origin.WAITING
         elif file == _OURS + "_worker/concurrency/eventloop.py":
             self[file] = Origin.TASK

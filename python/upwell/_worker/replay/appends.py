@@ -1,8 +1,8 @@
 """Appends by a library's thread that has outlived the step which started it, as TensorBoard's writer has.
 
-It has no tape, so its appends wait for cuts. If the actor must be replayed all the same, its calls hand the thread the
-same again. So what that appends to a file is one stream of bytes, and the file says how far the actor's attempts have
-come in that. A recovered actor leaves out what is there.
+It has no input log, so its appends wait for cuts. If the actor must be replayed all the same, its calls hand the thread
+the same again. So what that appends to a file is one stream of bytes, and the file says how far the actor's attempts
+have come in that. A recovered actor leaves out what is there.
 """
 
 from __future__ import annotations
@@ -19,11 +19,11 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
 from upwell._core.recording import Excuse, unrecorded
-from upwell._native import CoveredChanges, Noise, Recorder
+from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.replay import entropy, owned
 
 if TYPE_CHECKING:
-    from upwell._native import Branch
+    from upwell._native import InputStream
 
 _COUNT = struct.Struct("<Q")
 _MAX_STREAMS = 4096
@@ -32,7 +32,7 @@ _MAX_STEPS = 2048
 
 has_threads = False
 """A step of this actor has started one."""
-_steps: dict[bytes, Branch] = {}
+_steps: dict[bytes, InputStream] = {}
 """Those that may be running."""
 _stream_name: str | None = None
 
@@ -55,10 +55,10 @@ def note_thread() -> None:
 
 
 def note_step() -> None:
-    if branch := Recorder.branch():
+    if input_stream := Recorder.input_stream():
         if len(_steps) >= _MAX_STEPS:
             _each_running(lambda: None)
-        _steps[branch.step] = branch
+        _steps[input_stream.step] = input_stream
 
 
 def begin_afresh() -> None:
@@ -75,7 +75,7 @@ def append(descriptor: int, path: str, data: Any) -> int:
     # The bytes may rest on what they have read, such as the time. A cut ahead of them will save what has been sent.
     _each_running(Recorder.send if CoveredChanges.was_covered() else Recorder.save)
     with unrecorded():
-        name = f"user.upwell.appended.{_stream_name or owned.job_name()}"
+        name = f"user.upwell.appended.{_stream_name or owned.work_item_name()}"
         stream = _streams.get(path) or _streams.setdefault(path, _Stream())
         ahead_bytes = _count_in(descriptor, name) - stream.total_bytes if actor.recovered else 0
         size_bytes = min(ahead_bytes, len(data))
@@ -95,17 +95,17 @@ def append(descriptor: int, path: str, data: Any) -> int:
 
 
 def _write_behind_cut(descriptor: int, data: Any) -> int:
-    excuse = Noise.set_excuse(Excuse.NONE)
+    excuse = Nondeterminism.set_excuse(Excuse.NONE)
     try:
         return write(descriptor, data)
     finally:
-        Noise.set_excuse(excuse)
+        Nondeterminism.set_excuse(excuse)
 
 
 def _each_running(act: Callable[[], None]) -> None:
-    """Acts as a branch of each step that is running, and forgets the others."""
-    for step, branch in _steps.copy().items():
-        outer = Recorder.enter(branch)
+    """Acts as an input stream of each step that is running, and forgets the others."""
+    for step, input_stream in _steps.copy().items():
+        outer = Recorder.enter(input_stream)
         try:
             act() if Recorder.is_recording() else _steps.pop(step, None)
         finally:

@@ -14,7 +14,7 @@ from typing import Any
 
 from upwell._core.process import process
 from upwell._core.recording import recall, record
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.sites import Author
@@ -68,14 +68,21 @@ def _split(futures: list[Any], done: list[int]) -> tuple[_OrderedSet, _OrderedSe
 
 def _site(frame: Any, *what: object) -> int | None:
     """The standard library's own waits, and those of an actor's threads that take turns, are left alone."""
-    is_recorded = frame and not sites.is_by(frame, Author.STANDARD_LIBRARY) and not here.strand and Recorder.branch()
+    is_recorded = (
+        frame
+        and not sites.is_by(frame, Author.STANDARD_LIBRARY)
+        and not here.logical_thread
+        and Recorder.input_stream()
+    )
     return sites.at(frame, *what) if is_recorded else None
 
 
 def _loops_site(frame: Any, name: str) -> int | None:
     """A loop that a step runs for itself takes no turns, even if the step does."""
-    is_steps = frame and input_streams.has_own_loop() and not (here.strand and here.strand.is_background)
-    is_recorded = is_steps and not sites.is_by(frame, Author.STANDARD_LIBRARY) and Recorder.branch()
+    is_steps = (
+        frame and input_streams.has_own_loop() and not (here.logical_thread and here.logical_thread.is_background)
+    )
+    is_recorded = is_steps and not sites.is_by(frame, Author.STANDARD_LIBRARY) and Recorder.input_stream()
     if _astray and sys.modules["asyncio"]._get_running_loop() in _astray:
         return None
     return sites.at(frame, name) if is_recorded else None
@@ -150,8 +157,8 @@ def _record_pools(module: Any) -> None:
     real_init, real_set, real_next = (getattr(module.IMapUnorderedIterator, it) for it in ("__init__", "_set", "next"))
 
     def begin(self: Any, *args: Any) -> None:
-        branch = None if here.strand else input_streams.start("imap_unordered")
-        self.upwell_site, self.upwell_arrived = branch and branch.id, {}
+        input_stream = None if here.logical_thread else input_streams.start("imap_unordered")
+        self.upwell_site, self.upwell_arrived = input_stream and input_stream.id, {}
         real_init(self, *args)
 
     def arrive(self: Any, place: int, outcome: Any) -> None:
@@ -271,14 +278,14 @@ def _record_asyncio(asyncio: Any) -> None:
             awaitable = asyncio.Event().wait()
         try:
             # Any other that timed out is begun all the same, since it may have made calls. With no timeout at all
-            # it would not be a task of its own, and so would be another branch than before.
+            # it would not be a task of its own, and so would be another input stream than before.
             is_patient = past == (False,) and timeout is not None
             value = await real_wait_for(awaitable, math.inf if is_patient else timeout)
         except asyncio.TimeoutError:
             past or record(site, True)
             raise
         if (past or (record(site, False),))[0]:
-            if process.actor or not Noise.is_noted():
+            if process.actor or not Nondeterminism.is_noted():
                 raise asyncio.TimeoutError
             # What is not recorded has come sooner this time. If anything was shown since, there is a cut.
             _astray.add(loop := asyncio.get_running_loop())

@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeVar
 from upwell._core.objects import get, value_of
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import dumps
-from upwell._native import ObjectRef, Performer, Session, memory_file
+from upwell._native import ObjectRef, Session, TaskContext, memory_file
 
 T = TypeVar("T")
 
@@ -86,7 +86,7 @@ def apart(ask: Callable[[], T]) -> T:
     def run() -> None:
         try:
             with unrecorded():
-                Performer(session).act_for(NO_STEP)
+                TaskContext(session).act_for(NO_STEP)
                 answers.append(ask())
         except BaseException as error:
             errors.append(error)

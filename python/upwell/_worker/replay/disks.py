@@ -167,7 +167,7 @@ def is_lost(path: str, disk: Disk) -> bool:
 
 
 def is_debugging() -> bool:
-    """This is `upwell replay`, and the job itself may be alive."""
+    """This is `upwell replay`, and the work item itself may be alive."""
     return "UPWELL_REPLAY" in os.environ
 
 
@@ -186,7 +186,7 @@ def _is_within(path: str, others: Iterable[str]) -> bool:
 @excused
 def note_creation(path: str, token: int, *, is_logged: bool, is_temporary: bool = False) -> None:
     path, site = os.path.normpath(path), site_of("removal", token)
-    step = branch.step if (branch := Recorder.branch()) else None
+    step = input_stream.step if (input_stream := Recorder.input_stream()) else None
     _creations[path] = site, is_temporary or _creations.pop(path, (0, False))[1], step
     if len(_creations) > _MAX_CREATIONS:
         _creations.pop(next(iter(_creations.copy())), None)
@@ -201,8 +201,8 @@ def creations_of(step: bytes) -> dict[str, bool]:
 
 def _begin_to_remake(path: str) -> None:
     """Unless the name is another file's by now. An empty *flag* beside it tells the next replay that it is not."""
-    job = process.actor.id if process.actor else (branch := Recorder.branch()) and branch.step
-    flag = os.path.join(os.path.dirname(path), f".upwell-{site_of(job, path):x}")
+    work_item = process.actor.id if process.actor else (input_stream := Recorder.input_stream()) and input_stream.step
+    flag = os.path.join(os.path.dirname(path), f".upwell-{site_of(work_item, path):x}")
     with unrecorded(), contextlib.suppress(OSError):
         if exists(flag) and not is_guarded:
             shutil.rmtree(path) if is_folder(path) else os.remove(path)

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from upwell._core.recording import excused, pause
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import room
@@ -52,7 +52,7 @@ def fresh(size: int) -> bytes:
 def draw(site: int, size: int) -> bytes:
     entropy = Recorder.recall(site)
     if entropy is None:
-        if size >= room.LARGE_BYTES and Recorder.branch():
+        if size >= room.LARGE_BYTES and Recorder.input_stream():
             try:
                 room.require(size)
             except OutOfDiskError as error:
@@ -72,8 +72,8 @@ def _record(name: str) -> None:
     def read(size: int, *flags: int, **keywords: int) -> Any:
         if frame := sites.caller():
             return draw(sites.at(frame, name, size), size)
-        if pause.hides_noise:
-            Noise.note()
+        if pause.hides_nondeterminism:
+            Nondeterminism.note()
         return fresh(size) if _inherited else real(size, *flags, **keywords)
 
     setattr(os, name, sites.replace(posix, name, read))
@@ -87,8 +87,8 @@ def _record_seeding() -> None:
             a = int.from_bytes(draw(sites.at(sys._getframe(1), "seed"), _SEED_BYTES), "little")
         elif a is None and _inherited:
             a = int.from_bytes(fresh(_SEED_BYTES), "little")
-        elif a is None and pause.hides_noise:
-            Noise.note()
+        elif a is None and pause.hides_nondeterminism:
+            Nondeterminism.note()
         real(self, a, version)
 
     sites.replace(random.Random, "seed", seed)

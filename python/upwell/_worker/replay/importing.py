@@ -1,4 +1,4 @@
-"""Makes each import a branch of its step, since only a worker that lacks the module runs its code.
+"""Makes each import an input stream of its step, since only a worker that lacks the module runs its code.
 
 What that code reads would otherwise take the place of what the step reads later by the same function.
 """
@@ -11,12 +11,12 @@ from typing import Any
 
 from upwell._core.process import process
 from upwell._core.recording import Excuse, site_of
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.replay import native_reads
 
 
 class _Importers(threading.local):
-    """The branches that a thread has left for imports, outermost first."""
+    """The input streams that a thread has left for imports, outermost first."""
 
     def __init__(self) -> None:
         self.ids: list[int] = []
@@ -26,7 +26,7 @@ _importers = _Importers()
 
 
 def importer() -> int | None:
-    """The branch for which the calling thread is importing, if it is."""
+    """The input stream for which the calling thread is importing, if it is."""
     return _importers.ids[0] if _importers.ids else None
 
 
@@ -37,17 +37,17 @@ def install() -> None:
 
     def enter(self: Any) -> None:
         real_enter(self)
-        self.upwell_excuse = Noise.set_excuse(Excuse.LOADING)
-        Noise.set_excuse(max(self.upwell_excuse, Excuse.LOADING))
+        self.upwell_excuse = Nondeterminism.set_excuse(Excuse.LOADING)
+        Nondeterminism.set_excuse(max(self.upwell_excuse, Excuse.LOADING))
         if process.actor and not _importers.ids:  # What an import reads is taken to be its module.
             self.upwell_reads = native_reads.unseen()
             self.upwell_reads.__enter__()
         was_paused = Recorder.set_paused(False)  # Even then it draws from the step's generators.
-        branch = Recorder.branch()
+        input_stream = Recorder.input_stream()
         Recorder.set_paused(was_paused)
-        if branch:
-            self.upwell_outer = Recorder.enter(branch.sibling(site_of("import", self._name)))
-            _importers.ids.append(branch.id)
+        if input_stream:
+            self.upwell_outer = Recorder.enter(input_stream.sibling(site_of("import", self._name)))
+            _importers.ids.append(input_stream.id)
 
     def leave(self: Any, *args: Any) -> None:
         if hasattr(self, "upwell_outer"):
@@ -55,7 +55,7 @@ def install() -> None:
             _importers.ids.pop()
         if hasattr(self, "upwell_reads"):
             self.upwell_reads.__exit__(None, None, None)
-        Noise.set_excuse(self.upwell_excuse)
+        Nondeterminism.set_excuse(self.upwell_excuse)
         real_exit(self, *args)
 
     manager.__enter__, manager.__exit__ = enter, leave

@@ -1,6 +1,7 @@
-"""Makes each thread, piece of pooled work and asyncio task that a step starts a *branch* of that step.
+"""Makes each thread, piece of pooled work and asyncio task that a step starts an *input stream* of that step.
 
-A branch has the same name in every attempt, and its own inputs and history, so it does not matter how branches race.
+An input stream has the same name in every attempt, and its own inputs and history, so it does not matter how input
+streams race.
 """
 
 from __future__ import annotations
@@ -22,15 +23,15 @@ from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import appends, locks, races, thread_names
 
 if TYPE_CHECKING:
-    from upwell._native import Branch
+    from upwell._native import InputStream
 
 _POOLED = site_of("pooled work")
 _MAX_ENDED = 10_000
 
 ended: collections.OrderedDict[tuple[bytes, int], None] = collections.OrderedDict()
-"""The last threads and pieces of work to end, by step and branch."""
+"""The last threads and pieces of work to end, by step and input stream."""
 
-_of_task: contextvars.ContextVar[Branch | None] = contextvars.ContextVar("upwell_branch", default=None)
+_of_task: contextvars.ContextVar[InputStream | None] = contextvars.ContextVar("upwell_input_stream", default=None)
 
 
 class _Running(threading.local):
@@ -50,8 +51,8 @@ def install() -> None:
     when_imported("asyncio", _follow_tasks)
 
 
-def run_as(branch: Branch | None, function: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
-    outer = Recorder.enter(branch)
+def run_as(input_stream: InputStream | None, function: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
+    outer = Recorder.enter(input_stream)
     try:
         return function(*args, **keywords)
     finally:
@@ -68,43 +69,43 @@ def _run_thread(prelude: Callable[[], None] | None, function: Any, /, *args: Any
         races.end_thread()
 
 
-def _run_piece(branch: Branch, function: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
+def _run_piece(input_stream: InputStream, function: Callable[..., Any], /, *args: Any, **keywords: Any) -> Any:
     try:
-        return run_as(branch, function, *args, **keywords)
+        return run_as(input_stream, function, *args, **keywords)
     finally:
         thread_names.give_back()
-        _note_end(branch)
+        _note_end(input_stream)
 
 
-def _run_callback(branch: Branch, callback: Callable[[Any], object], future: Any) -> None:
+def _run_callback(input_stream: InputStream, callback: Callable[[Any], object], future: Any) -> None:
     running.callbacks += 1
     try:
-        run_as(branch, callback, future)
+        run_as(input_stream, callback, future)
     finally:
         running.callbacks -= 1
-        _note_end(branch)
+        _note_end(input_stream)
 
 
-def _note_end(branch: Branch) -> None:
-    ended[branch.step, branch.id] = None
+def _note_end(input_stream: InputStream) -> None:
+    ended[input_stream.step, input_stream.id] = None
     if len(ended) > _MAX_ENDED:
         ended.popitem(last=False)
 
 
-def start(kind: str, *, shares_work: bool = False) -> Branch | None:
-    """For a stand-in, whose caller is starting it."""
-    return Recorder.start_branch(sites.at(sys._getframe(1).f_back, kind), shares_work)
+def start(kind: str, *, shares_work: bool = False) -> InputStream | None:
+    """For a shim, whose caller is starting it."""
+    return Recorder.start_input_stream(sites.at(sys._getframe(1).f_back, kind), shares_work)
 
 
 def _follow_threads() -> None:
     real_start, real_run = threading.Thread.start, threading.Thread._bootstrap_inner  # type: ignore[attr-defined]
     real_start_new = _thread.start_new_thread
-    branches: dict[int, Branch] = {}
+    input_streams: dict[int, InputStream] = {}
     preludes: dict[int, Callable[[], None] | None] = {}
 
     def starting(self: threading.Thread) -> None:
-        if not self.name.startswith("upwell") and (branch := start("thread", shares_work=True)):
-            branches[id(self)], vars(self)["upwell_step"] = branch, branch.step
+        if not self.name.startswith("upwell") and (input_stream := start("thread", shares_work=True)):
+            input_streams[id(self)], vars(self)["upwell_step"] = input_stream, input_stream.step
             locks.begin(sys._getframe(1))
             appends.note_thread()
         starter = sys._getframe(1)
@@ -116,13 +117,13 @@ def _follow_threads() -> None:
             real_start(self)
         finally:
             preludes.pop(id(self), None)
-            branches.pop(id(self), None)  # It has begun by now, or never will.
+            input_streams.pop(id(self), None)  # It has begun by now, or never will.
 
     def run(self: threading.Thread) -> None:
-        Recorder.enter(branch := branches.get(id(self)))
+        Recorder.enter(input_stream := input_streams.get(id(self)))
         _run_thread(preludes.get(id(self)), real_run, self)
-        if branch:
-            _note_end(branch)
+        if input_stream:
+            _note_end(input_stream)
 
     def start_new_thread(function: Any, *arguments: Any) -> int:
         starter = sys._getframe().f_back
@@ -139,11 +140,11 @@ def _follow_executors(module: Any) -> None:
     real = module.ThreadPoolExecutor.submit
 
     def submit(self: Any, function: Any, /, *args: Any, **keywords: Any) -> Any:
-        if not (branch := start("work")):
+        if not (input_stream := start("work")):
             return real(self, function, *args, **keywords)
         locks.begin(sys._getframe(1))
-        future = real(self, _run_piece, branch, function, *args, **keywords)
-        future.upwell_rank = branch.id
+        future = real(self, _run_piece, input_stream, function, *args, **keywords)
+        future.upwell_rank = input_stream.id
         return future
 
     sites.replace(module.ThreadPoolExecutor, "submit", submit)
@@ -154,17 +155,19 @@ def _follow_thread_pools(module: Any) -> None:
     real_apply, real_generate = pool.apply_async, pool._guarded_task_generation
 
     def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
-        branch = start("work")
-        return real_apply(self, functools.partial(_run_piece, branch, func) if branch else func, *args, **keywords)
+        input_stream = start("work")
+        return real_apply(
+            self, functools.partial(_run_piece, input_stream, func) if input_stream else func, *args, **keywords
+        )
 
     def generate(self: Any, *args: Any) -> Any:
         """The pool's own thread draws on this, so each piece is named by its place."""
-        pieces, whole = real_generate(self, *args), Recorder.start_branch(_POOLED, False)
+        pieces, whole = real_generate(self, *args), Recorder.start_input_stream(_POOLED, False)
         if not whole:
             return pieces
         return (
-            (job, place, functools.partial(_run_piece, whole.sibling(site_of(whole.id, place)), function), *rest)
-            for job, place, function, *rest in pieces
+            (work_item, place, functools.partial(_run_piece, whole.sibling(site_of(whole.id, place)), function), *rest)
+            for work_item, place, function, *rest in pieces
         )
 
     sites.replace(pool, "apply_async", apply_async)
@@ -177,10 +180,10 @@ def _follow_callbacks(futures: Any) -> None:
 
     def add_done_callback(self: Any, fn: Any) -> None:
         frame = sites.caller()
-        branch = start("callback") if frame and not sites.is_by(frame, sites.Author.STANDARD_LIBRARY) else None
-        if branch:
+        input_stream = start("callback") if frame and not sites.is_by(frame, sites.Author.STANDARD_LIBRARY) else None
+        if input_stream:
             races.note()
-        real(self, functools.partial(_run_callback, branch, fn) if branch else fn)
+        real(self, functools.partial(_run_callback, input_stream, fn) if input_stream else fn)
 
     sites.replace(futures.Future, "add_done_callback", add_done_callback)
 
@@ -195,17 +198,17 @@ def _follow_tasks(asyncio: Any) -> None:
     real_create = asyncio.BaseEventLoop.create_task
 
     def create_task(self: Any, coroutine: Any, **options: Any) -> Any:
-        if type(self).__module__.startswith("upwell.") or not (branch := start("task")):
+        if type(self).__module__.startswith("upwell.") or not (input_stream := start("task")):
             return real_create(self, coroutine, **options)
         follow_handles()
         if options.get("context") is None:
             context = contextvars.copy_context()
-            context.run(_of_task.set, branch)
+            context.run(_of_task.set, input_stream)
             task = context.run(real_create, self, coroutine, **options)
         else:  # Other tasks may have that context too, and it may be running.
             task = real_create(self, coroutine, **options)
-        task.upwell_branch = branch
-        task.upwell_rank = branch.id
+        task.upwell_input_stream = input_stream
+        task.upwell_rank = input_stream.id
         return task
 
     sites.replace(asyncio.BaseEventLoop, "create_task", create_task)
@@ -227,6 +230,6 @@ def follow_handles() -> Callable[[Any], None]:
 
 def run_handle(handle: Any) -> None:
     task = getattr(handle._callback, "__self__", None)
-    own = getattr(task, "upwell_branch", None) if isinstance(task, sys.modules["asyncio"].Task) else None
-    branch = own or handle._context.get(_of_task)
-    run_as(branch, follow_handles(), handle) if branch else follow_handles()(handle)
+    own = getattr(task, "upwell_input_stream", None) if isinstance(task, sys.modules["asyncio"].Task) else None
+    input_stream = own or handle._context.get(_of_task)
+    run_as(input_stream, follow_handles(), handle) if input_stream else follow_handles()(handle)

@@ -25,7 +25,7 @@ from upwell._worker.patching import sites
 from upwell._worker.replay.timeouts import WakingClock
 
 if TYPE_CHECKING:
-    from upwell._native import Branch
+    from upwell._native import InputStream
 
 _ORDER = site_of("order of locks")
 _ORDERED = {
@@ -34,56 +34,56 @@ _ORDERED = {
     _queue.SimpleQueue: ("put", "put_nowait"),
 }
 _MAX_ENTRIES = 100_000
-"""Of one task, so that a lock in a hot loop neither fills its tape nor slows it for long."""
-_PATIENCE_S = 10.0
+"""Of one task, so that a lock in a hot loop neither fills its input log nor slows it for long."""
+_TIMEOUT_S = 10.0
 _POLLS_S = 1e-5, 1e-3
 
 
 class _Order:
     """It has no lock of its own, since a finalizer or a signal's handler may wait for the user's at any point here."""
 
-    def __init__(self, branch: Branch) -> None:
-        self.step, self._branch = branch.step, branch.sibling(_ORDER)
+    def __init__(self, input_stream: InputStream) -> None:
+        self.step, self._input_stream = input_stream.step, input_stream.sibling(_ORDER)
         self.count = 0
         self._due: list[bytes | None] = []
-        """The branches that came next in an earlier attempt. None is where that ended."""
+        """The input streams that came next in an earlier attempt. None is where that ended."""
 
-    def await_turn(self, branch: Branch) -> bool:
+    def await_turn(self, input_stream: InputStream) -> bool:
         """False once no earlier attempt has come this far."""
         clock, count, poll_s = None, self.count, _POLLS_S[0]
         while True:
             if not self._due:  # In one native call, so that no other thread comes between.
-                self._on_tape(branch, self._due.extend, map(Recorder.recall, [_ORDER]))
+                self._on_input_log(input_stream, self._due.extend, map(Recorder.recall, [_ORDER]))
             if (due := self._due[:1]) == [None]:
                 self._due.clear()
                 return False
-            if due == [_name_of(branch)]:
+            if due == [_name_of(input_stream)]:
                 return True
             if clock is None or count != self.count:
                 clock, count = WakingClock(), self.count
-            elif clock.elapsed_s() > _PATIENCE_S:
-                self._on_tape(branch, Recorder.discard, _ORDER)
+            elif clock.elapsed_s() > _TIMEOUT_S:
+                self._on_input_log(input_stream, Recorder.discard, _ORDER)
                 self._due, self.count = [], _MAX_ENTRIES
             if due:
                 time.sleep(poll_s := min(2 * poll_s, _POLLS_S[1]))
 
-    def end_turn(self, branch: Branch, *, was_due: bool) -> None:
+    def end_turn(self, input_stream: InputStream, *, was_due: bool) -> None:
         self.count += 1
         if was_due:
             del self._due[:1]
         elif self.count <= _MAX_ENTRIES:
-            self._on_tape(branch, Recorder.record, _ORDER, _name_of(branch))
+            self._on_input_log(input_stream, Recorder.record, _ORDER, _name_of(input_stream))
 
-    def _on_tape(self, own: Branch, use: Any, *args: Any) -> None:
+    def _on_input_log(self, own: InputStream, use: Any, *args: Any) -> None:
         try:
-            Recorder.enter(self._branch)
+            Recorder.enter(self._input_stream)
             use(*args)
         finally:
             Recorder.enter(own)
 
 
-def _name_of(branch: Branch) -> bytes:
-    return branch.id.to_bytes(8, "little")
+def _name_of(input_stream: InputStream) -> bytes:
+    return input_stream.id.to_bytes(8, "little")
 
 
 class _Method:
@@ -110,15 +110,15 @@ def _is_users(filename: str) -> bool:
 
 def _in_order(order: _Order, method: Any, *args: Any, **keywords: Any) -> Any:
     """A try that may fail is left alone."""
-    branch = Recorder.branch()
+    input_stream = Recorder.input_stream()
     is_lock = not isinstance(method.__self__, _queue.SimpleQueue)
-    if not branch or branch.step != order.step or (is_lock and (args or keywords)):
+    if not input_stream or input_stream.step != order.step or (is_lock and (args or keywords)):
         return method(*args, **keywords)
-    was_due, results = order.await_turn(branch), list[Any]()
+    was_due, results = order.await_turn(input_stream), list[Any]()
     try:
         # A signal's handler may raise after any call, so the one that takes the lock also notes that it has.
         results.extend(itertools.starmap(functools.partial(method, **keywords), [args]))
-        order.end_turn(branch, was_due=was_due)
+        order.end_turn(input_stream, was_due=was_due)
         return results[0]
     except BaseException:
         if results and is_lock:
@@ -129,13 +129,13 @@ def _in_order(order: _Order, method: Any, *args: Any, **keywords: Any) -> Any:
 def begin(frame: FrameType | None) -> None:
     """It is giving work to a thread. A package's own does not count, since a warm worker may have that already."""
     global _order
-    if process.actor or not (branch := Recorder.branch()) or (_order and _order.step == branch.step):
+    if process.actor or not (input_stream := Recorder.input_stream()) or (_order and _order.step == input_stream.step):
         return
     while frame and sites.is_by(frame, sites.Author.STANDARD_LIBRARY):
         frame = frame.f_back
     if frame and sites.is_by(frame, sites.Author.USER):
         end()
-        _order = _Order(branch)
+        _order = _Order(input_stream)
         _replace(_Method)
 
 

@@ -47,7 +47,7 @@ def is_recent(path: str) -> bool:
     return path in _latest.get(os.path.dirname(path), ())
 
 
-def by_this_job() -> list[str]:
+def by_this_work_item() -> list[str]:
     """But for the files that are still open, and their folders, which an image takes along."""
     task = _task()
     made = [path for paths in list(_latest.values()) for path, maker in list(paths.items()) if maker == task]

@@ -19,7 +19,7 @@ from typing import Any
 
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, recall, record, site_of
-from upwell._native import Branch, Recorder
+from upwell._native import InputStream, Recorder
 from upwell._worker.replay import repeats
 
 _MARKER = site_of("marker")
@@ -30,8 +30,8 @@ _CHANGES_OF_A_COMMAND = 2
 
 
 class _Step:
-    def __init__(self, branch: Branch) -> None:
-        self._branch = branch.sibling(_MARKER)
+    def __init__(self, input_stream: InputStream) -> None:
+        self._input_stream = input_stream.sibling(_MARKER)
         """All of its threads have one marker."""
         self.marker: str | None = None
         self.is_followed = False
@@ -58,7 +58,7 @@ class _Step:
         """All that it has changed is in `changed`."""
 
     def catch_up(self) -> None:
-        while past := self._on_tape(recall):
+        while past := self._on_input_log(recall):
             self.marker, self.is_followed = past[0]
             self.ahead = self.marker
 
@@ -67,7 +67,7 @@ class _Step:
             self.relied_on |= self.since_marker
             self.since_marker = set()
         if (path, is_followed) != (self.marker, self.is_followed):
-            self.marker, self.is_followed = self._on_tape(record, (path, is_followed))
+            self.marker, self.is_followed = self._on_input_log(record, (path, is_followed))
 
     def may_follow_marker_by(self, path: str | None) -> bool:
         """What came before the marker will not be done again, so this change must not undo any of it.
@@ -80,8 +80,8 @@ class _Step:
         run = thread.run
         return bool(self.marker and run and not process.actor and run.max_retries != 1)
 
-    def _on_tape(self, use: Any, *entry: Any) -> Any:
-        outer = Recorder.enter(self._branch)
+    def _on_input_log(self, use: Any, *entry: Any) -> Any:
+        outer = Recorder.enter(self._input_stream)
         try:
             return use(_MARKER, *entry)
         finally:
@@ -92,12 +92,12 @@ _steps: dict[bytes, _Step] = {}
 
 
 def _step() -> _Step | None:
-    if not (branch := Recorder.branch()):
+    if not (input_stream := Recorder.input_stream()):
         return None
-    if not (step := _steps.get(branch.step)):
+    if not (step := _steps.get(input_stream.step)):
         if not (process.actor and process.actor.overlap):
             _steps.clear()
-        step = _steps[branch.step] = _Step(branch)
+        step = _steps[input_stream.step] = _Step(input_stream)
     step.catch_up()
     return step
 

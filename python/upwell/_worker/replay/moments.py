@@ -30,7 +30,9 @@ _ENTRIES = {
     )
 }
 """The functions that call a step's own code."""
-_WRAPPERS = tuple(f"{_OURS}_worker/{it}.py" for it in ("replay/input_streams", "replay/spawning", "concurrency/blocking"))
+_WRAPPERS = tuple(
+    f"{_OURS}_worker/{it}.py" for it in ("replay/input_streams", "replay/spawning", "concurrency/blocking")
+)
 """They only start a thread, or pass its waits on."""
 _LOOP_RUNNERS = {(_OURS + "_worker/replay/wakeups.py", function) for function in ("run_forever", "_run_once")}
 """They are beneath all that any event loop does."""

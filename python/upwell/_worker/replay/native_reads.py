@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._core.process import process
 from upwell._core.recording import Excuse, excused
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 
 _WAKE_UP_BYTES = 8
 """The engine itself reads this much at a time, from event counters."""
@@ -27,7 +27,7 @@ class NativeReads:
         self._counters = _open_counters()
         self._counted_bytes = 0
         self.take_bytes()
-        Noise.replace_has_read(False)
+        Nondeterminism.replace_has_read(False)
         process.snapshot_hooks.append(self)
 
     def before_snapshot(self) -> list[int]:
@@ -69,12 +69,12 @@ class NativeReads:
 
 @contextlib.contextmanager
 def openings_ignored() -> Iterator[None]:
-    had_read, excuse = Noise.replace_has_read(False), Noise.set_excuse(Excuse.ALL)
+    had_read, excuse = Nondeterminism.replace_has_read(False), Nondeterminism.set_excuse(Excuse.ALL)
     try:
         yield
     finally:
-        Noise.replace_has_read(had_read)
-        Noise.set_excuse(excuse)
+        Nondeterminism.replace_has_read(had_read)
+        Nondeterminism.set_excuse(excuse)
 
 
 def unseen() -> contextlib.AbstractContextManager[None]:
@@ -85,7 +85,7 @@ def unseen() -> contextlib.AbstractContextManager[None]:
 
 
 def _open_counters() -> int | None:
-    if Noise.has_net():  # That sees each read, and can tell the engine's own from the job's.
+    if Nondeterminism.has_net():  # That sees each read, and can tell the engine's own from the work item's.
         return None
     try:
         with out_of_the_way():

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple, TypeVar
 from upwell._core import recording
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
-from upwell._native import CoveredChanges, Noise, Performer, Recorder
+from upwell._native import CoveredChanges, Nondeterminism, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay import disks, markers
@@ -29,27 +29,31 @@ T = TypeVar("T")
 
 _INLINE_BYTES = 32 << 10
 """What is larger goes to the object store..."""
-_MAX_TAPED_BYTES, _LATE_INLINE_BYTES = 16 << 20, 512
-"""...as nearly all does once a step has put this much on its tape, since that moves between nodes in one piece."""
+_MAX_LOGGED_BYTES, _LATE_INLINE_BYTES = 16 << 20, 512
+"""...as nearly all does once a step has put this much in its input log, since that moves between nodes in one piece."""
 _RUNNERS = (
     "/input_streams.py",
     "/completions.py",
     "/forks.py",
     "/wakeups.py",
-    "/concurrency/", "/spawning.py", "/resting.py", "/resting_tasks.py", "/background.py",
+    "/concurrency/",
+    "/spawning.py",
+    "/resting.py",
+    "/resting_tasks.py",
+    "/background.py",
     "/serving.py",
     "/task_context.py",
 )
 """These parts of the engine call the user's functions, and `os.remove` may be one."""
 _GO_BETWEENS = "_open_object", "_open_raw", "_run_command", "_write_array"
-"""Stand-ins that leave it to another to make the request."""
+"""Shims that leave it to another to make the request."""
 _SOURCE_READERS = "/inspect.py", "/linecache.py"
 _MAX_GAP_S = 0.5
 """In a longer one this machine may have been frozen and given up."""
 _TOUCHED = site_of("outside")
 
-_taped: tuple[bytes | None, int] = None, 0
-"""The latest step, and how much it has put on its tape."""
+_logged: tuple[bytes | None, int] = None, 0
+"""The latest step, and how much it has put in its input log."""
 _bytes_read = _saves = 0
 _is_unrecorded = False
 _doubted: bytes | None = None
@@ -98,22 +102,23 @@ def keep(content: bytes, *, is_file: bool = False) -> bytes | Summary:
 
 
 def summarise(content: bytes) -> Summary:
-    """For what is too much to keep. That is noise, so the process is saved ahead of its next output instead."""
+    """For what is too much to keep. That is nondeterminism, so the process is saved ahead of its next output
+    instead."""
     touch_unrecorded()
-    Noise.note()
-    CoveredChanges.note_untaped_read()
+    Nondeterminism.note()
+    CoveredChanges.note_unlogged_read()
     return Summary.of(content)
 
 
 def _store_if_large(content: bytes, *, is_file: bool = False) -> str | None:
-    global _taped
+    global _logged
     if len(content) <= _LATE_INLINE_BYTES:
         return None
-    step = thread.run.id if thread.run else _taped[0]
-    taped_bytes = _taped[1] if step == _taped[0] else 0
-    if len(content) > _INLINE_BYTES or taped_bytes > _MAX_TAPED_BYTES:
+    step = thread.run.id if thread.run else _logged[0]
+    logged_bytes = _logged[1] if step == _logged[0] else 0
+    if len(content) > _INLINE_BYTES or logged_bytes > _MAX_LOGGED_BYTES:
         return Recorder.keep(content, is_file)
-    _taped = step, taped_bytes + len(content)
+    _logged = step, logged_bytes + len(content)
     return None
 
 
@@ -208,15 +213,15 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     _saves += 1
     if waits:
         _askers.clear()
-    Noise.look_at_threads()
+    Nondeterminism.look_at_threads()
     if is_in_unrecorded_task():
         if waits and _is_asked_by_user():  # A library's own files may have other names in each process.
             doubt_changes_ahead()
-        Noise.save_ahead()
+        Nondeterminism.save_ahead()
     has_marker = markers.note_change(path, is_done=is_done)
-    if (strand := here.strand) and strand.is_background:
-        with strand.turns.mutex:
-            strand.record_inputs()
+    if (logical_thread := here.logical_thread) and logical_thread.is_background:
+        with logical_thread.turns.mutex:
+            logical_thread.record_inputs()
     # A replay's scratch is no new change. To turn to a cut for it would leave it lying.
     follows_up = follows_up or bool(path and disks.is_remade(path))
     Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
@@ -236,18 +241,18 @@ def doubt_changes_ahead() -> None:
     global _doubted
     if is_in_unrecorded_task() and _doubted != recording.step_with_unrecorded and Recorder.has_changes_ahead():
         _doubted = recording.step_with_unrecorded
-        Performer(attached().session).report_doubt()
+        TaskContext(attached().session).report_doubt()
 
 
 def compare_written(site: int, checksum: int) -> None:
     """The same where it is known what was written."""
     if is_in_unrecorded_task() and replayed(site_of("written", site), lambda: checksum) != checksum:
-        Performer(attached().session).report_doubt()
+        TaskContext(attached().session).report_doubt()
 
 
 def is_in_unrecorded_task() -> bool:
     step = None if process.actor else recording.step_with_unrecorded
-    return bool(step and (branch := Recorder.branch()) and branch.step == step)
+    return bool(step and (input_stream := Recorder.input_stream()) and input_stream.step == step)
 
 
 def may_have_frozen(since: float) -> bool:
@@ -263,17 +268,17 @@ def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
     """Ahead of a change that may as well be made twice, provided that it is the same change."""
     markers.note_change(path, is_done=False)
     if (
-        (here.strand and here.strand.is_background)
+        (here.logical_thread and here.logical_thread.is_background)
         or (Recorder.usage() or (1,))[0]
         or len(_askers) > 1
-        or CoveredChanges.has_untaped_reads()
-        or (Noise.has_new_draw() and not only_reads)
+        or CoveredChanges.has_unlogged_reads()
+        or (Nondeterminism.has_new_draw() and not only_reads)
     ):
         save(path, is_done=False, follows_up=only_reads)
 
 
 def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
-    """For a stand-in: the frame that called it, and whose code that is working for. None if nothing is to be logged."""
+    """For a shim: the frame that called it, and whose code that is working for. None if nothing is to be logged."""
     if not Recorder.is_recording():
         return None
     frame = caller = sys._getframe(depth).f_back
@@ -289,7 +294,7 @@ def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
 
 
 def is_stray() -> bool:
-    """Whether this is a library's thread in an actor, which has outlived its step and so has no tape."""
+    """Whether this is a library's thread in an actor, which has outlived its step and so has no input log."""
     if not process.actor or threading.get_ident() == threading.main_thread().ident:
         return False
     is_paused = Recorder.set_paused(False)
@@ -298,17 +303,18 @@ def is_stray() -> bool:
 
 
 def note_stray_change() -> None:
-    """For a stand-in. A replay of a plain actor's calls would have such a thread make its changes again, so the next
-    reply is given a checkpoint. So it is if the thread still has a tape, since it may go on from there without one."""
+    """For a shim. A replay of a plain actor's calls would have such a thread make its changes again, so the next
+    reply is given a checkpoint. So it is if the thread still has an input log, since it may go on from there without
+    one."""
     actor = process.actor
     is_covered = CoveredChanges.was_covered() and not is_cut_in_reserve
-    if actor and not actor.overlap and ((is_stray() and not is_covered) or _is_librarys_branch()):
-        Noise.note()
+    if actor and not actor.overlap and ((is_stray() and not is_covered) or _is_librarys_input_stream()):
+        Nondeterminism.note()
 
 
-def _is_librarys_branch() -> bool:
+def _is_librarys_input_stream() -> bool:
     current = threading.current_thread()
-    return "upwell_step" in vars(current) and here.strand is None and Recorder.is_recording() and current.daemon
+    return "upwell_step" in vars(current) and here.logical_thread is None and Recorder.is_recording() and current.daemon
 
 
 def path_of(argument: Any) -> str | None:
@@ -336,7 +342,7 @@ def touch(read_bytes: int = 0) -> None:
     global _bytes_read
     _bytes_read += read_bytes
     if process.actor and process.actor.background and len(_askers) < 2:
-        _askers.add(branch.step if (branch := Recorder.branch()) else None)
+        _askers.add(input_stream.step if (input_stream := Recorder.input_stream()) else None)
     Recorder.confirm_past()
     Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
 
@@ -357,7 +363,7 @@ def take_reads() -> tuple[int, bool]:
 
 def report_change(what: str) -> None:
     if process.is_worker:
-        Performer(attached().session).report_divergence(f"{what} is not what it was when it was first read")
+        TaskContext(attached().session).report_divergence(f"{what} is not what it was when it was first read")
 
 
 def report_changed_file(path: str) -> None:
@@ -366,6 +372,6 @@ def report_changed_file(path: str) -> None:
     if process.is_worker:
         if not (has_changes_ahead := Recorder.has_changes_ahead()):
             report_change(f"the file {path}")
-        Performer(attached().session).report_read_afresh()
+        TaskContext(attached().session).report_read_afresh()
         if has_changes_ahead:
             report_change(f"the file {path}")

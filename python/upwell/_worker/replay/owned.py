@@ -1,10 +1,10 @@
-"""Which files are a job's own, and where a replay may write.
+"""Which files are a work item's own, and where a replay may write.
 
-A file is the job's if the job made it, or began it afresh. If that is lost with its disk, the checkpoint or the replay
-makes it again, and it is then *rebuilt*: each change that the log has for it is made once more.
+A file is the work item's if the work item made it, or began it afresh. If that is lost with its disk, the checkpoint or
+the replay makes it again, and it is then *rebuilt*: each change that the log has for it is made once more.
 
-A replay changes no other file. If it finds another's at one of its paths, the job's is *displaced*. It lies under a
-hidden name beside that one, and the job's own uses of the path lead there.
+A replay changes no other file. If it finds another's at one of its paths, the work item's is *displaced*. It lies under
+a hidden name beside that one, and the work item's own uses of the path lead there.
 """
 
 from __future__ import annotations
@@ -33,20 +33,22 @@ rebuilt: set[str] = set()
 displaced: dict[str, str] = {}
 """Each with the hidden name."""
 appended: dict[str, int] = {}
-"""The files that the job has made and has only appended to, each with what it has added by handles that it has closed.
-One that holds more than the job has added is a log that others share."""
+"""The files that the work item has made and has only appended to, each with what it has added by handles that it has
+closed. One that holds more than the work item has added is a log that others share."""
 unique: set[str] = set()
-"""Its temporary files and folders. Whatever has one of these names, on any machine, is from an attempt of this job."""
+"""Its temporary files and folders. Whatever has one of these names, on any machine, is from an attempt of this work
+item."""
 first_names: dict[str, str] = {}
 """Of those that are named by a PID."""
 _removed: set[str] = set()
-"""The log says that the job removed these, but what is here is another's."""
+"""The log says that the work item removed these, but what is here is another's."""
 _adopted: set[str] = set()
 """An actor's maps that others have made."""
 _is_in_use = False
 """One of those has anything in it."""
 starts_over = False
-"""An earlier recovery on this disk has been set aside, so what the job went on to make here must be made again too."""
+"""An earlier recovery on this disk has been set aside, so what the work item went on to make here must be made again
+too."""
 _forked_ns: int | None = None
 """When a replay first started a child."""
 
@@ -78,23 +80,24 @@ def note_use() -> None:
 
 
 def note(path: str, *, may_be_shared: bool = False) -> None:
-    """The job has made it. A recovery may bring it back to this disk, with a checkpoint that knows only another's."""
+    """The work item has made it. A recovery may bring it back to this disk, with a checkpoint that knows only
+    another's."""
     with unrecorded():
         OwnFiles.add(path)
         if rebuilt or (not may_be_shared and disks.disk_of(path)):
-            mark(path, job_name())
+            mark(path, work_item_name())
 
 
-def mark(path: str, job: str) -> None:
+def mark(path: str, work_item: str) -> None:
     """If its file system has no attributes, it will be taken for another's."""
     with contextlib.suppress(OSError):
-        os.setxattr(path, _MAKER, _mark_of(path, job), follow_symlinks=False)
+        os.setxattr(path, _MAKER, _mark_of(path, work_item), follow_symlinks=False)
 
 
-def is_marked(path: str, job: str) -> bool:
-    """Whether an attempt of this job has made it."""
+def is_marked(path: str, work_item: str) -> bool:
+    """Whether an attempt of this work item has made it."""
     with contextlib.suppress(OSError):
-        return os.getxattr(path, _MAKER, follow_symlinks=False) == _mark_of(path, job)
+        return os.getxattr(path, _MAKER, follow_symlinks=False) == _mark_of(path, work_item)
     return False
 
 
@@ -104,14 +107,14 @@ def maker_of(path: str) -> str | None:
     return None
 
 
-def _mark_of(path: str, job: str) -> bytes:
+def _mark_of(path: str, work_item: str) -> bytes:
     """A copy of the file may be given its attributes."""
     with unrecorded():
-        return f"{job} {os.lstat(path).st_ino}".encode()
+        return f"{work_item} {os.lstat(path).st_ino}".encode()
 
 
 def note_all(path: str) -> None:
-    """The job has made it, and what is in it."""
+    """The work item has made it, and what is in it."""
     with unrecorded():
         note(path)
         for folder, folders, names in os.walk(path) if disks.is_folder(path) else ():
@@ -120,7 +123,7 @@ def note_all(path: str) -> None:
 
 
 def note_temporary(path: str) -> None:
-    """Only those whom the job tells can know of it, so all that comes to be in it is the job's too."""
+    """Only those whom the work item tells can know of it, so all that comes to be in it is the work item's too."""
     with unrecorded():
         OwnFiles.add(path, is_tree=True)
     unique.add(disks.place_of(path))
@@ -128,8 +131,8 @@ def note_temporary(path: str) -> None:
 
 
 def note_map(path: str) -> None:
-    """A file that the job maps for writing is its state as its memory is, whoever made it. But a large one is more
-    likely a data set of which each machine has a copy, since NumPy maps for writing unless it is told not to."""
+    """A file that the work item maps for writing is its state as its memory is, whoever made it. But a large one is
+    more likely a data set of which each machine has a copy, since NumPy maps for writing unless it is told not to."""
     with unrecorded():
         if os.stat(path).st_size <= _MAX_ADOPTED_BYTES and not OwnFiles.has(path):
             OwnFiles.add(path)
@@ -141,7 +144,7 @@ def is_adopted(path: str) -> bool:
 
 
 def note_birth(path: str, token: int, *, is_logged: bool) -> None:
-    """Once the job has made it. A replay rebuilds what has gone from a temporary folder along with all else."""
+    """Once the work item has made it. A replay rebuilds what has gone from a temporary folder along with all else."""
     if (folder := os.path.dirname(disks.place_of(path))) not in disks.temporary_folders():
         return
     if not is_logged:
@@ -185,7 +188,7 @@ def is_log(flags: int) -> bool:
 
 
 def note_move(source: str, target: str | None) -> None:
-    """The job has moved a file or a folder, or removed it."""
+    """The work item has moved a file or a folder, or removed it."""
     with unrecorded():
         if target:
             OwnFiles.follow_move(source, target)
@@ -207,7 +210,7 @@ def is_lost(path: str, disk: disks.Disk) -> bool:
         return True
     if not (starts_over and disk and disk in _rebuilt_disks()):
         return False
-    return not disks.exists(path) or has(path) or is_marked(path, job_name())
+    return not disks.exists(path) or has(path) or is_marked(path, work_item_name())
 
 
 def _rebuilt_disks() -> set[disks.Disk]:
@@ -246,7 +249,7 @@ def follow_in_command(command: Any) -> Any:
 
 
 def find(path: str) -> str:
-    """Where the job's file of this name is."""
+    """Where the work item's file of this name is."""
     if not has_displaced() or not (top := _nearest(path, displaced)) or not disks.exists(displaced[top]):
         return path
     return displaced[top] + disks.place_of(path)[len(top) :]
@@ -279,10 +282,10 @@ def make_room(path: str, *, keeps_contents: bool = False) -> str:
     if has(place := find(path)):
         return place
     with unrecorded():
-        if is_marked(place, job_name()) and not disks.is_folder(place):
-            set_aside(place, job_name())
+        if is_marked(place, work_item_name()) and not disks.is_folder(place):
+            set_aside(place, work_item_name())
         elif disks.exists(place):
-            found, place = place, displace(place, job_name())
+            found, place = place, displace(place, work_item_name())
             if keeps_contents and os.path.isdir(found):
                 shutil.copytree(found, place, symlinks=True)
             elif keeps_contents:
@@ -308,33 +311,33 @@ def was_left_in_place(path: str) -> bool:
     return bool(_removed) and _nearest(path, _removed) is not None
 
 
-def job_name() -> str:
-    job = process.actor.id if process.actor else (branch := Recorder.branch()) and branch.step
-    return f"{site_of(job or (thread.run and thread.run.id)):x}"
+def work_item_name() -> str:
+    work_item = process.actor.id if process.actor else (input_stream := Recorder.input_stream()) and input_stream.step
+    return f"{site_of(work_item or (thread.run and thread.run.id)):x}"
 
 
-def hidden_name(path: str, job: str) -> str:
+def hidden_name(path: str, work_item: str) -> str:
     folder, name = os.path.split(disks.place_of(path))
-    return os.path.join(folder, f".{os.fsdecode(os.fsencode(name)[:_MAX_STEM_BYTES])}.upwell-{job}")
+    return os.path.join(folder, f".{os.fsdecode(os.fsencode(name)[:_MAX_STEM_BYTES])}.upwell-{work_item}")
 
 
-def displace(path: str, job: str) -> str:
+def displace(path: str, work_item: str) -> str:
     """Returns the hidden name, which is free. What an earlier recovery left there is made again by this one."""
     has_displaced()
-    hidden = displaced[disks.place_of(path)] = hidden_name(path, job)
+    hidden = displaced[disks.place_of(path)] = hidden_name(path, work_item)
     OwnFiles.set_displaced(displaced)
     note_use()
     _discard(hidden)
     return hidden
 
 
-def set_aside(path: str, job: str) -> None:
-    """Frees the path of what is known to be the job's own, from an attempt that this one cannot go on from."""
+def set_aside(path: str, work_item: str) -> None:
+    """Frees the path of what is known to be the work item's own, from an attempt that this one cannot go on from."""
     global starts_over
     starts_over = True
     note_use()
     with unrecorded():
-        folder, name = os.path.split(hidden_name(path, job))
+        folder, name = os.path.split(hidden_name(path, work_item))
         while OwnFiles.has(folder) and not os.path.ismount(folder) and os.access(os.path.dirname(folder), os.W_OK):
             folder = os.path.dirname(folder)  # Its own folders are to be as it had them.
         shutil.move(path, os.path.join(folder, f"{name}-{os.urandom(4).hex()}"))

@@ -23,7 +23,7 @@ from upwell._worker.replay.timeouts import WakingClock
 
 _UNNAMED = 0
 """An item that was put by something other than the step."""
-_PATIENCE_S = 10.0
+_TIMEOUT_S = 10.0
 """A replay that waits this long for anything has gone another way, and from then on takes what there is."""
 _POLL_S = 0.001
 
@@ -63,7 +63,7 @@ def _record_queues(module: Any) -> None:
         if (
             type(self) in kinds
             and _is_recorded(frame)
-            and (name := Recorder.start_branch(sites.at(frame, "put"), False))
+            and (name := Recorder.start_input_stream(sites.at(frame, "put"), False))
         ):
             with self.mutex:
                 vars(self).setdefault("upwell_names", collections.defaultdict(list))[id(item)].append(name.id)
@@ -81,7 +81,7 @@ def _record_queues(module: Any) -> None:
         if not past:
             _await_item(self, None)  # What is there now may be meant for a thread that is further behind.
         try:
-            item = real_get(self, *((True, _PATIENCE_S) if past and not block else (block, timeout)))
+            item = real_get(self, *((True, _TIMEOUT_S) if past and not block else (block, timeout)))
         except module.Empty:
             past or record(site, None)
             raise
@@ -122,7 +122,7 @@ class _Settings:
     def __init__(self) -> None:
         self.task, self.count = _tasks, 0
         self._known: dict[int, int] = {}
-        """To each branch."""
+        """To each input stream."""
         self._has_diverged = False
 
     @staticmethod
@@ -133,15 +133,16 @@ class _Settings:
         return settings
 
     def catch_up(self, site: int) -> bool:
-        """For a branch that found it set. False unless this task has set it again: an earlier one may have done so."""
-        branch, count = it.id if (it := Recorder.branch()) else 0, self.count
-        if Recorder.decide(site ^ 1, count != self._known.get(branch, 0)):
-            count = self._known[branch] = replayed(site ^ 2, lambda: count)
+        """For an input stream that found it set. False unless this task has set it again: an earlier one may have done
+        so."""
+        input_stream, count = it.id if (it := Recorder.input_stream()) else 0, self.count
+        if Recorder.decide(site ^ 1, count != self._known.get(input_stream, 0)):
+            count = self._known[input_stream] = replayed(site ^ 2, lambda: count)
             clock = WakingClock()
             while self.count < count and not self._has_diverged:
-                self._has_diverged = clock.elapsed_s() > _PATIENCE_S
+                self._has_diverged = clock.elapsed_s() > _TIMEOUT_S
                 time.sleep(_POLL_S)
-        return 0 < self._known.get(branch, 0) <= self.count
+        return 0 < self._known.get(input_stream, 0) <= self.count
 
 
 def _record_events() -> None:
@@ -170,10 +171,10 @@ def _record_events() -> None:
         if not _is_recorded(frame):
             return is_alive
         was_alive = Recorder.decide(sites.at(frame, "alive", depth=1), is_alive)
-        if getattr(self, "upwell_step", None) != ((branch := Recorder.branch()) and branch.step):
+        if getattr(self, "upwell_step", None) != ((input_stream := Recorder.input_stream()) and input_stream.step):
             return is_alive  # That depends on what the worker did before.
         if is_alive and not was_alive:
-            self.join(_PATIENCE_S)
+            self.join(_TIMEOUT_S)
         return was_alive or real_is_alive(self)
 
     for replacement in wait, is_set, set:
@@ -187,7 +188,7 @@ def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
         return None
     clock, extra_room = WakingClock(), 0
     try:
-        while Recorder.is_replaying() and clock.elapsed_s() < _PATIENCE_S:
+        while Recorder.is_replaying() and clock.elapsed_s() < _TIMEOUT_S:
             with queue.mutex:
                 names = getattr(queue, "upwell_names", {})
                 for place, item in enumerate(queue.queue if name else ()):
@@ -202,7 +203,7 @@ def _await_item(queue: Any, name: int | None) -> tuple[Any] | None:
                     queue.maxsize, extra_room = queue.maxsize + 1, extra_room + 1
                     queue.not_full.notify()
             time.sleep(_POLL_S)
-        queue.upwell_has_diverged = clock.elapsed_s() >= _PATIENCE_S
+        queue.upwell_has_diverged = clock.elapsed_s() >= _TIMEOUT_S
         return None
     finally:
         with queue.mutex:

@@ -1,4 +1,5 @@
-"""No record has the order in which threads change the memory that they share. So a job that has had two gets cuts.
+"""No record has the order in which threads change the memory that they share. So a work item that has had two gets
+cuts.
 
 The one exception is a *waiter*: a thread that a task's own code keeps in order to wait for refs.
 """
@@ -15,7 +16,7 @@ from typing import Any
 
 from upwell._core import objects
 from upwell._core.process import attached, process
-from upwell._native import Performer, Races, Recorder
+from upwell._native import Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay.spawning import here
@@ -40,7 +41,7 @@ def install() -> None:
 
 
 def _is_programs() -> bool:
-    return _here.is_programs or here.strand is not None
+    return _here.is_programs or here.logical_thread is not None
 
 
 def note() -> None:
@@ -68,7 +69,7 @@ def prelude(starter: FrameType | None, *, is_daemon: bool) -> Callable[[], None]
 def note_waiters() -> None:
     """A replay that differs may do so for their order, and must then fail rather than mix two runs."""
     if Recorder.is_replaying():
-        Performer(attached().session).report_read_afresh()
+        TaskContext(attached().session).report_read_afresh()
 
 
 def is_librarys(starter: FrameType) -> bool:

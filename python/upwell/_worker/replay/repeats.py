@@ -12,7 +12,7 @@ from typing import Any
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of
-from upwell._native import Noise, Performer, Recorder
+from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._remote.interface import decode
 from upwell._worker.replay import outside
 from upwell.exceptions import OutcomeUnknownError
@@ -24,20 +24,20 @@ def was_begun(site: int) -> bool:
 
 
 def note_begun(site: int) -> None:
-    """A save must follow, ahead of the deed. That takes a cut along if the deed may show noise."""
-    Noise.take_for_draw()
+    """A save must follow, ahead of the deed. That takes a cut along if the deed may show nondeterminism."""
+    Nondeterminism.take_for_draw()
     record(site_of("begun", site), None)
 
 
 def doubt() -> None:
-    """It returns only if the job has no cut in reserve."""
-    Performer(attached().session).report_doubt()
+    """It returns only if the work item has no cut in reserve."""
+    TaskContext(attached().session).report_doubt()
     outside.save(is_done=False)
 
 
 def turn_to_reserve() -> None:
-    """For a replay that has said something else than the log has. If noise may be why, a cut knows better."""
-    if Recorder.has_changes_ahead() and Noise.take_for_draw():
+    """For a replay that has said something else than the log has. If nondeterminism may be why, a cut knows better."""
+    if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
         doubt()
 
 

@@ -14,6 +14,6 @@ LARGE_BYTES = 1 << 20
 
 def require(size_bytes: int) -> None:
     """What this raises must be recorded in place of the input."""
-    is_call = process.is_worker and thread.run and here.strand and not here.strand.is_background
+    is_call = process.is_worker and thread.run and here.logical_thread and not here.logical_thread.is_background
     if size_bytes >= LARGE_BYTES and is_call and (reason := Caller(attached().session).lack_of_room(size_bytes)):
         raise OutOfDiskError(reason)

@@ -1,4 +1,5 @@
-"""Makes a strand of each thread that an actor's own code starts. A plain actor takes no turns before the first."""
+"""Makes a logical thread of each thread that an actor's own code starts. A plain actor takes no turns before the
+first."""
 
 from __future__ import annotations
 
@@ -17,12 +18,12 @@ from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.user_code import count_as_users, users_frames, users_request
 
 if TYPE_CHECKING:
-    from upwell._worker.concurrency.logical_threads import Strand
+    from upwell._worker.concurrency.logical_threads import LogicalThread
     from upwell._worker.concurrency.turns import Turns
 
 
 class _Here(threading.local):
-    strand: Strand | None = None
+    logical_thread: LogicalThread | None = None
     is_collecting = False
 
 
@@ -36,24 +37,26 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
     count_as_users(cls)
     start_for_real, main = threading.Thread.start, threading.get_ident()
 
-    def starter(frame: FrameType) -> Strand | None:
-        if (here.strand.is_pinned if here.strand else threading.get_ident() != main) or not users_request(frame):
+    def starter(frame: FrameType) -> LogicalThread | None:
+        if (
+            here.logical_thread.is_pinned if here.logical_thread else threading.get_ident() != main
+        ) or not users_request(frame):
             return None
         if get_turns is None or _is_in_own_loop():
             return None
-        if here.strand is None and current.run:
+        if here.logical_thread is None and current.run:
             get_turns().begin_step(current.run)
-        return here.strand
+        return here.logical_thread
 
     @functools.wraps(start_for_real)
     def start(thread: Any) -> None:
         if not (parent := starter(sys._getframe(1))) or thread.ident is not None:
-            if (here.strand or current.run) and not thread.name.startswith("upwell"):
+            if (here.logical_thread or current.run) and not thread.name.startswith("upwell"):
                 _strangers.add(thread)
             return start_for_real(thread)
-        strand = parent.child(_label_of(thread), is_pooled=is_executors(thread))
+        logical_thread = parent.child(_label_of(thread), is_pooled=is_executors(thread))
         try:
-            run_as(strand, thread, thread.run)
+            run_as(logical_thread, thread, thread.run)
         finally:
             parent.go_on()
 
@@ -62,7 +65,7 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
 
         @functools.wraps(submit_for_real)
         def submit(*args: Any, **kwargs: Any) -> Any:
-            if here.strand is None:
+            if here.logical_thread is None:
                 starter(sys._getframe(1))  # Its first future is made before its first thread.
             return submit_for_real(*args, **kwargs)
 
@@ -83,32 +86,32 @@ def refuse_strangers() -> None:
 
 
 def _is_in_own_loop() -> bool:
-    """A loop that a step runs for itself takes no turns, so its threads are left to be branches of that step."""
+    """A loop that a step runs for itself takes no turns, so its threads are left to be input streams of that step."""
     return (
         "asyncio" in sys.modules
         and (loop := sys.modules["asyncio"]._get_running_loop())
-        and not hasattr(loop, "strand")
+        and not hasattr(loop, "logical_thread")
     )
 
 
-def run_as(strand: Strand, thread: Any, run: Callable[[], None]) -> None:
-    """Starts a thread, which does `run` as this strand."""
+def run_as(logical_thread: LogicalThread, thread: Any, run: Callable[[], None]) -> None:
+    """Starts a thread, which does `run` as this logical thread."""
 
     def run_in_turns() -> None:
         del thread.run
-        strand.begin_in_background()
+        logical_thread.begin_in_background()
         try:
             run()
         finally:
-            strand.end()
+            logical_thread.end()
 
-    strand.thread, thread.run = thread, run_in_turns
+    logical_thread.thread, thread.run = thread, run_in_turns
     try:
         threading.Thread.start.__wrapped__(thread)  # type: ignore[attr-defined]
     except BaseException:
-        del strand.turns.strands[strand.name], thread.run
+        del logical_thread.turns.logical_threads[logical_thread.name], thread.run
         raise
-    thread._upwell_strand = strand
+    thread._upwell_logical_thread = logical_thread
 
 
 def is_executors(thread: Any) -> bool:
@@ -123,26 +126,26 @@ def _label_of(thread: Any) -> str:
 
 
 def without_turns(work: Callable[[], Any]) -> Any:
-    """To the other strands it is one wait of this one's, whatever it does."""
-    if not (strand := here.strand):
+    """To the other logical threads it is one wait of this one's, whatever it does."""
+    if not (logical_thread := here.logical_thread):
         return work()
 
-    def work_as_no_strand() -> Any:
-        here.strand = None
+    def work_as_no_logical_thread() -> Any:
+        here.logical_thread = None
         try:
             return work()
         finally:
-            here.strand = strand
+            here.logical_thread = logical_thread
 
-    strand.reach()
+    logical_thread.reach()
     try:
-        return strand.step_out(work_as_no_strand)
+        return logical_thread.step_out(work_as_no_logical_thread)
     finally:
-        strand.go_on()
+        logical_thread.go_on()
 
 
 def leave_turns() -> None:
-    if here.strand:
-        here.strand.trap.clear()
-        here.strand.turns.waiters.clear()
-        here.strand = None
+    if here.logical_thread:
+        here.logical_thread.trap.clear()
+        here.logical_thread.turns.waiters.clear()
+        here.logical_thread = None

@@ -17,7 +17,7 @@ from upwell._worker.replay.timeouts import WakingClock
 
 _OF_PIECE = site_of("name of a pool's thread")
 _POOLS = "concurrent.futures.thread", "multiprocessing.pool"
-_PATIENCE_S, _POLL_S = 10.0, 0.001
+_TIMEOUT_S, _POLL_S = 10.0, 0.001
 
 _told = threading.local()
 _holders: dict[tuple[int, str], tuple[int, bool]] = {}
@@ -38,9 +38,9 @@ def _is_in_task() -> bool:
 def _record_numbering() -> None:
     real = threading._newname  # type: ignore[attr-defined]
 
-    def new_name(template: str) -> Any:
-        name, frame = real(template), sites.caller()
-        return replayed(sites.at(frame, "thread", template), lambda: name) if frame and _is_in_task() else name
+    def new_name(fork_server: str) -> Any:
+        name, frame = real(fork_server), sites.caller()
+        return replayed(sites.at(frame, "thread", fork_server), lambda: name) if frame and _is_in_task() else name
 
     sites.replace(threading, "_newname", new_name)
 
@@ -65,16 +65,16 @@ def _record_name_in_pool() -> None:
     def name(self: Any) -> Any:
         own, frame = real.fget(self), sys._getframe().f_back
         is_pooled = getattr(getattr(self, "_target", None), "__module__", None) in _POOLS
-        if not is_pooled or self.ident != threading.get_ident() or not (branch := Recorder.branch()):
+        if not is_pooled or self.ident != threading.get_ident() or not (input_stream := Recorder.input_stream()):
             return own
         pool, initializer = queue_and_initializer(self)
         if not frame or not _is_in_task() or not sites.is_by(frame, sites.Author.USER):
             return own
         if not process.is_script:
-            note_unrecorded(branch.step)
+            note_unrecorded(input_stream.step)
         if callable(initializer):
             return own
-        if getattr(_told, "question", None) != (question := (branch.step, branch.id, own)):
+        if getattr(_told, "question", None) != (question := (input_stream.step, input_stream.id, own)):
             give_back()
             _told.question = question
             _told.name = replayed(_OF_PIECE, lambda: own) if process.is_script else (recall(_OF_PIECE) or (own,))[0]
@@ -88,7 +88,7 @@ def _take(key: tuple[int, str], *, is_own: bool) -> None:
     """What is kept under a thread's name is for one piece at a time. Only in a replay is a name not its own."""
     holder, clock = (threading.get_ident(), is_own), WakingClock()
     while (other := _holders.setdefault(key, holder)) != holder:
-        if (is_own and other[1]) or clock.elapsed_s() > _PATIENCE_S:
+        if (is_own and other[1]) or clock.elapsed_s() > _TIMEOUT_S:
             return
         time.sleep(_POLL_S)
     _told.key = key

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from upwell._core.process import process, thread
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import Noise, Recorder, SessionLost
+from upwell._native import Nondeterminism, Recorder, SessionLost
 from upwell._worker.patching.user_code import Origin, origins
 from upwell._worker.replay import moments
 from upwell._worker.replay.spawning import here
@@ -23,12 +23,12 @@ from upwell._worker.replay.timeouts import WakingClock
 if TYPE_CHECKING:
     from types import FrameType
 
-    from upwell._native import Performer, Run
-    from upwell._worker.concurrency.logical_threads import Strand
+    from upwell._native import Run, TaskContext
+    from upwell._worker.concurrency.logical_threads import LogicalThread
 
 _PLACE = site_of("where it was unwound")
 _WAS_LAST_TRY = site_of("it was unwound by the last worker")
-_PATIENCE_S = 5.0
+_TIMEOUT_S = 5.0
 """Native code cannot be made to raise. Once it has had this long, another worker stops the call short of it."""
 _TICK_S = 0.02
 _EARLIER_LIFE = -1
@@ -47,17 +47,17 @@ class _Place(NamedTuple):
 
 
 class Halt:
-    """The exception that one step is to be given. A strand asks whether it is due, and other code is traced."""
+    """The exception that one step is to be given. A logical thread asks whether it is due, and other code is traced."""
 
-    strand: Strand | None = None
+    logical_thread: LogicalThread | None = None
     has_raised = is_forced = _is_timed = False
     stops_short = False
     """It does not begin the instruction in which it was last preempted."""
     is_echo_due = False
     """Its node does not know that it was interrupted before a recovery, and will say once more that it is cancelled."""
 
-    def __init__(self, performer: Performer, step: bytes, place: _Place | None = None) -> None:
-        self._performer, self._step, self._place = performer, step, place
+    def __init__(self, task_context: TaskContext, step: bytes, place: _Place | None = None) -> None:
+        self._task_context, self._step, self._place = task_context, step, place
         self._tasks_life = _EARLIER_LIFE if place else None
         """The `_Restorations.count` of the process in which the call's tasks were let go on."""
 
@@ -68,57 +68,65 @@ class Halt:
             Recorder.save()  # So the cut from which the next process goes on knows of this one.
         return self._tasks_life != _restorations.count
 
-    def is_due(self, strand: Strand | None) -> bool:
+    def is_due(self, logical_thread: LogicalThread | None) -> bool:
         if self.has_raised or self.is_forced:
             return not self.has_raised
-        if strand and self._place:
-            return self.is_due_in_turn(strand, strand.turn_at)
-        if strand and (strand.turns.script.turns or strand.part.readings):
+        if logical_thread and self._place:
+            return self.is_due_in_turn(logical_thread, logical_thread.turn_at)
+        if logical_thread and (logical_thread.turns.script.turns or logical_thread.part.readings):
             return False
         # Other calls on a loop may have shown what this one did earlier in the same round.
-        is_behind = self._performer.is_any_step_behind() if strand and strand.loop else Recorder.is_replaying()
-        return not is_behind and not self._performer.holds_dropped_actors(self._step)
+        is_behind = (
+            self._task_context.is_any_step_behind()
+            if logical_thread and logical_thread.loop
+            else Recorder.is_replaying()
+        )
+        return not is_behind and not self._task_context.holds_dropped_actors(self._step)
 
     def is_due_at_once(self) -> bool:
         """Whether it is not to begin at all, since it was an earlier call that had dropped those actors."""
         if self._place:
             return not self._place.lines
-        return self._performer.may_undo(self._step) and not self._performer.holds_dropped_actors(self._step)
+        return self._task_context.may_undo(self._step) and not self._task_context.holds_dropped_actors(self._step)
 
-    def is_due_in_turn(self, strand: Strand, turn_at: float) -> bool:
+    def is_due_in_turn(self, logical_thread: LogicalThread, turn_at: float) -> bool:
         """For one of the turns of an earlier run."""
         if self.has_raised or self._place is None:
             return False
-        is_there = strand.point >= (self._place.point or (0, 0)) and turn_at >= self._place.turn_at
-        return is_there or strand.turns.script.is_abandoned
+        is_there = logical_thread.point >= (self._place.point or (0, 0)) and turn_at >= self._place.turn_at
+        return is_there or logical_thread.turns.script.is_abandoned
 
     def fix_place(self, frame: FrameType | None) -> None:
         """For the step's own thread. It is due from here on, in this run and in any later one."""
         if self._place is None:
-            point, turn_at = (here.strand.point, here.strand.turn_at) if here.strand else (None, 0.0)
+            point, turn_at = (
+                (here.logical_thread.point, here.logical_thread.turn_at) if here.logical_thread else (None, 0.0)
+            )
             self._place = _Place(self._outputs(), _lines(frame), point, turn_at)
             was_paused = Recorder.set_paused(False)
             record(_PLACE, (self.stops_short, *self._place))
             Recorder.set_paused(was_paused)
-            Noise.note()
+            Nondeterminism.note()
 
     def error(self, frame: FrameType | None) -> BaseException:
         """For the step's own thread, which is about to raise it."""
-        strand = here.strand
+        logical_thread = here.logical_thread
         self.fix_place(frame)
         self.has_raised = True
-        self._performer.note_cancelled(self._step)
-        return sys.modules["asyncio"].CancelledError() if strand and strand.loop else KeyboardInterrupt()
+        self._task_context.note_cancelled(self._step)
+        return (
+            sys.modules["asyncio"].CancelledError() if logical_thread and logical_thread.loop else KeyboardInterrupt()
+        )
 
     def throw(self) -> NoReturn:
         raise self.error(sys._getframe(1))
 
     def _outputs(self) -> int:
-        return _restorations.outputs_before(self._step) + self._performer.count_outputs(self._step)
+        return _restorations.outputs_before(self._step) + self._task_context.count_outputs(self._step)
 
-    def follow(self, strand: Strand) -> None:
+    def follow(self, logical_thread: LogicalThread) -> None:
         """The step runs on this one."""
-        self.strand = strand
+        self.logical_thread = logical_thread
         if self._place is None:
             self.limit_wait()
 
@@ -132,10 +140,12 @@ class Halt:
         with unrecorded(), contextlib.suppress(SessionLost):
             clock = WakingClock()
             while not self.has_raised and self._step in halts:
-                if self.strand and (self.strand.turns.script.turns or self.strand.part.readings):
+                if self.logical_thread and (
+                    self.logical_thread.turns.script.turns or self.logical_thread.part.readings
+                ):
                     clock = WakingClock()
-                if clock.elapsed_s() > _PATIENCE_S:
-                    return self._performer.report_outdated()
+                if clock.elapsed_s() > _TIMEOUT_S:
+                    return self._task_context.report_outdated()
                 time.sleep(_TICK_S)
 
     def trace(self, frame: FrameType | None) -> None:
@@ -146,12 +156,18 @@ class Halt:
         sys.setprofile(self._look)  # One line may make a call, and then wait for it.
 
     def _look(self, frame: FrameType, event: str, _argument: Any) -> Any:
-        strand = here.strand
-        if self.has_raised or self._step not in halts or (strand and not (self._place and not self._place.point)):
+        logical_thread = here.logical_thread
+        if (
+            self.has_raised
+            or self._step not in halts
+            or (logical_thread and not (self._place and not self._place.point))
+        ):
             sys.settrace(None)
             sys.setprofile(None)
-            if strand and not self.has_raised and self._step in halts:  # It has just started its actor's first thread.
-                strand.halt = self
+            if (
+                logical_thread and not self.has_raised and self._step in halts
+            ):  # It has just started its actor's first thread.
+                logical_thread.halt = self
             return None
         top = frame.f_back if event == "return" else frame
         if not moments.is_in_steps_own_code(top):
@@ -173,30 +189,30 @@ def _lines(top: FrameType | None) -> list[tuple[str, int]]:
     return [(frame.f_code.co_name, frame.f_lineno) for frame in frames]
 
 
-def halt_of(performer: Performer, step: bytes) -> Halt:
-    return halts.setdefault(step, Halt(performer, step))
+def halt_of(task_context: TaskContext, step: bytes) -> Halt:
+    return halts.setdefault(step, Halt(task_context, step))
 
 
-def foresee(performer: Performer, run: Run) -> Halt | None:
+def foresee(task_context: TaskContext, run: Run) -> Halt | None:
     """For a thread that acts for a step which may have run before, and is about to begin again."""
     if run.replaying and (past := recall(_PLACE)):
-        halt = halts[run.id] = Halt(performer, run.id, _Place(*past[0][1:]))
+        halt = halts[run.id] = Halt(task_context, run.id, _Place(*past[0][1:]))
         halt.stops_short, halt.is_echo_due = past[0][0] or bool(recall(_WAS_LAST_TRY)), True
-        if not halt.stops_short and performer.is_last_unwinding(run.id):
+        if not halt.stops_short and task_context.is_last_unwinding(run.id):
             halt.stops_short = record(_WAS_LAST_TRY, True)
         return halt
-    if not performer.is_to_unwind(run.id):
+    if not task_context.is_to_unwind(run.id):
         return None
-    halt = halt_of(performer, run.id)
-    halt.stops_short = performer.is_last_unwinding(run.id)
+    halt = halt_of(task_context, run.id)
+    halt.stops_short = task_context.is_last_unwinding(run.id)
     return halt
 
 
-def begin(performer: Performer, run: Run) -> None:
+def begin(task_context: TaskContext, run: Run) -> None:
     """The same for the main thread, which may raise at once."""
-    if halt := foresee(performer, run):
-        if here.strand:
-            here.strand.begin_halt(halt)
+    if halt := foresee(task_context, run):
+        if here.logical_thread:
+            here.logical_thread.begin_halt(halt)
         elif halt.is_due_at_once():
             halt.throw()
         else:
@@ -206,31 +222,35 @@ def begin(performer: Performer, run: Run) -> None:
 def end() -> None:
     """The main thread's step is over."""
     halts.clear()
-    if here.strand:
-        here.strand.halt = None
+    if here.logical_thread:
+        here.logical_thread.halt = None
 
 
 def expect(calls: list[bytes]) -> None:
     """The process has come back from a cut, and its node is about to have these calls unwound."""
     for step in calls:
-        halt = halt_of(_restorations.performer, step)
+        halt = halt_of(_restorations.task_context, step)
         halt.is_forced = True
-        if process.actor and process.actor.background and (strand := process.actor.background.turns.strands.get(step)):
-            strand.halt = halt
+        if (
+            process.actor
+            and process.actor.background
+            and (logical_thread := process.actor.background.turns.logical_threads.get(step))
+        ):
+            logical_thread.halt = halt
 
 
-def resume(performer: Performer, run: Run) -> None:
+def resume(task_context: TaskContext, run: Run) -> None:
     """The main thread has come back from a savepoint."""
     if (halt := halts.get(run.id)) and halt.has_raised:
-        performer.note_cancelled(run.id)
-    elif halt := foresee(performer, run):
+        task_context.note_cancelled(run.id)
+    elif halt := foresee(task_context, run):
         halt.trace(sys._getframe())
 
 
 class _Restorations:
     """A snapshot hook. A session that takes over from a savepoint counts its step's outputs afresh."""
 
-    performer: Performer
+    task_context: TaskContext
     count = 0
     _before = _in_snapshot = b"", 0
 
@@ -239,13 +259,13 @@ class _Restorations:
 
     def before_snapshot(self) -> list[int]:
         if run := thread.run:
-            self._in_snapshot = run.id, self.outputs_before(run.id) + self.performer.count_outputs(run.id)
+            self._in_snapshot = run.id, self.outputs_before(run.id) + self.task_context.count_outputs(run.id)
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         self.count += is_restored
         if is_restored and (run := thread.run):
-            self._before = run.id, max(self._in_snapshot[1] - self.performer.count_outputs(run.id), 0)
+            self._before = run.id, max(self._in_snapshot[1] - self.task_context.count_outputs(run.id), 0)
             if halt := halts.get(run.id):
                 halt.is_echo_due = halt.has_raised
 
@@ -253,6 +273,6 @@ class _Restorations:
 _restorations = _Restorations()
 
 
-def snapshot_hook(performer: Performer) -> _Restorations:
-    _restorations.performer = performer
+def snapshot_hook(task_context: TaskContext) -> _Restorations:
+    _restorations.task_context = task_context
     return _restorations

@@ -28,18 +28,19 @@ from upwell._worker.replay.spawning import here
 from upwell._worker.replay.timeouts import WakingClock
 
 if TYPE_CHECKING:
-    from upwell._native import Branch
+    from upwell._native import InputStream
 
 _WOKEN = site_of("woken")
 # Beyond twice the time that it first took, a replay waits this long for a wake-up that has been asked for...
-_LONG_PATIENCE_S = 30.0
+_LONG_TIMEOUT_S = 30.0
 # ...and this long for one that has not, or with the loop's queue held up. Each wait in vain halves both.
-_PATIENCE_S = 2.0
+_TIMEOUT_S = 2.0
 # A thread's callback may never come, in any run of a loop. So each wait in vain halves all later ones, to this.
-_MIN_PATIENCE_S = 0.1
+_MIN_TIMEOUT_S = 0.1
 _TICK_S = 0.02
 _MAX_HANDED_OVER = 100_000
-"""From one branch to one loop, so that a stream of callbacks neither fills the tape nor is slowed for long."""
+"""From one input stream to one loop, so that a stream of callbacks neither fills the input log nor is slowed for
+long."""
 _ASYNCIOS_TIMERS = "_set_result_unless_cancelled", "_release_waiter", "_on_timeout"
 """The callbacks of its sleeps and its timeouts."""
 
@@ -49,14 +50,14 @@ class _Entry(NamedTuple):
     """It takes the place of any that an earlier attempt had from here on."""
     name: int
     owner: int
-    """The branch that had asked for it."""
+    """The input stream that had asked for it."""
     callbacks: int | None
     """How many had run since the last one. None if the loop had nothing else to do."""
     after_s: float
     asked_at: int
     """The place that was next as it was asked for."""
     was_cancelled: bool
-    patience_s: float = 0.0
+    max_wait_s: float = 0.0
     """If a thread had handed it over, how long a replay waits for that."""
 
 
@@ -65,9 +66,9 @@ class _Wakeup:
     is_awaited = False
     """It is of input, for which a library is at work. That takes other callbacks in a replay, so none is counted."""
     was_cancelled = False
-    patience_s = 0.0
+    max_wait_s = 0.0
     strays: Sequence[int] = ()
-    """What its branch had handed over before it, and no earlier run had."""
+    """What its input stream had handed over before it, and no earlier run had."""
     handles: Sequence[Any] = ()
     """While it is held back: its own, and those that its thread has handed over since, and that have no name."""
 
@@ -102,17 +103,17 @@ class _Order:
         self._plumbing = asyncio.AbstractEventLoop, asyncio.BaseTransport, asyncio.BaseProtocol
         self.begin(None, None)
 
-    def begin(self, loop: Any, branch: Branch | None) -> None:
-        self.loop, self._branch = loop, branch
+    def begin(self, loop: Any, input_stream: InputStream | None) -> None:
+        self.loop, self._input_stream = loop, input_stream
         self._run_round = loop and type(loop)._run_once
         self._script: collections.deque[_Entry] = collections.deque()
         self.names: dict[int, _Entry] = {}
         """Those in the script."""
         self._tasks: dict[int, Any] = {}
         self._latest: dict[int, int] = {}
-        """What each branch has last asked for or handed over. Only a replay keeps these two, and the next two."""
+        """What each input stream has last asked for or handed over. Only a replay keeps these two, and the next two."""
         self._strays: dict[int, list[int]] = {}
-        """What each branch has handed over since the last that is in the script."""
+        """What each input stream has handed over since the last that is in the script."""
         self._last_of: dict[threading.Thread, _Wakeup] = {}
         self._has_senders = self._senders_differ = False
         self._reached = 0
@@ -147,7 +148,7 @@ class _Order:
 
     def _load(self) -> None:
         """A process that has come back in an image finds more."""
-        while self._branch and (past := input_streams.run_as(self._branch, recall, _WOKEN)):
+        while self._input_stream and (past := input_streams.run_as(self._input_stream, recall, _WOKEN)):
             entry = _Entry(*past[0])
             while self._script and self._script[-1].place >= entry.place:
                 self.names.pop(self._script.pop().name, None)
@@ -181,11 +182,11 @@ class _Order:
         return False
 
     def _note(self, wakeup: _Wakeup) -> None:
-        if self._branch:
+        if self._input_stream:
             callbacks, after_s = self._callbacks if self._is_busy() else None, time.monotonic() - self._woken_at
             entry = self._place, wakeup.name, wakeup.owner, callbacks, after_s, wakeup.asked_at, wakeup.was_cancelled
             input_streams.run_as(
-                self._branch, record, _WOKEN, (*entry, wakeup.patience_s) if wakeup.patience_s else entry
+                self._input_stream, record, _WOKEN, (*entry, wakeup.max_wait_s) if wakeup.max_wait_s else entry
             )
             self._place, self._callbacks, self._woken_at = self._place + 1, 0, time.monotonic()
             _take_turn()
@@ -269,8 +270,8 @@ class _Order:
 
     def begin_round(self) -> None:
         if not self._script:
-            if self._branch and (strand := here.strand) and not self._is_busy():
-                strand.turns.set_free(strand)
+            if self._input_stream and (logical_thread := here.logical_thread) and not self._is_busy():
+                logical_thread.turns.set_free(logical_thread)
             return
         is_idle = not self._is_busy()
         while self._script and (self._held or self._postponed) and self._advance(is_idle=is_idle and self._has_polled):
@@ -285,8 +286,8 @@ class _Order:
     def _advance(self, *, is_idle: bool) -> bool:
         """Returns whether it did."""
         entry = self._script[0]
-        wakeup, is_late = self._asked.get(entry.name), self._is_late(_PATIENCE_S)
-        is_coming, is_missing = self._is_coming(entry), entry.patience_s and not wakeup
+        wakeup, is_late = self._asked.get(entry.name), self._is_late(_TIMEOUT_S)
+        is_coming, is_missing = self._is_coming(entry), entry.max_wait_s and not wakeup
         if wakeup and wakeup.timer and entry.name not in self._held and self._clock.elapsed_s() > entry.after_s:
             self._held[entry.name] = functools.partial(_fire, wakeup.timer)
         if entry.name in self._held:
@@ -300,12 +301,12 @@ class _Order:
         elif not is_late and (is_coming or not is_idle):
             return False
         elif extra := next((name for name in self._held if name not in self.names), None):
-            self._senders_differ |= bool(self._asked[extra].patience_s)
+            self._senders_differ |= bool(self._asked[extra].max_wait_s)
             self._wake(extra)
         elif self._is_left_out(entry):
             while self._script and self._is_left_out(self._script[0]):
                 self._release()
-        elif self._is_late(_LONG_PATIENCE_S if wakeup else self._patience_for_sender_s(entry)):
+        elif self._is_late(_LONG_TIMEOUT_S if wakeup else self._max_wait_for_sender_s(entry)):
             self._misses += 1
             self._release()
         else:
@@ -314,27 +315,27 @@ class _Order:
             _Order._trust /= 2
         return True
 
-    def _patience_for_sender_s(self, entry: _Entry) -> float:
+    def _max_wait_for_sender_s(self, entry: _Entry) -> float:
         """One that is at work may be importing what the first run had at hand. Otherwise it waits for this loop."""
-        is_at_work = entry.patience_s and _others_cpu_s() - self._others_cpu_s > self._clock.elapsed_s() / 10
-        return entry.patience_s if is_at_work else _PATIENCE_S
+        is_at_work = entry.max_wait_s and _others_cpu_s() - self._others_cpu_s > self._clock.elapsed_s() / 10
+        return entry.max_wait_s if is_at_work else _TIMEOUT_S
 
-    def _is_late(self, patience_s: float) -> bool:
+    def _is_late(self, max_wait_s: float) -> bool:
         entry = self._script[0]
-        if entry.patience_s:
-            patience_s = max(patience_s * self._trust, _MIN_PATIENCE_S)
-        return self._clock.elapsed_s() > (patience_s + 2 * entry.after_s) * 0.5**self._misses
+        if entry.max_wait_s:
+            max_wait_s = max(max_wait_s * self._trust, _MIN_TIMEOUT_S)
+        return self._clock.elapsed_s() > (max_wait_s + 2 * entry.after_s) * 0.5**self._misses
 
     def _is_coming(self, entry: _Entry) -> bool:
-        return entry.name in self._asked or (bool(entry.patience_s) and not self._is_left_out(entry))
+        return entry.name in self._asked or (bool(entry.max_wait_s) and not self._is_left_out(entry))
 
     def _is_left_out(self, entry: _Entry) -> bool:
-        """Whether its branch has ended without it, or the replay waits for something that came later."""
+        """Whether its input stream has ended without it, or the replay waits for something that came later."""
         has_ended = entry.owner in self._tasks and self._tasks[entry.owner].done()
         if (
-            entry.patience_s
-            and self._branch
-            and (self._senders_differ or (self._branch.step, entry.owner) in input_streams.ended)
+            entry.max_wait_s
+            and self._input_stream
+            and (self._senders_differ or (self._input_stream.step, entry.owner) in input_streams.ended)
         ):
             queued = (self._wakeup_of(handle) for handle in self.loop._ready.copy())
             has_ended = not any(wakeup and wakeup.name == entry.name for wakeup in queued)
@@ -393,14 +394,15 @@ def _asker() -> types.FrameType:
 
 
 def _next_wakeup(asker: types.FrameType, kind: str, place: int) -> _Wakeup | None:
-    if ((outer := _input.get()) and outer.is_awaited) or not (owner := Recorder.branch()):
+    if ((outer := _input.get()) and outer.is_awaited) or not (owner := Recorder.input_stream()):
         return None
-    own = Recorder.start_branch(sites.at(asker, kind, depth=1), False)
+    own = Recorder.start_input_stream(sites.at(asker, kind, depth=1), False)
     return own and _Wakeup(own.id ^ zlib.crc32(own.step), owner.id, place)
 
 
 def _hand_over(loop: Any, callback: Any) -> _HandedOver:
-    """It is named by its thread's branch. A library's own threads, which a replay may lack, give theirs no name."""
+    """It is named by its thread's input stream. A library's own threads, which a replay may lack, give theirs no
+    name."""
     handed, asker = _HandedOver(callback), _asker()
     handed.thread, handed.wakeup = threading.current_thread(), None
     frame: types.FrameType | None = asker
@@ -409,7 +411,7 @@ def _hand_over(loop: Any, callback: Any) -> _HandedOver:
     if frame and (wakeup := _next_wakeup(asker, "callback", 0)):
         counts = vars(loop).setdefault("upwell_counts", collections.Counter())
         counts[wakeup.owner] += 1
-        wakeup.patience_s = _LONG_PATIENCE_S if frame is asker else _PATIENCE_S
+        wakeup.max_wait_s = _LONG_TIMEOUT_S if frame is asker else _TIMEOUT_S
         handed.wakeup = wakeup if counts[wakeup.owner] <= _MAX_HANDED_OVER else None
     return handed
 
@@ -426,10 +428,11 @@ def _run_handles(wakeup: _Wakeup) -> None:
 
 
 def _take_turn() -> None:
-    """If the step is one of an actor's strands. A replay takes one for each entry, even if it passes over that."""
-    if (strand := here.strand) and not strand.is_pinned:
-        strand.reach()
-        strand.go_on()
+    """If the step is one of an actor's logical threads. A replay takes one for each entry, even if it passes over
+    that."""
+    if (logical_thread := here.logical_thread) and not logical_thread.is_pinned:
+        logical_thread.reach()
+        logical_thread.go_on()
 
 
 def _fire(timer: Any) -> None:
@@ -554,11 +557,11 @@ def _follow_loops(asyncio: Any) -> None:
 
     def run_forever(self: Any) -> Any:
         is_own = not type(self).__module__.startswith("upwell.") and not self.is_running() and Recorder.is_recording()
-        if not is_own or not (branch := input_streams.start("loop")):
+        if not is_own or not (input_stream := input_streams.start("loop")):
             return real["run_forever"](self)
         input_streams.follow_handles()
         order = self.upwell_order = _order_of(self) or _Order()
-        order.begin(self, branch)
+        order.begin(self, input_stream)
         try:
             return real["run_forever"](self)
         finally:
@@ -586,7 +589,7 @@ def _follow_loops(asyncio: Any) -> None:
         return timer
 
     def call_soon_threadsafe(self: Any, callback: Any, *args: Any, **keywords: Any) -> Any:
-        may_be_ordered = _order_of(self) or (not self.is_running() and Recorder.branch())
+        may_be_ordered = _order_of(self) or (not self.is_running() and Recorder.input_stream())
         is_foreign = asyncio._get_running_loop() is not self or input_streams.running.callbacks
         if may_be_ordered and is_foreign and callable(callback) and not _settles_future(callback):
             callback = _hand_over(self, callback)

@@ -18,7 +18,7 @@ from upwell._core import ref_futures
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, unrecorded
 from upwell._core.serialization import forwarded
-from upwell._native import CoveredChanges, Noise, Performer, Recorder, Restore, Run
+from upwell._native import CoveredChanges, Nondeterminism, Recorder, Restore, Run, TaskContext
 from upwell._remote.extras import is_async
 from upwell._remote.interface import ActorSettings, decode, description_of, method_of
 from upwell._worker.checkpoint.image.marks import Marks, Midway
@@ -52,7 +52,7 @@ _IMAGE_BYTES = 8 << 20
 _COSTLY_BYTES = 64 << 20
 
 
-class HostedActor:
+class ActorInstance:
     settings: ActorSettings
     _instance: Any = None
     _why_no_pickle: Exception | None = None
@@ -60,7 +60,7 @@ class HostedActor:
     """For one that has turned to pickles, on opening a GPU that it had not reserved."""
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
-    has_unsaved_noise = False
+    has_unsaved_nondeterminism = False
     """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
     is_replying = has_begun_hooks = _has_named_cost = False
 
@@ -72,7 +72,7 @@ class HostedActor:
         self.overlap: Overlap | None = None
         """Runs its calls, if they may overlap."""
         self.background: Background | None = None
-        """Has its strands take turns, once it has more than one."""
+        """Has its logical threads take turns, once it has more than one."""
         self.watch: Watch | None = None
         """Says whether a call needs a checkpoint with its reply."""
         self.is_exiting = False
@@ -270,19 +270,19 @@ class HostedActor:
             )
         return True
 
-    def is_due_for_noise(self, run: Run) -> bool:
+    def is_due_for_nondeterminism(self, run: Run) -> bool:
         return not run.deterministic and not self.settings.keeps_no_history and self.inputs.is_saveable
 
     def needs_saving_for_finalizers(self) -> bool:
         """The collector would run at other moments in a replay, so no finished call must be replayed."""
-        if Noise.take_collectors_calls() and not self.has_finalizers:
+        if Nondeterminism.take_collectors_calls() and not self.has_finalizers:
             self.has_finalizers = True
             finalizers.note_call()
         return self.has_finalizers
 
     def begin_recovered_call(self, run: Run) -> None:
         self.has_finalizers |= self._held_calls.begin_call(run, may_hold=self.background is None)
-        unwinding.begin(Performer(self._loaded.attachment.session), run)
+        unwinding.begin(TaskContext(self._loaded.attachment.session), run)
 
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""
@@ -344,7 +344,7 @@ class HostedActor:
             return None
         self.start_afresh()
         leftovers.pass_checkpoint()
-        Noise.forget_images()
+        Nondeterminism.forget_images()
         self.inputs.note_checkpoint(checkpoint)
         self.inputs.is_saveable = True
         self._watch_replies()
@@ -352,7 +352,7 @@ class HostedActor:
 
     def start_afresh(self) -> None:
         """A checkpoint is being taken."""
-        self.has_unsaved_noise = False
+        self.has_unsaved_nondeterminism = False
         if self.background:
             self.background.start_afresh()
         if self.overlap:

@@ -36,17 +36,17 @@ class Background:
 
     def end_call(self) -> None:
         """Its turn goes on until its reply, and any checkpoint with that, have been sent."""
-        if here.strand:
-            here.strand.pin_reply()
+        if here.logical_thread:
+            here.logical_thread.pin_reply()
 
     def end_order(self) -> None:
         self.turns.thaw()
-        if here.strand:
-            here.strand.end()
+        if here.logical_thread:
+            here.logical_thread.end()
 
     def at_rest(self, instance: Any) -> Rest:
         """No turn begins from now until the order is over, since the node would take it to be in the checkpoint."""
-        for _ in range(_TRIES - 1 if here.strand is None else 0):
+        for _ in range(_TRIES - 1 if here.logical_thread is None else 0):
             try:
                 return self._rest_of(instance)
             except NotAtRestError as error:
@@ -57,7 +57,7 @@ class Background:
         return self._rest_of(instance)
 
     def park(self) -> bool:
-        """The same for an image, which can hold a strand at any line. Returns whether they all stand still."""
+        """The same for an image, which can hold a logical thread at any line. Returns whether they all stand still."""
         for _ in range(_TRIES):
             if self.turns.freeze():
                 time.sleep(_RETRY_S)  # The last to have had a turn is on its way to its wait.
@@ -69,7 +69,7 @@ class Background:
 
     def _rest_of(self, instance: Any) -> Rest:
         rest = Rest.of(self.turns, instance)
-        self._has_frames = any(strand.frames for strand in rest.strands)
+        self._has_frames = any(logical_thread.frames for logical_thread in rest.logical_threads)
         return rest
 
     def excuses(self, error: Exception) -> bool:
@@ -91,9 +91,9 @@ class Background:
         """A checkpoint has been taken."""
         self._saved_at_cpu_s = time.process_time()
         self.turns.script.start_afresh()
-        for strand in self.turns.strands.values():
-            if strand.tape:
-                strand.part.tapes = {strand.point: bytearray()}
+        for logical_thread in self.turns.logical_threads.values():
+            if logical_thread.input_log:
+                logical_thread.part.input_logs = {logical_thread.point: bytearray()}
 
     def restore(self, rest: Rest) -> None:
         self.turns.is_restoring = True

@@ -13,7 +13,7 @@ import signal
 from typing import Any, NoReturn
 
 from upwell._core.process import process
-from upwell._native import Performer, Recorder, die_with_children, trap_termination
+from upwell._native import Recorder, TaskContext, die_with_children, trap_termination
 
 _HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
 _STOPS = {signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
@@ -22,7 +22,7 @@ _OWN_INTERRUPT = signal.SIGRTMIN + 5
 
 
 def install() -> None:
-    """Before any other stand-in, so that these see the PIDs that the kernel does."""
+    """Before any other shim, so that these see the PIDs that the kernel does."""
     real_exit, real_kill, real_raise, getpid = os._exit, os.kill, signal.raise_signal, os.getpid
     real_kill_group, real_kill_thread = os.killpg, signal.pthread_kill
     real_interrupt = _thread.interrupt_main
@@ -30,7 +30,7 @@ def install() -> None:
 
     @functools.wraps(real_exit)
     def exit_now(status: int) -> NoReturn:
-        Performer.say_last_words()
+        TaskContext.say_last_words()
         real_exit(status)
 
     @functools.wraps(real_kill)
@@ -53,7 +53,7 @@ def install() -> None:
     @functools.wraps(real_kill_group)
     def kill_group(group: int, number: int, /) -> None:
         if group in (0, os.getpgrp()) and _is_fatal(number):
-            Performer.say_last_words()
+            TaskContext.say_last_words()
         elif number:
             Recorder.note_unrecorded()
         real_kill_group(group, number)
@@ -67,7 +67,7 @@ def install() -> None:
         @functools.wraps(real)
         def execute(path: Any, *args: Any, **keywords: Any) -> Any:
             if isinstance(path, int) or posix.access(path, os.X_OK):  # `execvp` tries each folder in turn.
-                Performer.say_last_words()
+                TaskContext.say_last_words()
             return real(path, *args, **keywords)
 
         return execute
@@ -108,7 +108,7 @@ def _prepare_for(number: int) -> None:
     if process.script:
         process.script.note_own_signal(number)
     if _is_fatal(number):
-        Performer.say_last_words()
+        TaskContext.say_last_words()
 
 
 def _is_fatal(number: int) -> bool:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from upwell._core import errors, unread
 from upwell._core.process import Engine, process
 from upwell._core.recording import excused
-from upwell._native import Performer
+from upwell._native import TaskContext
 from upwell._worker.replay import entropy
 
 if TYPE_CHECKING:
@@ -36,7 +36,7 @@ def payload_of(session: Session, run: Run, label: str, error: BaseException) -> 
     if process.engine is not Engine or run.finished:  # Local mode has no node to tell.
         return errors.payload_of(label, error)
     cause, traceback = errors.summary(error)
-    Performer(session).report_error(label, cause, traceback)
+    TaskContext(session).report_error(label, cause, traceback)
     kind = f"{errors.full_name(label)}: {cause}".replace("\n", " ")
     hint = _report(session, run, error, kind, f"{errors.full_name(label)}() raised:\n{traceback}")
     if isinstance(error, ModuleNotFoundError):
@@ -64,7 +64,7 @@ def _report(session: Session, run: Run, error: BaseException, kind: str, text: s
     hint = ""
     if _IS_RECORDED and not (process.actor and process.actor.keeps_no_history()):
         name = _last_names[kind] = entropy.real_urandom(_NAME_BYTES).hex()
-        Performer(session).keep_recording(name)
+        TaskContext(session).keep_recording(name)
         hint = _HINT.format("it", name)
     session.notify(run.driver, "event", unread.RAISED, f"{kind}\n{text}{hint}".rstrip())
     return hint

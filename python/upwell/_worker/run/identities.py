@@ -1,6 +1,7 @@
 """Tells the classes whose code asks which process or thread it is in, in ways that no system call shows.
 
-A replay would be told the truth about those, since it may go on to use them. So each call of such an actor is noise.
+A replay would be told the truth about those, since it may go on to use them. So each call of such an actor is
+nondeterminism.
 """
 
 from __future__ import annotations

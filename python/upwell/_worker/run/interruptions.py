@@ -10,14 +10,14 @@ import time
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process, thread
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 from upwell._worker.replay import moments, unwinding
 from upwell._worker.run.library import ENTERING
 
 if TYPE_CHECKING:
     from types import FrameType
 
-    from upwell._native import Performer
+    from upwell._native import TaskContext
 
 # Only a signal ends a sleep. It is not SIGINT, which should still end the process.
 _SIGNAL = signal.SIGRTMIN + 3
@@ -28,30 +28,30 @@ _NUDGE = signal.SIGRTMIN + 4
 _NUDGE_DELAYS_S = 0.05, 0.5, 5.0
 
 
-def listen(performer: Performer) -> None:
+def listen(task_context: TaskContext) -> None:
     """For the main thread."""
     main_thread = threading.get_ident()
     unhandled: list[_thread.LockType] = []
-    process.snapshot_hooks.append(unwinding.snapshot_hook(performer))
+    process.snapshot_hooks.append(unwinding.snapshot_hook(task_context))
 
     def raise_if_cancelled(_signal: int, frame: FrameType | None) -> None:
         while unhandled:
             unhandled.pop().release()
         run = thread.run
         # By now the thread may have gone on to another step.
-        if not (run and performer.is_to_unwind(run.id) if process.actor else performer.is_cancelled()):
+        if not (run and task_context.is_to_unwind(run.id) if process.actor else task_context.is_cancelled()):
             return
         if _is_importing(frame) or (frame and frame.f_code is handle_unraisable.__code__):
             _thread.start_new_thread(signal_again, ())  # `threading` takes locks, which this thread may be holding.
         elif run and process.actor:
-            halt = unwinding.halt_of(performer, run.id)
+            halt = unwinding.halt_of(task_context, run.id)
             if moments.steps_own_frames(frame) and halt.is_due(None):
                 raise halt.error(frame)
             halt.trace(frame)
         elif not run or not moments.steps_own_frames(frame):
             raise KeyboardInterrupt
         else:
-            halt = unwinding.halt_of(performer, run.id)
+            halt = unwinding.halt_of(task_context, run.id)
             is_echo, halt.is_echo_due = halt.is_echo_due and halt.has_raised, False
             if not is_echo:
                 raise halt.error(frame)
@@ -73,7 +73,7 @@ def listen(performer: Performer) -> None:
     def interrupt(step: bytes) -> None:
         if (actor := process.actor) is None:
             signal_until_handled()
-        elif not performer.is_to_unwind(step):
+        elif not task_context.is_to_unwind(step):
             if actor.overlap:
                 actor.overlap.cancel(step)
         elif actor.overlap:
@@ -81,21 +81,21 @@ def listen(performer: Performer) -> None:
         elif actor.background:
             actor.background.turns.unwind(step)
         else:
-            unwinding.halt_of(performer, step).limit_wait()
+            unwinding.halt_of(task_context, step).limit_wait()
             signal_until_handled()
 
     def handle_unraisable(unraisable: Any) -> None:
         """Python drops what a finalizer raises."""
-        if unraisable.exc_type is KeyboardInterrupt and process.actor is None and performer.is_cancelled():
+        if unraisable.exc_type is KeyboardInterrupt and process.actor is None and task_context.is_cancelled():
             _thread.start_new_thread(signal_again, ())
         else:
             report_unraisable(unraisable)
 
     report_unraisable, sys.unraisablehook = sys.unraisablehook, handle_unraisable
     signal.signal(_SIGNAL, raise_if_cancelled)
-    signal.signal(_NUDGE, lambda *_: Noise.admit_signals())
-    Noise.postpone_handlers(_NUDGE)
-    performer.on_cancel(interrupt)
+    signal.signal(_NUDGE, lambda *_: Nondeterminism.admit_signals())
+    Nondeterminism.postpone_handlers(_NUDGE)
+    task_context.on_cancel(interrupt)
 
 
 def _is_importing(frame: FrameType | None) -> bool:

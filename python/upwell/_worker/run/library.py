@@ -12,7 +12,7 @@ from upwell._core.code import Parcel
 from upwell._core.errors import exception_of, is_error
 from upwell._core.process import Attachment, process
 from upwell._core.serialization import Pickler, forwarded
-from upwell._native import Performer, digest
+from upwell._native import TaskContext, digest
 from upwell._worker.run.captures import Captures
 from upwell._worker.run.surroundings import Outdated, Surroundings
 
@@ -115,7 +115,7 @@ class Library:
         try:
             self._surroundings.enter(attachment, path)
         except Outdated:
-            Performer(self._session).report_outdated()
+            TaskContext(self._session).report_outdated()
             while True:  # Until the node kills this process.
                 with contextlib.suppress(KeyboardInterrupt):
                     signal.pause()

@@ -39,8 +39,10 @@ class Output:
         )
 
     def write(self, stream: _Stream, data: bytes) -> None:
-        strand = here.strand
-        if thread.run.finished if thread.run else strand and strand.part.turns:  # It was printed the first time.
+        logical_thread = here.logical_thread
+        if (
+            thread.run.finished if thread.run else logical_thread and logical_thread.part.turns
+        ):  # It was printed the first time.
             return
         key = threading.get_ident(), stream
         data = self.unfinished.pop(key, b"") + data

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import attached, thread
 from upwell._core.serialization import detached, dumps, unpicklable
-from upwell._native import Performer, Run, pickle_simple
+from upwell._native import Run, TaskContext, pickle_simple
 from upwell._worker.run import lineage
 
 if TYPE_CHECKING:
@@ -31,10 +31,10 @@ def results_of(label: str, returns: int, returned: Any) -> list[Outgoing | Failu
     if len(payloads) != returns:
         raise ValueError(f"{label} returned {len(payloads)} values, but num_returns={returns}.")
     run = thread.run
-    is_declared_task = type(run) is Run and run.deterministic and run.kind == "task"
+    is_deterministic_task = type(run) is Run and run.deterministic and run.kind == "task"
     # A re-run is another task, whose classes have other IDs.
-    if is_declared_task and (thread.classes_named or not lineage.is_code_kept(attached().program)):
-        Performer(attached().session).report_unrepeatable()
+    if is_deterministic_task and (thread.classes_named or not lineage.is_code_kept(attached().program)):
+        TaskContext(attached().session).report_unrepeatable()
     return payloads
 
 

@@ -17,16 +17,16 @@ from upwell._core.submission import unpack
 from upwell._native import (
     Checkpoint,
     Leftovers,
-    Noise,
+    Nondeterminism,
     ObjectRef,
     PastTurns,
-    Performer,
     Races,
     Recorder,
     Restore,
     Run,
     Session,
     SessionLost,
+    TaskContext,
     adopt,
 )
 from upwell._remote.interface import ActorExit
@@ -39,12 +39,12 @@ from upwell._worker.effects.files import maps
 from upwell._worker.effects.processes import leftovers
 from upwell._worker.replay import appends, owned, queues, races, unwinding
 from upwell._worker.run import failures, interruptions, lineage
-from upwell._worker.run.actors import HostedActor
+from upwell._worker.run.actors import ActorInstance
 from upwell._worker.run.library import Library
 from upwell._worker.run.output import Output
 from upwell._worker.run.results import FAILED, results_of
 from upwell._worker.run.surroundings import Surroundings
-from upwell._worker.run.task_context import Performance, complete
+from upwell._worker.run.task_context import TaskRun, complete
 
 if TYPE_CHECKING:
     from upwell._drill.probe import Probe
@@ -52,7 +52,7 @@ if TYPE_CHECKING:
     from upwell._worker.run.task_context import Outcome
 
 
-_take_noise, _take_races, _set_excuse = Noise.take_at_reply, Races.take, Noise.set_excuse
+_take_nondeterminism, _take_races, _set_excuse = Nondeterminism.take_at_reply, Races.take, Nondeterminism.set_excuse
 
 
 class Worker:
@@ -62,7 +62,7 @@ class Worker:
         self._origin = surroundings.origin
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
-        self._performer = Performer(self._session)
+        self._task_context = TaskContext(self._session)
         self._is_new = True
         self._past_turns: list[PastTurns] = []
         self._limited_calls: collections.Counter[int] = collections.Counter()
@@ -78,7 +78,7 @@ class Worker:
         if self._probe:
             self._probe.cuts = self.snapshots.cuts
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
-        interruptions.listen(self._performer)
+        interruptions.listen(self._task_context)
 
     def serve(self) -> NoReturn:
         """Runs every task on the main thread. Anything that escapes an order ends the whole process."""
@@ -95,7 +95,7 @@ class Worker:
                 randomness.end_task()
                 queues.end_task()
                 owned.end_task()
-                self._performer.withdraw()
+                self._task_context.withdraw()
 
     def _obey(self) -> NoReturn:
         while True:
@@ -114,8 +114,8 @@ class Worker:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
                     if actor.overlap is not None:
                         actor.overlap.start(order, actor.method)
-                    elif self._performer.is_cancelled(order.id) and not actor.has_begun_before(order.id):
-                        self._performer.withdraw()
+                    elif self._task_context.is_cancelled(order.id) and not actor.has_begun_before(order.id):
+                        self._task_context.withdraw()
                     else:
                         if actor.background is not None:
                             actor.background.begin_call(order)
@@ -137,7 +137,7 @@ class Worker:
                 process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.
 
-    def _checkpoint(self, actor: HostedActor, order: Checkpoint) -> None:
+    def _checkpoint(self, actor: ActorInstance, order: Checkpoint) -> None:
         actor.look_for_gpu()
         state = actor.save() if actor.uses_pickles() and self.snapshots.is_time_to_try_pickle() else None
         if state is not None:
@@ -176,7 +176,7 @@ class Worker:
         self._orders.finish(outcome[0], checkpoint, outcome[1])
 
     def _run_first(self, run: Run) -> None:
-        """No later task is made dormant, nor is an actor."""
+        """No later task is evicted, nor is an actor."""
         self._is_new = False
         if run.kind != "task":
             Recorder.note_unrecorded()
@@ -215,7 +215,7 @@ class Worker:
                     if run.replaying:
                         if races.waiters:
                             races.note_waiters()
-                        unwinding.begin(self._performer, run)
+                        unwinding.begin(self._task_context, run)
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
@@ -235,14 +235,14 @@ class Worker:
                     returned = function(*positional, **keywords)
                     results = results_of(label, returns, returned)
                     del returned
-                    digest_of = nondeterminism.stand_in_for(run, results) if kind != "task" else None
+                    digest_of = nondeterminism.shim_for(run, results) if kind != "task" else None
                 else:
-                    performance = Performance(self._session, run, (label, returns, args, needed))
-                    self._count_call(function, performance.manner.max_calls)
+                    task_run = TaskRun(self._session, run, (label, returns, args, needed))
+                    self._count_call(function, task_run.manner.max_calls)
                     if process.actor:
-                        performance.save_actor = process.actor.save_in_call
-                    results, digest_of = complete(performance.perform(lambda: function))
-                    checkpoint = performance.checkpoint
+                        task_run.save_actor = process.actor.save_in_call
+                    results, digest_of = complete(task_run.perform(lambda: function))
+                    checkpoint = task_run.checkpoint
         except SystemExit:
             self._output.finish_lines()
             raise
@@ -250,7 +250,7 @@ class Worker:
             if kind == "constructor":
                 self._output.finish_lines()
                 self._session.exit(failures.cause_of_death(self._session, run, error))
-            if isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled():
+            if isinstance(error, KeyboardInterrupt) and self._task_context.is_cancelled():
                 results = [errors.cancellation_of(label, error)] * returns
             else:
                 results = [failures.payload_of(self._session, run, label, error)] * returns
@@ -271,7 +271,7 @@ class Worker:
         else:
             self.snapshots.cuts.end_task()
             randomness.end_task()
-            _take_noise()
+            _take_nondeterminism()
             queues.end_task()
             owned.end_task()
             if leftovers.has_started:
@@ -289,7 +289,7 @@ class Worker:
         if actor is not None and self.snapshots.cuts.ident:
             self._await_reply(actor)
 
-    def _await_reply(self, actor: HostedActor) -> None:
+    def _await_reply(self, actor: ActorInstance) -> None:
         """Or else a crash in the next call would be counted against this one."""
         if actor.background:
             actor.background.end_order()
@@ -299,7 +299,7 @@ class Worker:
         if max_calls:
             self._limited_calls[id(function)] += 1
             if self._limited_calls[id(function)] >= max_calls:
-                self._performer.retire()
+                self._task_context.retire()
 
     def _construct(self, run: Run, args: Incoming, needed: list[Incoming], failed: Incoming | None) -> None:
         if failed is not None:
@@ -330,17 +330,17 @@ class Worker:
         except Exception as error:
             self._session.exit(f"its checkpoint could not be restored:\n{errors.user_traceback(error)}")
         if actor.midway is None:
-            return self._performer.report_restored()
+            return self._task_context.report_restored()
         del checkpoint
         run = self.snapshots.capturer.await_resumed(actor.midway.step, actor.midway.cursor)
         if run is None:
             restoring.give_way(self._session)
         self._run(run)
 
-    def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> HostedActor:
+    def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> ActorInstance:
         self._output.driver = order.driver  # A module may print as it is imported.
         loaded = self._library.load(payload)
         self._output.owner = loaded.target.__name__
         checkpointer = actor_state.Checkpointer(loaded.target, code, loaded.definitions, frozenset())
-        process.actor = HostedActor(order, checkpointer, loaded, self, self._past_turns)
+        process.actor = ActorInstance(order, checkpointer, loaded, self, self._past_turns)
         return process.actor

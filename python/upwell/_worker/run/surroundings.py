@@ -11,7 +11,7 @@ from upwell import _as_ray
 from upwell._core.code import planters
 from upwell._core.marks import Mark
 from upwell._core.process import Attachment, Package, process
-from upwell._native import Performer
+from upwell._native import TaskContext
 from upwell._worker.effects import gpus
 from upwell._worker.replay import own_modules
 from upwell._worker.run import cores
@@ -45,7 +45,7 @@ class Surroundings:
         program = attachment.program
         environment = program.environment
         if self.origin.has_failed:
-            Performer(attachment.session).retire()
+            TaskContext(attachment.session).retire()
             names = ", ".join(environment.env_vars)
             raise RuntimeEnvSetupError(f"Python does not start with the env_vars {names}. Its node's log says why.")
         if self.origin.mailbox:

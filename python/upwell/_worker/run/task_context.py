@@ -44,7 +44,7 @@ def complete(coroutine: Coroutine[Any, Any, T]) -> T:
     raise RuntimeError("Only the methods of an async actor can await anything.")
 
 
-class Performance:
+class TaskRun:
     def __init__(
         self, session: Session, run: Run, opened: tuple[str, int, Incoming, list[Incoming]], *, is_async: bool = False
     ) -> None:
@@ -58,7 +58,7 @@ class Performance:
         """To be sent with the results."""
         self._run, self._id = run, run.id
         self._session = session
-        self._performer = process.engine.Performer(session)
+        self._task_context = process.engine.TaskContext(session)
         self._is_async = is_async
         self._yielded: list[Any] = []
         self._streamed = Streamed() if self.manner.retries else None
@@ -75,11 +75,7 @@ class Performance:
                 self._yielded = []
                 positional, keywords = unpack(self._args, self._needed)
                 results = await self._take(find_function()(*positional, **keywords))
-                return (
-                    self.cancelled()
-                    if self.is_cancelled
-                    else (results, nondeterminism.stand_in_for(self._run, results))
-                )
+                return self.cancelled() if self.is_cancelled else (results, nondeterminism.shim_for(self._run, results))
             except SystemExit:
                 raise
             except BaseException as error:
@@ -97,7 +93,7 @@ class Performance:
             import asyncio
 
             return isinstance(error, asyncio.CancelledError)
-        return isinstance(error, KeyboardInterrupt) and self._performer.is_cancelled()
+        return isinstance(error, KeyboardInterrupt) and self._task_context.is_cancelled()
 
     def _is_worth_retrying(self, error: BaseException) -> bool:
         assert self.manner.retry_on is not None
@@ -107,7 +103,7 @@ class Performance:
 
     def _was_cancelled(self) -> bool:
         """A call that has ended is not cancelled in its replay."""
-        return Recorder.decide(_WAS_CANCELLED, self._performer.is_cancelled())
+        return Recorder.decide(_WAS_CANCELLED, self._task_context.is_cancelled())
 
     async def _take(self, returned: Any) -> list[Outgoing | Failure]:
         if self.manner.yields == "streaming":
@@ -145,23 +141,23 @@ class Performance:
             saved.expect(self._streamed.fingerprints(), 0)
         while item := await items.take():
             # At any item, since this may be a savepoint that has just been restored.
-            if news := self._performer.take_saved_items(self._id):
+            if news := self._task_context.take_saved_items(self._id):
                 saved.expect(news, count)
             item = saved.exchange(item, count)
             if self._streamed is not None:
                 self._streamed.note(item, count)
-            so_far = self._performer.yield_item(count, item, so_far)
+            so_far = self._task_context.yield_item(count, item, so_far)
             count += 1
             if self._stops_here(items):
                 return [dumps(None)]
             if backpressure and count >= backpressure:
                 await self._await_reader(count - backpressure)
-        self._performer.yield_item(count, None, so_far)
+        self._task_context.yield_item(count, None, so_far)
         return [dumps(None)]
 
     def _stops_here(self, items: _Items) -> bool:
         """A replay would not know where a cancelled method stopped, so it stops only if it need never be replayed."""
-        if self.save_actor is None or not self._performer.is_cancelled():
+        if self.save_actor is None or not self._task_context.is_cancelled():
             return False
         save, self.save_actor = self.save_actor, None
         if save() is None:
@@ -171,7 +167,7 @@ class Performance:
         return True
 
     async def _await_reader(self, index: int) -> None:
-        receipt = self._performer.receipt(self._id, index)
+        receipt = self._task_context.receipt(self._id, index)
         if not self._is_async:
             self._session.get([receipt], None)
             return

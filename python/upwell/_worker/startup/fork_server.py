@@ -1,8 +1,8 @@
-"""A template for each set of `env_vars`, since Python and its libraries read many variables as they start.
+"""A fork server for each set of `env_vars`, since Python and its libraries read many variables as they start.
 
 A node knows such a set only by its hash. So the first worker that is asked for is a *scout*, a plain one, which finds
-the variables in the code that it is sent, hands them to the node's template, and gives way. That template then starts
-another with them, and passes on to it each later request for the same.
+the variables in the code that it is sent, hands them to the node's fork server, and gives way. That fork server then
+starts another with them, and passes on to it each later request for the same.
 """
 
 from __future__ import annotations
@@ -24,19 +24,21 @@ from upwell._native import memory_file
 REQUEST = struct.Struct("<Q")
 """For one worker, with the variables that have this hash. 0 is for none."""
 VARIABLE = "UPWELL_TEMPLATE"
-"""Tells a template that another has started: its node's PID, the descriptor for reports, and the node's directory."""
+"""Tells a fork server that another has started: its node's PID, the descriptor for reports, and the node's
+directory."""
 NODES_VARIABLES = "UPWELL_SOCKET", "UPWELL_NODE_ADDRESS", "UPWELL_NODE_KEY_FILE"
 """By which a worker's node is found."""
 
-_IDLE_LIFE_S = 60.0
-_MAX_IDLE_TEMPLATES = 8
+_IDLE_LIFETIME_S = 60.0
+_MAX_IDLE_FORK_SERVERS = 8
 _MAX_KNOWN = 4096
 _MAX_FAILED_STARTS = 3
 _LONGEST_EARLY_BYTES = 100_000
 
 
 def is_set_later(name: str, value: str) -> bool:
-    """A template must know the node's own GPUs, among which a job is given some. And `exec` refuses a very long one."""
+    """A fork server must know the node's own GPUs, among which a work item is given some. And `exec` refuses a very
+    long one."""
     return name == "CUDA_VISIBLE_DEVICES" or len(os.fsencode(value)) > _LONGEST_EARLY_BYTES
 
 
@@ -70,7 +72,7 @@ class Origin:
 
 
 @dataclass
-class _Template:
+class _ForkServer:
     variables: dict[str, str]
     link: socket.socket | None = None
     """It takes requests by this, and answers once when it is ready. After a hang-up it ends with its last worker."""
@@ -85,31 +87,31 @@ class _Template:
         self.link, self.is_ready = None, False
 
 
-class Templates:
-    """Those that the node's own template has started."""
+class ForkServers:
+    """Those that the node's own fork server has started."""
 
     def __init__(self, variables: dict[str, str], reports: int) -> None:
         self._variables, self._reports = variables, reports
         self._inbox, self._mailbox = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
         self._inbox.setblocking(False)
-        self._known: dict[int, _Template] = {}
+        self._known: dict[int, _ForkServer] = {}
         """From the one that was used longest ago."""
         self._unserved: list[Origin] = []
 
     def sockets(self) -> list[socket.socket]:
-        return [self._inbox, *(template.link for template in self._known.values() if template.link)]
+        return [self._inbox, *(fork_server.link for fork_server in self._known.values() if fork_server.link)]
 
     def poll(self, keys: list[int]) -> list[Origin]:
         """Takes the node's requests. Returns the workers that the caller is to fork itself."""
         self._hear_scouts()
-        for key, template in list(self._known.items()):
-            self._hear(key, template)
+        for key, fork_server in list(self._known.items()):
+            self._hear(key, fork_server)
         for key in keys:
             self._request(key)
-        idle = [template for template in self._known.values() if template.is_ready]
-        for place, template in enumerate(reversed(idle)):
-            if place >= _MAX_IDLE_TEMPLATES or time.monotonic() > template.used_at + _IDLE_LIFE_S:
-                template.hang_up()
+        idle = [fork_server for fork_server in self._known.values() if fork_server.is_ready]
+        for place, fork_server in enumerate(reversed(idle)):
+            if place >= _MAX_IDLE_FORK_SERVERS or time.monotonic() > fork_server.used_at + _IDLE_LIFETIME_S:
+                fork_server.hang_up()
         for key in list(self._known)[:-_MAX_KNOWN]:
             self._known.pop(key).hang_up()
         unserved, self._unserved = self._unserved, []
@@ -127,39 +129,39 @@ class Templates:
             while True:
                 key, (descriptor,), _, _ = socket.recv_fds(self._inbox, REQUEST.size, 1)
                 with open(descriptor) as file:
-                    self._known.setdefault(REQUEST.unpack(key)[0], _Template(json.load(file)))
+                    self._known.setdefault(REQUEST.unpack(key)[0], _ForkServer(json.load(file)))
 
-    def _hear(self, key: int, template: _Template) -> None:
-        if not template.link:
+    def _hear(self, key: int, fork_server: _ForkServer) -> None:
+        if not fork_server.link:
             return
         try:
-            is_alive = bool(template.link.recv(1))
+            is_alive = bool(fork_server.link.recv(1))
         except BlockingIOError:
             return
         except OSError:
             is_alive = False
-        early, template.early_requests = template.early_requests, 0
+        early, fork_server.early_requests = fork_server.early_requests, 0
         if is_alive:
-            template.is_ready, template.failed_starts = True, 0
+            fork_server.is_ready, fork_server.failed_starts = True, 0
             return
-        template.failed_starts += not template.is_ready
-        template.hang_up()
+        fork_server.failed_starts += not fork_server.is_ready
+        fork_server.hang_up()
         for _ in range(early):
             self._request(key)
-        if not template.link:
-            template.failed_starts = 0
+        if not fork_server.link:
+            fork_server.failed_starts = 0
 
     def _request(self, key: int) -> None:
-        if not (template := self._known.pop(key, None)):
+        if not (fork_server := self._known.pop(key, None)):
             return self._unserved.append(Origin(key, mailbox=self._mailbox if key else None))
-        self._known[key], template.used_at = template, time.monotonic()
-        if not template.link and template.failed_starts < _MAX_FAILED_STARTS:
-            template.link = self._start(template.variables)
-        if not template.link:
+        self._known[key], fork_server.used_at = fork_server, time.monotonic()
+        if not fork_server.link and fork_server.failed_starts < _MAX_FAILED_STARTS:
+            fork_server.link = self._start(fork_server.variables)
+        if not fork_server.link:
             return self._unserved.append(Origin(key, has_failed=True))
-        template.early_requests += not template.is_ready
+        fork_server.early_requests += not fork_server.is_ready
         with contextlib.suppress(OSError):  # The node asks again.
-            template.link.send(REQUEST.pack(key))
+            fork_server.link.send(REQUEST.pack(key))
 
     def _start(self, variables: dict[str, str]) -> socket.socket:
         """If it cannot be started, the link is found to have hung up."""

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.objects import value_of
 from upwell._core.process import attached, process
-from upwell._native import Capturer, Performer, make_private_folder, scratch_folder
+from upwell._native import Capturer, TaskContext, make_private_folder, scratch_folder
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
@@ -28,10 +28,10 @@ if TYPE_CHECKING:
     from upwell._core.process import Package
     from upwell._native import Session
 
-_UNUSED_LIFE_S = 600
+_UNUSED_LIFETIME_S = 600
 _RECHECK_S = 2.0
 _OWN_NAME = re.compile(r"[0-9a-f]{32}-[0-9a-f]{32}(-\w+)?(\.gone)?")
-"""Of a folder, its draft or its remains. The shelf may be a folder that the user had already."""
+"""Of a folder, its draft or its remains. The cache folder may be a folder that the user had already."""
 
 
 class _InUse(dict[Path, int]):
@@ -50,9 +50,9 @@ _in_use = _InUse()
 process.snapshot_hooks.append(_in_use)
 
 
-def folder_of(package: Package, job: str, session: Session, shelf: Path | None = None) -> str:
+def folder_of(package: Package, job: str, session: Session, cache_folder: Path | None = None) -> str:
     try:
-        folder = (shelf or own_shelf()) / f"{job}-{package.digest}"
+        folder = (cache_folder or own_cache_folder()) / f"{job}-{package.digest}"
         while folder not in _in_use and not _lock(folder):
             (payload,) = session.get([package.archive], None)
             if isinstance(archive := value_of(payload), str):
@@ -64,43 +64,43 @@ def folder_of(package: Package, job: str, session: Session, shelf: Path | None =
     return str(folder)
 
 
-def shelves() -> list[str]:
+def cache_folders() -> list[str]:
     return sorted({str(folder.parent) for folder in _in_use})
 
 
-def unpack_again(package: Package, job: str, session: Session, earlier_shelves: list[str]) -> set[str]:
-    """For a checkpoint, which has kept its paths. Returns the shelves whose names another user has taken here."""
+def unpack_again(package: Package, job: str, session: Session, earlier_cache_folders: list[str]) -> set[str]:
+    """For a checkpoint, which has kept its paths. Returns the cache folders whose names another user has taken here."""
     taken = set()
-    for shelf in earlier_shelves:
+    for cache_folder in earlier_cache_folders:
         try:
-            make_private_folder(shelf)
-            folder_of(package, job, session, Path(shelf))
+            make_private_folder(cache_folder)
+            folder_of(package, job, session, Path(cache_folder))
         except OSError:
-            taken.add(shelf)
+            taken.add(cache_folder)
     return taken
 
 
 def refuse_paths_into(taken: set[str], pickled: Sequence[Any]) -> None:
-    """An actor whose pickle has a path into one of those shelves would read whatever that user has put there.
+    """An actor whose pickle has a path into one of those cache folders would read whatever that user has put there.
 
     So this does not return then. Its node has it tried elsewhere, or replayed from further back.
     """
     assert process.actor is not None
     session = attached().session
-    for shelf in sorted(taken):
-        if any(re.search(re.escape(os.fsencode(os.path.basename(shelf))), piece) for piece in pickled):
+    for cache_folder in sorted(taken):
+        if any(re.search(re.escape(os.fsencode(os.path.basename(cache_folder))), piece) for piece in pickled):
             process.actor.warn(
-                "taken", f"cannot be restored on node {session.node_id}, where another user has taken {shelf}."
+                "taken", f"cannot be restored on node {session.node_id}, where another user has taken {cache_folder}."
             )
-            while os.path.lexists(shelf):
+            while os.path.lexists(cache_folder):
                 Capturer(session).report_unfit()
                 time.sleep(_RECHECK_S)
-            Performer(session).report_outdated()
+            TaskContext(session).report_outdated()
             while True:  # Until the node kills this process, and starts another.
                 time.sleep(_RECHECK_S)
 
 
-def own_shelf() -> Path:
+def own_cache_folder() -> Path:
     """Not under TMPDIR, which may differ between machines, while an actor that moves keeps the paths that it has."""
     return Path(scratch_folder("/tmp", "packages"))
 
@@ -147,10 +147,10 @@ def _sync(tree: str) -> None:
                 os.close(descriptor)
 
 
-def _sweep(shelf: Path) -> None:
-    for folder in shelf.iterdir():
+def _sweep(cache_folder: Path) -> None:
+    for folder in cache_folder.iterdir():
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            if _OWN_NAME.fullmatch(folder.name) and time.time() - folder.stat().st_mtime > _UNUSED_LIFE_S:
+            if _OWN_NAME.fullmatch(folder.name) and time.time() - folder.stat().st_mtime > _UNUSED_LIFETIME_S:
                 descriptor = os.open(folder, os.O_RDONLY)
                 stack.callback(os.close, descriptor)
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

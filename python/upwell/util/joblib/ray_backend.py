@@ -40,7 +40,7 @@ class _CallersExecutor(Executor):
         super().__init__(max_workers, **options)
         self._futures: dict[ObjectRef[Any], Future[Any]] = {}
 
-    def _start_branch(self) -> None:
+    def _start_input_stream(self) -> None:
         return None
 
     def _watch(self, ref: ObjectRef[Any], future: Future[Any]) -> None:
@@ -50,8 +50,8 @@ class _CallersExecutor(Executor):
         """Takes the place of the question with which joblib begins each look for a result."""
         while self._futures and not parallel._aborting:
             has_result = parallel._jobs and parallel._jobs[0].status != TASK_PENDING
-            patience_s = None if parallel.timeout is None else _TIMEOUT_CHECK_S
-            if not (ready := wait(list(self._futures), timeout=0 if has_result else patience_s)[0]):
+            max_wait_s = None if parallel.timeout is None else _TIMEOUT_CHECK_S
+            if not (ready := wait(list(self._futures), timeout=0 if has_result else max_wait_s)[0]):
                 break
             task: Future[Any] = Future()
             try:
@@ -59,7 +59,7 @@ class _CallersExecutor(Executor):
             except Exception as error:
                 task.set_exception(error)
             self._settle(self._futures.pop(ready[0]), task)
-            if has_result or patience_s:
+            if has_result or max_wait_s:
                 break
         return type(parallel)._wait_retrieval(parallel)
 

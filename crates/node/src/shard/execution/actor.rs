@@ -1,13 +1,13 @@
-//! Feeds one actor's log to the worker that hosts it, and has it take checkpoints.
+//! Feeds one actor's log to the worker that instances it, and has it take checkpoints.
 
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Backlog, Reply, Warning};
 use upwell_protocol::{BlobId, Body, Duration, Failure, ObjectId, Purpose, SessionId, TaskId, Time, Value, earliest};
-use upwell_store::tables::{Extent, Job, Progress, Record, StepId};
+use upwell_store::tables::{Extent, Progress, Record, StepId, WorkItem};
 
 use super::attempt::Attempt;
-use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, fallbacks};
+use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, retained_logs};
 use super::cuts;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
@@ -15,8 +15,8 @@ use super::unwinding::Trial;
 use super::vitals::Vitals;
 use crate::Output;
 use crate::context::Context;
-use crate::shard::log::{Deferred, Ledger, Mark, Sight, Waiter};
-use crate::shard::upkeep::Keeper;
+use crate::shard::log::{Deferred, Mark, ShardLog, Visibility, Waiter};
+use crate::shard::upkeep::BlobReplicator;
 
 /// A concurrent actor has no such limit, since its calls may be waiting for one that is yet to be sent.
 const MAX_STEPS_IN_FLIGHT: usize = 256;
@@ -26,14 +26,15 @@ const WORK_IN_FLIGHT: Duration = Duration::from_millis(250);
 /// The worker always has its next step.
 const MIN_STEPS_IN_FLIGHT: usize = 2;
 const TURN_PIECES_PER_ORDER: usize = 16;
-/// A history that took this long to make, or that keeps this much, is worth an image even of an actor that mostly waits.
+/// A history that took this long to make, or that keeps this much, is worth an image even of an actor that mostly
+/// waits.
 const HEAVY_TIME: Duration = Duration::from_secs(2);
 const HEAVY_BYTES: u64 = 8 << 20;
 /// A worker puts an image off until it can afford one. So it is asked this often more, even if it is called no more.
 const MAX_REMINDERS: u8 = 40;
 
-pub(crate) struct Host {
-    pub job: TaskId,
+pub(crate) struct ActorInstance {
+    pub work_item: TaskId,
     pub session: SessionId,
     gpus: Vec<u32>,
     /// The index of the next step to send, or `None` until the worker has the state to start from.
@@ -87,7 +88,8 @@ pub(crate) struct Host {
     max_in_flight: Option<usize>,
     /// The actor is about to move, so it takes a checkpoint and no more calls.
     pub is_leaving: bool,
-    /// It is leaving, and has yet to be asked for a last checkpoint, or whether its images fit the machines that there now are.
+    /// It is leaving, and has yet to be asked for a last checkpoint, or whether its images fit the machines that there
+    /// now are.
     must_ask_again: bool,
     /// It is to leave because it is idle and its driver is absent.
     pub is_suspending: bool,
@@ -113,11 +115,16 @@ enum Checkpoint {
 
 /// Ends an actor whose replay of a finished step meets a loss where the first run may have had a value. It would
 /// otherwise go on from a state that contradicts its earlier replies. Returns whether it did.
-pub(crate) fn end_if_replay_is_lost(cx: &mut Context, ledger: &mut Ledger, step: StepId, values: &[Value]) -> bool {
+pub(crate) fn end_if_replay_is_lost(
+    cx: &mut Context,
+    shard_log: &mut ShardLog,
+    step: StepId,
+    values: &[Value],
+) -> bool {
     let is_lost = values.iter().any(|value| matches!(value.body, Body::Failure(Failure::Lost)))
-        && ledger.tables().step(step).is_some_and(|step| step.progress != Progress::Open);
+        && shard_log.tables().step(step).is_some_and(|step| step.progress != Progress::Open);
     if is_lost {
-        ledger.commit(cx, Record::Fail { job: step.job, failure: Failure::Lost });
+        shard_log.commit(cx, Record::Fail { work_item: step.work_item, failure: Failure::Lost });
     }
     is_lost
 }
@@ -126,10 +133,10 @@ fn cost_of(state: Option<&Value>, pause: Duration) -> Cost {
     Cost { pause, blob_bytes: state.and_then(Value::blob).map_or(0, |blob| blob.size_bytes) }
 }
 
-impl Host {
-    pub fn new(now: Time, job: TaskId, session: SessionId, gpus: Vec<u32>, background: Matcher) -> Self {
-        Host {
-            job,
+impl ActorInstance {
+    pub fn new(now: Time, work_item: TaskId, session: SessionId, gpus: Vec<u32>, background: Matcher) -> Self {
+        ActorInstance {
+            work_item,
             session,
             gpus,
             next: None,
@@ -152,7 +159,7 @@ impl Host {
             background_replayed: Some(background),
             disowned: 0,
             interrupted: None,
-            schedule: Schedule::new(now, job.position),
+            schedule: Schedule::new(now, work_item.position),
             is_known_to_lag: false,
             warned: false,
             is_unsure: false,
@@ -169,24 +176,25 @@ impl Host {
     }
 
     /// Lets the actor's calls overlap if they may, and tells its new worker how they and its threads took turns before.
-    pub fn arrange_turns(&mut self, cx: &mut Context, job: &Job, never_sent: Option<u64>) {
-        self.max_in_flight.take_if(|_| job.spec().is_concurrent());
-        (self.inherited_end, self.is_from_cut) = (job.indices().end, job.current_chain().is_some());
+    pub fn arrange_turns(&mut self, cx: &mut Context, work_item: &WorkItem, never_sent: Option<u64>) {
+        self.max_in_flight.take_if(|_| work_item.spec().is_concurrent());
+        (self.inherited_end, self.is_from_cut) = (work_item.indices().end, work_item.current_chain().is_some());
         if self.is_from_cut {
             // The process goes on at once, and one of these may be about to crash.
-            let skipped = Vec::from_iter(job.calls_to_unwind().filter_map(|index| Some(job.step(index)?.spec.id)));
+            let skipped =
+                Vec::from_iter(work_item.calls_to_unwind().filter_map(|index| Some(work_item.step(index)?.spec.id)));
             if !skipped.is_empty() {
                 cx.reply(self.session, Reply::Turns { pieces: Vec::new(), skipped });
             }
             return;
         }
-        let pieces = job.background().map_or(&[][..], |background| &background.turns);
+        let pieces = work_item.background().map_or(&[][..], |background| &background.turns);
         if pieces.is_empty() && !self.allows_overlap() {
             return;
         }
-        self.scripted = job.indices().end;
+        self.scripted = work_item.indices().end;
         self.first_new = if pieces.is_empty() { 0 } else { never_sent.unwrap_or(self.scripted) };
-        let steps = job.indices().filter_map(|index| job.step(index));
+        let steps = work_item.indices().filter_map(|index| work_item.step(index));
         let mut skipped = steps.filter(|step| step.progress == Progress::Skipped).map(|step| step.spec.id).collect();
         for pieces in pieces.chunks(TURN_PIECES_PER_ORDER) {
             cx.reply(self.session, Reply::Turns { pieces: pieces.to_vec(), skipped: std::mem::take(&mut skipped) });
@@ -194,14 +202,15 @@ impl Host {
     }
 
     /// Its process has all the finished calls in it, and all that its background has done.
-    pub fn go_on_from_cut(&mut self, job: &Job) {
-        let end = job.indices().end;
+    pub fn go_on_from_cut(&mut self, work_item: &WorkItem) {
+        let end = work_item.indices().end;
         (self.inherited_end, self.scripted, self.first_new, self.background_replayed) = (end, end, end, None);
     }
 
     /// Whether its worker has repeated all the finished calls, and all that its background had made.
-    pub fn has_caught_up(&self, job: &Job) -> bool {
-        let is_finished = |index| job.step(index).is_some_and(|step| matches!(step.progress, Progress::Finished(_)));
+    pub fn has_caught_up(&self, work_item: &WorkItem) -> bool {
+        let is_finished =
+            |index| work_item.step(index).is_some_and(|step| matches!(step.progress, Progress::Finished(_)));
         let Some(next) = self.next.filter(|_| !self.is_restoring) else { return false };
         (self.is_from_cut || !(next..self.inherited_end).any(is_finished)) && self.has_background_caught_up()
     }
@@ -211,9 +220,10 @@ impl Host {
     }
 
     /// Whether the step needs no order: it is never to run, or else the process that was restored has it already.
-    fn passes_over(&self, job: &Job, index: u64) -> bool {
-        let is_in_cut = || !job.is_open(index) || self.in_flight.contains(&StepId { job: self.job, index });
-        job.step(index).is_some_and(|step| {
+    fn passes_over(&self, work_item: &WorkItem, index: u64) -> bool {
+        let is_in_cut =
+            || !work_item.is_open(index) || self.in_flight.contains(&StepId { work_item: self.work_item, index });
+        work_item.step(index).is_some_and(|step| {
             step.progress == Progress::Skipped || (self.is_from_cut && index < self.inherited_end && is_in_cut())
         })
     }
@@ -233,48 +243,49 @@ impl Host {
     }
 
     /// Whether calls that overlapped in an earlier worker have yet to be replayed, so that its state may lack them.
-    pub fn is_catching_up(&self, job: &Job) -> bool {
+    pub fn is_catching_up(&self, work_item: &WorkItem) -> bool {
         self.allows_overlap()
             && (self.next.is_none_or(|next| next < self.scripted)
-                || self.in_flight.iter().any(|step| !job.is_open(step.index)))
+                || self.in_flight.iter().any(|step| !work_item.is_open(step.index)))
     }
 
     /// The next step to send, with the values that it needs.
-    pub fn next_step(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<(StepId, Vec<Value>)> {
+    pub fn next_step(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<(StepId, Vec<Value>)> {
         if self.stalled || self.is_leaving || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
             return None;
         }
-        let next = self.next.or_else(|| self.restore(cx, ledger))?;
-        let job = ledger.tables().job(self.job)?;
-        let mut index = next.max(job.indices().start);
-        while !self.is_being_replaced() && self.passes_over(job, index) {
+        let next = self.next.or_else(|| self.restore(cx, shard_log))?;
+        let work_item = shard_log.tables().work_item(self.work_item)?;
+        let mut index = next.max(work_item.indices().start);
+        while !self.is_being_replaced() && self.passes_over(work_item, index) {
             index += 1;
         }
         self.next = Some(index);
         let awaits_verdict = self.trial.as_ref().is_some_and(|trial| index >= trial.end);
-        let step = job.step(index).filter(|_| !self.is_being_replaced() && !awaits_verdict)?;
+        let step = work_item.step(index).filter(|_| !self.is_being_replaced() && !awaits_verdict)?;
         // A call that the next primary had not heard of would be run again, though it may have no retries.
         let may_run_only_once = self.keeps_no_history && index > 0;
-        // Its arguments may hold what is unsaved, unless it came in a letter, and that must not reach another program.
-        let is_from_ahead = step.spec.runs_ahead && step.spec.id.owner() == ledger.shard;
-        if may_run_only_once || (is_from_ahead && step.spec.program_ahead() != job.spec().program_ahead()) {
-            let basis = (job.has_state() || !may_run_only_once).then(|| job.basis_of(step))?;
-            if !ledger.has_reached(Mark::Mirrored, basis) {
+        // Its arguments may hold what is unsaved, unless it came in a shard message, and that must not reach another
+        // program.
+        let is_from_ahead = step.spec.runs_ahead && step.spec.id.owner() == shard_log.shard;
+        if may_run_only_once || (is_from_ahead && step.spec.program_ahead() != work_item.spec().program_ahead()) {
+            let basis = (work_item.has_state() || !may_run_only_once).then(|| work_item.basis_of(step))?;
+            if !shard_log.has_reached(Mark::Replicated, basis) {
                 self.stalled = true;
-                ledger.wait_for(Mark::Mirrored, basis, Deferred::Retry(Waiter::Job(self.job)));
+                shard_log.wait_for(Mark::Replicated, basis, Deferred::Retry(Waiter::WorkItem(self.work_item)));
                 return None;
             }
         }
         let needs = if step.is_cut { Vec::new() } else { step.spec.needs.clone() };
-        let sight = Sight::of_arguments(job.spec(), &step.spec);
-        let values = ledger.gather(cx, Waiter::Job(self.job), &needs, 0, sight);
+        let visibility = Visibility::of_arguments(work_item.spec(), &step.spec);
+        let values = shard_log.gather(cx, Waiter::WorkItem(self.work_item), &needs, 0, visibility);
         self.stalled = values.is_err();
         if self.stalled {
-            // The arguments of a step that was in a fallback have not travelled with it.
-            ledger.ask_for(cx, needs);
+            // The arguments of a step that was in a retained log have not travelled with it.
+            shard_log.ask_for(cx, needs);
         }
-        let (id, values) = (StepId { job: self.job, index }, values.ok()?);
-        if end_if_replay_is_lost(cx, ledger, id, &values) {
+        let (id, values) = (StepId { work_item: self.work_item, index }, values.ok()?);
+        if end_if_replay_is_lost(cx, shard_log, id, &values) {
             return None;
         }
         self.next = Some(index + 1);
@@ -282,10 +293,10 @@ impl Host {
         Some((id, values))
     }
 
-    pub fn read_ahead(&mut self, cx: &mut Context, ledger: &Ledger) {
-        let first = || Some(ledger.tables().job(self.job)?.indices().start);
+    pub fn read_ahead(&mut self, cx: &mut Context, shard_log: &ShardLog) {
+        let first = || Some(shard_log.tables().work_item(self.work_item)?.indices().start);
         if let Some(next) = self.next.or_else(first).filter(|_| !self.is_leaving) {
-            self.read_ahead.advance(cx, ledger, self.job, next);
+            self.read_ahead.advance(cx, shard_log, self.work_item, next);
         }
     }
 
@@ -297,11 +308,12 @@ impl Host {
     }
 
     /// Whether its last handle has gone, and the worker has run its hooks.
-    pub fn is_due_for_farewell(&self, ledger: &Ledger) -> bool {
+    pub fn is_due_for_farewell(&self, shard_log: &ShardLog) -> bool {
         let is_idle = self.in_flight.is_empty() && !self.stalled && !self.is_being_replaced();
         is_idle
-            && ledger.tables().job(self.job).is_some_and(|job| {
-                job.actor.as_ref().is_some_and(|actor| actor.is_dismissed) && self.next == Some(job.indices().end)
+            && shard_log.tables().work_item(self.work_item).is_some_and(|work_item| {
+                work_item.actor.as_ref().is_some_and(|actor| actor.is_dismissed)
+                    && self.next == Some(work_item.indices().end)
             })
     }
 
@@ -312,58 +324,60 @@ impl Host {
     /// The step before which the worker stands, if it is answering an order to take a checkpoint.
     pub fn between_steps(&self) -> Option<StepId> {
         let Checkpoint::Ordered { index } = self.checkpoint else { return None };
-        (!self.is_amid_checkpointed_step()).then_some(StepId { job: self.job, index })
+        (!self.is_amid_checkpointed_step()).then_some(StepId { work_item: self.work_item, index })
     }
 
     /// Gives the worker the last checkpoint, if there is one. Returns the index of the step that follows it.
-    fn restore(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<u64> {
+    fn restore(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<u64> {
         if self.is_from_cut {
-            return self.restore_chain(cx, ledger);
+            return self.restore_chain(cx, shard_log);
         }
-        let job = ledger.tables().job(self.job)?;
-        let actor = job.actor.as_ref().expect("only actors are hosted");
-        let savepoint = job.savepoint().map(|(index, savepoint)| (index, &savepoint.state));
-        let Some((first, state)) = savepoint.or(actor.checkpoint.as_ref().map(|state| (job.indices().start, state)))
+        let work_item = shard_log.tables().work_item(self.work_item)?;
+        let actor = work_item.actor.as_ref().expect("only actors are hosted");
+        let savepoint = work_item.savepoint().map(|(index, savepoint)| (index, &savepoint.state));
+        let Some((first, state)) =
+            savepoint.or(actor.checkpoint.as_ref().map(|state| (work_item.indices().start, state)))
         else {
             return Some(0);
         };
-        self.is_from_capture = job.is_captured();
-        let (state, actor, has_fallback) = (state.clone(), actor.clone(), job.has_fallback());
-        let fetched = ledger.fetch(cx, Waiter::Job(self.job), vec![state]);
+        self.is_from_capture = work_item.is_captured();
+        let (state, actor, has_retained_log) = (state.clone(), actor.clone(), work_item.has_retained_log());
+        let fetched = shard_log.fetch(cx, Waiter::WorkItem(self.work_item), vec![state]);
         self.stalled = fetched.is_err();
         let checkpoint = fetched.ok()?.remove(0);
         if let Body::Failure(failure) = &checkpoint.body {
             self.stalled = true;
-            if !fallbacks::fall_back(cx, ledger, self.job) {
-                ledger.commit(cx, Record::Fail { job: self.job, failure: actor.died(failure.to_string()) });
+            if !retained_logs::fall_back(cx, shard_log, self.work_item) {
+                shard_log
+                    .commit(cx, Record::Fail { work_item: self.work_item, failure: actor.died(failure.to_string()) });
             }
             return None;
         }
         let cost = cost_of(Some(&checkpoint).filter(|_| !self.is_from_capture), Duration::ZERO);
         cx.reply(
             self.session,
-            Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone(), has_fallback },
+            Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone(), has_retained_log },
         );
         (self.covered, self.is_restoring) = (first, true);
         self.schedule.may_take_image = self.is_from_capture;
         self.schedule.note_checkpoint(cx.now, cost);
-        self.vitals.note_restore(cx, ledger.tables().job(self.job)?);
+        self.vitals.note_restore(cx, shard_log.tables().work_item(self.work_item)?);
         Some(first)
     }
 
-    fn restore_chain(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<u64> {
+    fn restore_chain(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<u64> {
         self.stalled = true;
-        if ledger.tables().job(self.job)?.current_chain().is_none() {
+        if shard_log.tables().work_item(self.work_item)?.current_chain().is_none() {
             // A call has been skipped since, and this worker has not been told of the turns that a replay needs.
             cx.outbox.push(Output::Dismiss(self.session));
             return None;
         }
-        let chain = cuts::fetch(cx, ledger, self.job).ok()??;
-        let job = ledger.tables().job(self.job)?;
-        chain.send(cx, job, self.session, self.gpus.clone());
+        let chain = cuts::fetch(cx, shard_log, self.work_item).ok()??;
+        let work_item = shard_log.tables().work_item(self.work_item)?;
+        chain.send(cx, work_item, self.session, self.gpus.clone());
         (self.stalled, self.is_restoring, self.is_from_capture) = (false, true, true);
-        (self.covered, self.schedule.may_take_image) = (job.indices().start, true);
-        self.vitals.note_restore(cx, job);
+        (self.covered, self.schedule.may_take_image) = (work_item.indices().start, true);
+        self.vitals.note_restore(cx, work_item);
         Some(self.covered)
     }
 
@@ -383,17 +397,19 @@ impl Host {
         }
     }
 
-    pub fn set_leaving(&mut self, ledger: &Ledger, is_leaving: bool) {
+    pub fn set_leaving(&mut self, shard_log: &ShardLog, is_leaving: bool) {
         if is_leaving != std::mem::replace(&mut self.is_leaving, is_leaving) {
             // Its worker may have passed over the last order, as not yet worth an image.
-            let has_history = || ledger.tables().job(self.job).is_some_and(|job| !job.indices().is_empty());
-            self.must_ask_again = is_leaving && (self.is_tied(ledger) || has_history());
+            let has_history = || {
+                shard_log.tables().work_item(self.work_item).is_some_and(|work_item| !work_item.indices().is_empty())
+            };
+            self.must_ask_again = is_leaving && (self.is_tied(shard_log) || has_history());
         }
     }
 
     /// Whether it is to move, and only a machine that its images fit could take it.
-    fn is_tied(&self, ledger: &Ledger) -> bool {
-        !self.is_suspending && ledger.tables().job(self.job).is_some_and(Job::rests_on_images)
+    fn is_tied(&self, shard_log: &ShardLog) -> bool {
+        !self.is_suspending && shard_log.tables().work_item(self.work_item).is_some_and(WorkItem::rests_on_images)
     }
 
     /// How many steps a checkpoint would cover, if one can be taken.
@@ -415,10 +431,10 @@ impl Host {
         let due = times.iter().find(|(_, at)| self.is_leaving || at.is_some_and(|at| at <= now));
         match due {
             Some((urgency, _)) if self.schedule.may_need_copying() && !self.is_leaving => {
-                pacer.request(now, self.job, *urgency)
+                pacer.request(now, self.work_item, *urgency)
             }
             Some(_) => {
-                pacer.withdraw(self.job);
+                pacer.withdraw(self.work_item);
                 self.grant_checkpoint();
                 return None;
             }
@@ -437,11 +453,11 @@ impl Host {
     }
 
     /// Warns if it is the network or the state's size that keeps a checkpoint back, and not the actor's own calls.
-    pub fn warn_if_far_behind(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+    pub fn warn_if_far_behind(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         let is_held_back = self.steps_to_cover().is_some() || matches!(self.checkpoint, Checkpoint::Copying { .. });
         if self.schedule.is_far_behind(cx.now)
             && is_held_back
-            && let Some(spec) = ledger.tables().job(self.job).map(Job::spec)
+            && let Some(spec) = shard_log.tables().work_item(self.work_item).map(WorkItem::spec)
             && !std::mem::replace(&mut self.is_known_to_lag, true)
         {
             let text = format!(
@@ -452,7 +468,7 @@ impl Host {
                 self.schedule.replay_time().as_secs(),
             );
             let warning = Warning { key: format!("slow-recovery {}", spec.label), text };
-            ledger.commit(cx, Record::Warn(spec.driver, warning));
+            shard_log.commit(cx, Record::Warn(spec.driver, warning));
         }
     }
 
@@ -462,18 +478,18 @@ impl Host {
         is_idle && matches!(self.checkpoint, Checkpoint::None) && self.steps_to_cover().is_none()
     }
 
-    pub fn order_checkpoint_if_granted(&mut self, cx: &mut Context, ledger: &Ledger) {
+    pub fn order_checkpoint_if_granted(&mut self, cx: &mut Context, shard_log: &ShardLog) {
         if let Some(index) = self.next
             && matches!(self.checkpoint, Checkpoint::Granted)
         {
             self.checkpoint = Checkpoint::Ordered { index };
             let mut backlog = Backlog::default();
             if self.schedule.may_take_image {
-                backlog = ledger.tables().backlog(self.job, index, HEAVY_BYTES);
+                backlog = shard_log.tables().backlog(self.work_item, index, HEAVY_BYTES);
                 let works_unasked = self.has_new_turns && index == self.covered;
                 backlog.is_heavy |= works_unasked || self.vitals.uncovered() >= HEAVY_TIME;
                 if self.is_leaving {
-                    (backlog.is_leaving, backlog.is_heavy) = (true, self.is_tied(ledger));
+                    (backlog.is_leaving, backlog.is_heavy) = (true, self.is_tied(shard_log));
                 }
             }
             self.must_ask_again = false;
@@ -496,7 +512,7 @@ impl Host {
         &mut self,
         now: Time,
         pacer: &mut Pacer,
-        (state, has_draft): (Option<Value>, bool),
+        (state, has_pending_checkpoint): (Option<Value>, bool),
         background: Extent,
         took: Duration,
     ) {
@@ -506,15 +522,15 @@ impl Host {
         if self.interrupted.is_none() {
             self.covered = self.covered.max(index);
         }
-        (self.schedule.may_take_image, self.is_imaging) = (state.is_none(), state.is_none() && has_draft);
+        (self.schedule.may_take_image, self.is_imaging) = (state.is_none(), state.is_none() && has_pending_checkpoint);
         if state.is_some() {
             (self.schedule.takes_images, self.reminders) = (false, 0);
             self.vitals.note_checkpoint(now);
         }
         if state.is_some() || self.is_imaging {
-            pacer.handle_copying(now, self.job);
+            pacer.handle_copying(now, self.work_item);
         } else {
-            pacer.withdraw(self.job);
+            pacer.withdraw(self.work_item);
         }
         self.schedule.note_checkpoint(now, cost_of(state.as_ref(), took));
         self.checkpoint = state.map_or(Checkpoint::None, |state| Checkpoint::Copying { index, background, state });
@@ -523,56 +539,66 @@ impl Host {
     /// The time that its image took to write says nothing of the link.
     pub fn handle_image_written(&self, now: Time, pacer: &mut Pacer) {
         if self.is_imaging {
-            pacer.handle_copying(now, self.job);
+            pacer.handle_copying(now, self.work_item);
         }
     }
 
     /// Its worker has no image under way, so the turn that it had for one is over.
     pub fn end_image(&mut self, now: Time, pacer: &mut Pacer) {
         if std::mem::take(&mut self.is_imaging) {
-            pacer.handle_copied(now, self.job);
+            pacer.handle_copied(now, self.work_item);
         }
     }
 
     /// The log of an actor that cannot be saved is never cut, so a call that was given the actor's own handle would
     /// keep it alive for ever. But its worker has said that it has no such handle left.
-    pub fn disown(&mut self, cx: &mut Context, ledger: &mut Ledger) {
-        let Some((job, next)) = ledger.tables().job(self.job).zip(self.next) else { return };
+    pub fn disown(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
+        let Some((work_item, next)) = shard_log.tables().work_item(self.work_item).zip(self.next) else { return };
         let end = self.in_flight.front().map_or(next, |running| running.index);
-        let steps = std::mem::replace(&mut self.disowned, end).max(job.indices().start)..end;
-        if steps.clone().filter_map(|index| job.step(index)).any(|step| step.holds_on_callee().next().is_some()) {
-            ledger.commit(cx, Record::Disown { job: self.job, steps });
+        let steps = std::mem::replace(&mut self.disowned, end).max(work_item.indices().start)..end;
+        if steps.clone().filter_map(|index| work_item.step(index)).any(|step| step.holds_on_callee().next().is_some()) {
+            shard_log.commit(cx, Record::Disown { work_item: self.work_item, steps });
         }
     }
 
     /// Cuts the log once the checkpoint is copied. The actor goes on serving calls meanwhile.
-    pub fn record_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, pacer: &mut Pacer) {
+    pub fn record_checkpoint(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
+        pacer: &mut Pacer,
+    ) {
         let Checkpoint::Copying { index, background, state } = &self.checkpoint else { return };
         let purpose = if self.is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
-        if !keeper.secure(cx, ledger, Waiter::Job(self.job), state, purpose) {
+        if !blob_replicator.secure(cx, shard_log, Waiter::WorkItem(self.work_item), state, purpose) {
             return;
         }
-        pacer.handle_copied(cx.now, self.job);
-        if ledger.tables().job(self.job).is_some_and(|job| !job.is_dead() && job.indices().start <= *index) {
-            let step = StepId { job: self.job, index: *index };
-            ledger.commit(
+        pacer.handle_copied(cx.now, self.work_item);
+        if shard_log
+            .tables()
+            .work_item(self.work_item)
+            .is_some_and(|work_item| !work_item.is_dead() && work_item.indices().start <= *index)
+        {
+            let step = StepId { work_item: self.work_item, index: *index };
+            shard_log.commit(
                 cx,
                 Record::Checkpoint { step, background: *background, state: state.clone(), is_image: false },
             );
-            fallbacks::trim(cx, ledger, self.job, pacer.crowding.actors);
+            retained_logs::trim(cx, shard_log, self.work_item, pacer.crowding.actors);
         }
         if let Some(blob) = self.drop_checkpoint() {
-            keeper.let_go(ledger, blob);
+            blob_replicator.let_go(shard_log, blob);
         }
     }
 
-    /// Its worker has dropped these actors. Returns the first step that it has yet to be sent or to replay, or nothing if
-    /// it is loading a checkpoint: one that fails to load drops every handle, and the next worker needs them.
-    pub fn let_go(&mut self, job: &Job, dropped: &[ObjectId]) -> Option<u64> {
+    /// Its worker has dropped these actors. Returns the first step that it has yet to be sent or to replay, or nothing
+    /// if it is loading a checkpoint: one that fails to load drops every handle, and the next worker needs them.
+    pub fn let_go(&mut self, work_item: &WorkItem, dropped: &[ObjectId]) -> Option<u64> {
         if let Checkpoint::Copying { state, .. } = &mut self.checkpoint {
             state.refs.retain(|id| !id.is_actor() || !dropped.contains(id));
         }
-        let replayed = self.in_flight.iter().map(|step| step.index).filter(|index| !job.is_open(*index)).min();
+        let replayed = self.in_flight.iter().map(|step| step.index).filter(|index| !work_item.is_open(*index)).min();
         replayed.or(self.next).filter(|_| !self.is_restoring)
     }
 

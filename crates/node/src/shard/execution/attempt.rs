@@ -2,15 +2,15 @@
 
 use std::collections::VecDeque;
 
-use upwell_protocol::session::{Branch, Reply};
+use upwell_protocol::session::{InputStream, Reply};
 use upwell_protocol::{Digest, Lsn, SessionId, Spec, TaskId, Time};
 use upwell_scheduler::Spell;
-use upwell_store::tables::{Act, Answer, By, Event, Job, Progress, Slot, Step, StepId};
+use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId, WorkItem};
 
 use super::divergence::{Asks, Question};
 use super::lines::Lines;
 use super::matcher::{Findings, Matcher};
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 pub(crate) struct Attempt {
     pub step: StepId,
@@ -36,7 +36,7 @@ pub(crate) struct Attempt {
     pub outputs_before: u64,
     /// It is a bundle of one, so its worker does not say when it begins.
     pub is_unannounced: bool,
-    /// The attempt before it was ended to make the task dormant.
+    /// The attempt before it was ended to evict the task.
     pub has_woken: bool,
     /// It has waited for a value that was not made yet.
     pub has_blocked: bool,
@@ -45,7 +45,7 @@ pub(crate) struct Attempt {
     pub followers: VecDeque<TaskId>,
     /// How many tasks lie between its driver and this one.
     pub depth: u16,
-    /// The last job that was started on its CPU while it polled.
+    /// The last work item that was started on its CPU while it polled.
     pub borrower: Option<TaskId>,
     /// Its worker was free when it was sent, so all the time that it takes beyond running is overhead.
     pub is_timed: bool,
@@ -53,8 +53,8 @@ pub(crate) struct Attempt {
     pub private: Vec<TaskId>,
     /// It began at a savepoint, in a worker of its own.
     pub is_resumed: bool,
-    /// The branch that its next requests come from.
-    pub branch: Branch,
+    /// The input stream that its next requests come from.
+    pub input_stream: InputStream,
     /// Its worker is yet to be told that the history is used up.
     is_behind: bool,
     /// Its driver has been told that it differs.
@@ -64,7 +64,7 @@ pub(crate) struct Attempt {
     logged_calls: usize,
     /// It has asked something that is not in the history.
     has_differed: bool,
-    /// Threads have asked, in this attempt or an earlier one, so even declared code has no one order.
+    /// Threads have asked, in this attempt or an earlier one, so even deterministic code has no one order.
     has_threads: bool,
     /// Its process has run other tasks, whose caches may change what it asks.
     pub is_warm: bool,
@@ -85,14 +85,14 @@ pub(crate) enum Verdict {
 }
 
 impl Attempt {
-    pub fn new(ledger: &Ledger, id: StepId, session: SessionId, now: Time) -> Self {
-        let step = ledger.tables().step(id);
-        let savepoint = ledger.tables().job(id.job).and_then(|job| job.savepoint());
+    pub fn new(shard_log: &ShardLog, id: StepId, session: SessionId, now: Time) -> Self {
+        let step = shard_log.tables().step(id);
+        let savepoint = shard_log.tables().work_item(id.work_item).and_then(|work_item| work_item.savepoint());
         Attempt {
             step: id,
             session,
             started_at: now,
-            began: ledger.appended(),
+            began: shard_log.appended(),
             replaying: step.is_some_and(Step::has_run),
             diverged: false,
             blocked: 0,
@@ -111,13 +111,14 @@ impl Attempt {
             is_timed: false,
             private: Vec::new(),
             is_resumed: step.is_some_and(|step| step.is_cut),
-            branch: Branch::MAIN,
+            input_stream: InputStream::MAIN,
             is_behind: step.is_some_and(|step| !step.spec.deterministic && step.has_run()),
             has_warned: false,
             calls: 0,
             logged_calls: step.map_or(0, |step| step.history.iter().filter(|event| event.is_call()).count()),
             has_differed: false,
-            has_threads: step.is_some_and(|step| step.history.iter().any(|event| event.branch != Branch::MAIN)),
+            has_threads: step
+                .is_some_and(|step| step.history.iter().any(|event| event.input_stream != InputStream::MAIN)),
             is_warm: false,
             has_read_afresh: false,
             must_end: false,
@@ -136,24 +137,29 @@ impl Attempt {
     }
 
     /// The recorded answer, if an earlier attempt asked the same.
-    pub fn recall(&mut self, step: &Step, branch: Branch, question: Digest) -> Option<Answer> {
-        self.has_threads |= branch != Branch::MAIN;
+    pub fn recall(&mut self, step: &Step, input_stream: InputStream, question: Digest) -> Option<Answer> {
+        self.has_threads |= input_stream != InputStream::MAIN;
         let claim = if self.must_keep_order(step) { Matcher::claim_next } else { Matcher::claim };
-        Some(claim(&mut self.matcher, &step.history, branch, question)?.answer.clone())
+        Some(claim(&mut self.matcher, &step.history, input_stream, question)?.answer.clone())
     }
 
     /// The same for a step that can be begun again, should a guess turn out wrong.
-    pub fn recall_warily(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> Option<Answer> {
-        let Some(site) = site else { return self.recall(step, branch, digest) };
-        let event = self.matcher.claim_at(&step.history, branch, digest, site);
+    pub fn recall_warily(
+        &mut self,
+        step: &Step,
+        Question { input_stream, digest, site, .. }: Question,
+    ) -> Option<Answer> {
+        let Some(site) = site else { return self.recall(step, input_stream, digest) };
+        let event = self.matcher.claim_at(&step.history, input_stream, digest, site);
         self.must_end = self.matcher.refutes(digest, site);
         Some(event.filter(|_| !self.must_end)?.answer.clone())
     }
 
-    /// Whether the step must be begun again in a cold process before a guess is made at this call, which matches nothing.
-    pub fn doubts(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> bool {
+    /// Whether the step must be begun again in a cold process before a guess is made at this call, which matches
+    /// nothing.
+    pub fn doubts(&mut self, step: &Step, Question { input_stream, digest, site, .. }: Question) -> bool {
         self.must_end =
-            site.is_some_and(|site| self.matcher.doubts(&step.history, branch, (digest, site), self.is_warm));
+            site.is_some_and(|site| self.matcher.doubts(&step.history, input_stream, (digest, site), self.is_warm));
         self.must_end
     }
 
@@ -169,26 +175,28 @@ impl Attempt {
 
     /// The answer of the logged call that this one is taken for, though it has other values in it.
     pub fn recall_alike(&mut self, step: &Step, question: Question) -> Option<Answer> {
-        Some(self.matcher.claim_alike(&step.history, question.branch, question.site?)?.answer.clone())
+        Some(self.matcher.claim_alike(&step.history, question.input_stream, question.site?)?.answer.clone())
     }
 
-    /// For a finished call, which has no other choice: the answer of the branch's next request, if that was of this kind.
+    /// For a finished call, which has no other choice: the answer of the input stream's next request, if that was of
+    /// this kind.
     pub fn stand_in(&mut self, step: &Step, question: Question) -> Option<Answer> {
         let is_alike = |event: &&Event| match question.asks {
             Asks::Wait => false,
             Asks::Put => event.act == Act::Put,
             Asks::Submission(spec) => step.callee_of(event) == Some(&spec.label),
         };
-        self.recall_alike(step, question)
-            .or_else(|| Some(self.matcher.claim_any(&step.history, question.branch).filter(is_alike)?.answer.clone()))
+        self.recall_alike(step, question).or_else(|| {
+            Some(self.matcher.claim_any(&step.history, question.input_stream).filter(is_alike)?.answer.clone())
+        })
     }
 
     /// For a request that is not in the history.
-    pub fn admit(&mut self, step: &Step, Question { branch, digest, site, .. }: Question) -> Verdict {
-        // A finished call's effects are final, and declared code promised to have only one history.
+    pub fn admit(&mut self, step: &Step, Question { input_stream, digest, site, .. }: Question) -> Verdict {
+        // A finished call's effects are final, and deterministic code promised to have only one history.
         self.diverged |= step.progress != Progress::Open || (self.must_keep_order(step) && !self.matcher.is_done());
         self.has_differed = true;
-        let slot = Some(Slot { branch, question: digest, site });
+        let slot = Some(Slot { input_stream, question: digest, site });
         if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
     }
 
@@ -210,7 +218,8 @@ impl Attempt {
         self.matcher.rest().into_iter().map(|place| &step.history[place])
     }
 
-    /// Whether all of the history has been replayed. A run that differs leaves puts and waits behind, which nobody misses.
+    /// Whether all of the history has been replayed. A run that differs leaves puts and waits behind, which nobody
+    /// misses.
     pub fn is_past(&self, step: &Step) -> bool {
         self.matcher.is_done() || (self.has_differed && !step.spec.deterministic && !self.owes_calls(step))
     }
@@ -230,12 +239,13 @@ impl Attempt {
     }
 
     /// Whether it has yet to repeat an output.
-    pub fn is_behind_history(&self, job: &Job) -> bool {
+    pub fn is_behind_history(&self, work_item: &WorkItem) -> bool {
         let index = self.step.index;
-        job.step(index).is_none_or(|step| self.has_more_to_replay(step)) || self.items < job.yielded(index)
+        work_item.step(index).is_none_or(|step| self.has_more_to_replay(step)) || self.items < work_item.yielded(index)
     }
 
-    /// Whether an attempt at declared code, now that it is over, did all that the history says and nothing that it forbids.
+    /// Whether an attempt at deterministic code, now that it is over, did all that the history says and nothing that it
+    /// forbids.
     pub fn was_faithful(&self, step: &Step, digest: Digest) -> bool {
         let is_same_reply = !matches!(step.progress, Progress::Finished(sealed) if sealed != digest);
         is_same_reply && !self.diverged && self.is_past(step)

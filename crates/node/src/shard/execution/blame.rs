@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use upwell_protocol::{Map, SessionId, Set, TaskId};
-use upwell_store::tables::{Crash, During, Job, Record};
+use upwell_store::tables::{Crash, During, Record, WorkItem};
 
-use super::actor::Host;
+use super::actor::ActorInstance;
 use super::attempt::Attempt;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// What workers have said that bears on their deaths.
 #[derive(Default)]
 pub(crate) struct Testimony {
-    /// They have been given a job, and have begun nothing of it.
+    /// They have been given a work item, and have begun nothing of it.
     silent: Set<SessionId>,
     /// They have died without reading all that they were sent.
     behind: Set<SessionId>,
@@ -73,21 +73,26 @@ impl Death {
         has_begun.then_some(Crash { is_own_doing: self.is_own_doing, during })
     }
 
-    pub fn in_actor(self, job: &Job, host: &Host, attempts: &BTreeMap<TaskId, &Attempt>) -> Option<Crash> {
-        let culprit = self.culprit.and_then(|culprit| attempts.get(&culprit)).filter(|_| !host.is_restoring);
-        let may_be_running = |attempt: &&Attempt| match host.allows_overlap() {
-            true => !host.is_restoring && !attempt.is_pending,
-            false => host.running() == Some(attempt.step) && (self.is_own_doing || !attempt.is_pending),
+    pub fn in_actor(
+        self,
+        work_item: &WorkItem,
+        instance: &ActorInstance,
+        attempts: &BTreeMap<TaskId, &Attempt>,
+    ) -> Option<Crash> {
+        let culprit = self.culprit.and_then(|culprit| attempts.get(&culprit)).filter(|_| !instance.is_restoring);
+        let may_be_running = |attempt: &&Attempt| match instance.allows_overlap() {
+            true => !instance.is_restoring && !attempt.is_pending,
+            false => instance.running() == Some(attempt.step) && (self.is_own_doing || !attempt.is_pending),
         };
-        let running: Vec<_> = match culprit.filter(|_| host.allows_overlap()) {
+        let running: Vec<_> = match culprit.filter(|_| instance.allows_overlap()) {
             Some(culprit) => vec![*culprit],
             None => attempts.values().copied().filter(may_be_running).collect(),
         };
-        let open = running.iter().filter(|attempt| job.is_open(attempt.step.index));
+        let open = running.iter().filter(|attempt| work_item.is_open(attempt.step.index));
         let open: Vec<_> = open.map(|attempt| (attempt.step.index, attempt.outputs)).collect();
         let during = match open.is_empty() {
             false => During::Steps(open),
-            true if host.is_restoring || !running.is_empty() => During::Recovery,
+            true if instance.is_restoring || !running.is_empty() => During::Recovery,
             true => During::Rest,
         };
         self.has_begun.then_some(Crash { is_own_doing: self.is_own_doing, during })
@@ -120,8 +125,8 @@ impl Blame {
     }
 
     /// The worker may have got further than it said. Run singly, the culprit will give itself away.
-    pub fn record_suspects(&self, cx: &mut Context, ledger: &mut Ledger) {
-        self.suspects.iter().for_each(|task| ledger.commit(cx, Record::Suspect(*task)));
+    pub fn record_suspects(&self, cx: &mut Context, shard_log: &mut ShardLog) {
+        self.suspects.iter().for_each(|task| shard_log.commit(cx, Record::Suspect(*task)));
     }
 
     pub fn falls_on(&self, task: TaskId) -> bool {

@@ -1,38 +1,38 @@
-//! Tells a worker which of its job's values have actors inside. It could not know that of one that it drops unread,
-//! and the job's history would keep those actors alive: see the store's `abandonment`.
+//! Tells a worker which of its work item's values have actors inside. It could not know that of one that it drops
+//! unread, and the work item's history would keep those actors alive: see the store's `abandonment`.
 
 use upwell_protocol::session::Reply;
 use upwell_protocol::{ObjectId, SessionId};
 
 use super::Executor;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 use crate::shard::sessions::Callers;
 
-fn news_of(ledger: &Ledger, value: ObjectId) -> Option<Reply> {
+fn news_of(shard_log: &ShardLog, value: ObjectId) -> Option<Reply> {
     let actors: Vec<_> =
-        ledger.tables().objects().value(value)?.0.refs.iter().copied().filter(|id| id.is_actor()).collect();
+        shard_log.tables().objects().value(value)?.0.refs.iter().copied().filter(|id| id.is_actor()).collect();
     (!actors.is_empty()).then_some(Reply::Carrier { value, actors })
 }
 
-/// The worker is about to replay a job that holds these.
-pub(super) fn tell_of_all(cx: &mut Context, ledger: &Ledger, worker: SessionId, values: &[ObjectId]) {
-    values.iter().filter_map(|value| news_of(ledger, *value)).for_each(|news| cx.reply(worker, news));
+/// The worker is about to replay a work item that holds these.
+pub(super) fn tell_of_all(cx: &mut Context, shard_log: &ShardLog, worker: SessionId, values: &[ObjectId]) {
+    values.iter().filter_map(|value| news_of(shard_log, *value)).for_each(|news| cx.reply(worker, news));
 }
 
 pub(crate) fn handle_sealed(
     cx: &mut Context,
-    ledger: &Ledger,
+    shard_log: &ShardLog,
     callers: &mut Callers,
     executor: &Executor,
     value: ObjectId,
 ) {
-    let Some(news) = news_of(ledger, value) else { return };
+    let Some(news) = news_of(shard_log, value) else { return };
     let mut workers: Vec<_> = match callers.session_of(value.task.caller) {
         Some(maker) => callers.get(maker).filter(|maker| !maker.driver).map(|_| maker).into_iter().collect(),
         // The worker that asked for it may have died since.
         None => {
-            let holds = |step| ledger.tables().step(step).is_some_and(|step| step.held().contains(&value));
+            let holds = |step| shard_log.tables().step(step).is_some_and(|step| step.held().contains(&value));
             executor.attempts.values().filter(|attempt| holds(attempt.step)).map(|attempt| attempt.session).collect()
         }
     };

@@ -1,19 +1,20 @@
-//! Notices that a replay is not doing what its history says, tells the program, and ends the job or lets it go on.
+//! Notices that a replay is not doing what its history says, tells the program, and ends the work item or lets it go
+//! on.
 //!
-//! Declared code has promised to repeat itself, so it has no such choice: see `outcome`.
+//! Deterministic code has promised to repeat itself, so it has no such choice: see `outcome`.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
-use upwell_protocol::session::{Branch, CallSite, Reply, Warning};
+use upwell_protocol::session::{CallSite, InputStream, Reply, Warning};
 use upwell_protocol::{Digest, Failure, Kind, OnDivergence, Spec};
-use upwell_store::tables::{Answer, Job, Progress, Record, Step, StepId};
+use upwell_store::tables::{Answer, Progress, Record, Step, StepId, WorkItem};
 
-use super::actor::Host;
+use super::actor::ActorInstance;
 use super::attempt::{Attempt, Verdict};
 use super::cuts;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cannot be replayed. \
     Have them share state only under a lock or through a queue, or give the class on_divergence=\"warn\" to go on regardless.";
@@ -21,7 +22,7 @@ const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cann
 /// A request that a history records.
 #[derive(Clone, Copy)]
 pub(crate) struct Question<'a> {
-    pub branch: Branch,
+    pub input_stream: InputStream,
     pub digest: Digest,
     pub site: Option<CallSite>,
     pub asks: Asks<'a>,
@@ -71,18 +72,18 @@ enum Now {
 pub(crate) struct Replay<'a> {
     pub attempt: &'a mut Attempt,
     /// That of the step's actor, if it has one.
-    pub host: Option<&'a mut Host>,
+    pub instance: Option<&'a mut ActorInstance>,
 }
 
 impl Replay<'_> {
-    /// `None` if the request has ended the job or the attempt.
-    pub fn consult(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) -> Option<Verdict> {
+    /// `None` if the request has ended the work item or the attempt.
+    pub fn consult(&mut self, cx: &mut Context, shard_log: &mut ShardLog, question: Question) -> Option<Verdict> {
         let id = self.attempt.step;
-        let (job, step) = ledger.tables().job(id.job).zip(ledger.tables().step(id))?;
+        let (work_item, step) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))?;
         self.attempt.calls += usize::from(question.asks.is_call());
-        let answer = match can_begin_again(job, step) {
+        let answer = match can_begin_again(work_item, step) {
             true => self.attempt.recall_warily(step, question),
-            false => self.attempt.recall(step, question.branch, question.digest),
+            false => self.attempt.recall(step, question.input_stream, question.digest),
         };
         if answer.is_some() || self.attempt.must_end {
             return answer.map(Verdict::Known);
@@ -90,16 +91,16 @@ impl Replay<'_> {
         if step.spec.deterministic {
             return Some(self.attempt.admit(step, question));
         }
-        if job.has_reserve()
+        if work_item.has_reserve()
             && matches!(question.asks, Asks::Submission(_))
             && self.attempt.owes_calls(step)
-            && self.turns_to_reserve(cx, ledger)
+            && self.turns_to_reserve(cx, shard_log)
         {
             return None;
         }
-        let (job, step) = ledger.tables().job(id.job).zip(ledger.tables().step(id))?;
+        let (work_item, step) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))?;
         if step.progress != Progress::Open {
-            return self.consult_finished(cx, ledger, question);
+            return self.consult_finished(cx, shard_log, question);
         }
         if !question.asks.is_call() || !self.attempt.owes_calls(step) {
             return Some(self.attempt.admit(step, question));
@@ -108,94 +109,99 @@ impl Replay<'_> {
             && must_be_exact(step)
             && self.attempt.owes_call_like(step, spec)
         {
-            self.fail_as_crashed(cx, ledger);
+            self.fail_as_crashed(cx, shard_log);
             return None;
         }
-        let may_go_on = self.policy(job, step, true) == OnDivergence::GoOn;
-        if may_go_on && can_begin_again(job, step) && self.attempt.doubts(step, question) {
+        let may_go_on = self.policy(work_item, step, true) == OnDivergence::GoOn;
+        if may_go_on && can_begin_again(work_item, step) && self.attempt.doubts(step, question) {
             return None;
         }
         let alike = self.attempt.recall_alike(step, question);
         // One more call is no harm in itself. A logged one that is never repeated is reported at the end.
-        let is_strict = job.demand().on_divergence == Some(OnDivergence::Fail)
-            && self.attempt.unrepeated(step).any(|event| event.branch == question.branch && event.is_call());
+        let is_strict = work_item.demand().on_divergence == Some(OnDivergence::Fail)
+            && self
+                .attempt
+                .unrepeated(step)
+                .any(|event| event.input_stream == question.input_stream && event.is_call());
         let is_strict = is_strict
             || (!may_go_on && matches!(question.asks, Asks::Submission(it) if self.attempt.owes_call_like(step, it)));
         if let (Some(_), Asks::Submission(spec)) = (&alike, question.asks) {
             if !self.attempt.has_warned {
                 cx.reply(self.attempt.session, Reply::Differed);
             }
-            self.judge(cx, ledger, &Difference::Values { number: self.attempt.calls, callee: spec.label.clone() });
+            self.judge(cx, shard_log, &Difference::Values { number: self.attempt.calls, callee: spec.label.clone() });
         } else if is_strict {
-            self.judge(cx, ledger, &self.difference_at(step, question));
+            self.judge(cx, shard_log, &self.difference_at(step, question));
         }
-        let step = ledger.tables().step(id)?;
+        let step = shard_log.tables().step(id)?;
         Some(alike.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
 
     /// A call that has been answered can do nothing new. If its actor goes on, a request that only has other values is
     /// taken for the one that took effect in its place, which keeps the actor closest to what its callers have seen.
-    fn consult_finished(&mut self, cx: &mut Context, ledger: &mut Ledger, question: Question) -> Option<Verdict> {
+    fn consult_finished(&mut self, cx: &mut Context, shard_log: &mut ShardLog, question: Question) -> Option<Verdict> {
         // A thread that watches futures outlasts calls, so whether a wait of its ends within one is a matter of timing.
-        if question.branch != Branch::MAIN && matches!(question.asks, Asks::Wait) {
+        if question.input_stream != InputStream::MAIN && matches!(question.asks, Asks::Wait) {
             return Some(Verdict::Diverged);
         }
-        let step = ledger.tables().step(self.attempt.step)?;
+        let step = shard_log.tables().step(self.attempt.step)?;
         if !self.has_warned(step) {
-            self.judge(cx, ledger, &self.difference_at(step, question));
+            self.judge(cx, shard_log, &self.difference_at(step, question));
         }
-        let step = ledger.tables().step(self.attempt.step).filter(|_| !self.attempt.must_end)?;
+        let step = shard_log.tables().step(self.attempt.step).filter(|_| !self.attempt.must_end)?;
         let answer = self.attempt.stand_in(step, question);
         Some(answer.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
 
     /// The attempt has raised an error. Returns whether it is to be begun again, since a guess may have led to that.
-    pub fn doubts_error(&mut self, ledger: &Ledger) -> bool {
-        let (id, tables) = (self.attempt.step, ledger.tables());
-        let Some((job, step)) = tables.job(id.job).zip(tables.step(id)) else { return false };
-        can_begin_again(job, step) && tables.cancellation(id).is_none() && self.attempt.doubts_its_error(step)
+    pub fn doubts_error(&mut self, shard_log: &ShardLog) -> bool {
+        let (id, tables) = (self.attempt.step, shard_log.tables());
+        let Some((work_item, step)) = tables.work_item(id.work_item).zip(tables.step(id)) else { return false };
+        can_begin_again(work_item, step) && tables.cancellation(id).is_none() && self.attempt.doubts_its_error(step)
     }
 
     /// The attempt is over, and this is the digest of its results.
-    pub fn finish(&mut self, cx: &mut Context, ledger: &mut Ledger, digest: Digest) {
-        let Some(step) = ledger.tables().step(self.attempt.step) else { return };
+    pub fn finish(&mut self, cx: &mut Context, shard_log: &mut ShardLog, digest: Digest) {
+        let Some(step) = shard_log.tables().step(self.attempt.step) else { return };
         // The calls that it made before it forgot its inputs were not repeated by the attempt that finished, either.
         let is_excused = (step.has_redrawn() || step.has_seen_marker()) && step.progress != Progress::Open;
         match (step.progress, self.omission(step).filter(|_| !is_excused)) {
-            (_, Some(omission)) => self.judge(cx, ledger, &omission),
-            (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, ledger, &Difference::Reply),
+            (_, Some(omission)) => self.judge(cx, shard_log, &omission),
+            (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, shard_log, &Difference::Reply),
             _ => {}
         }
     }
 
     /// Its worker has found a difference. What the attempt goes on to ask may still be in the history.
-    pub fn report(&mut self, cx: &mut Context, ledger: &mut Ledger, reason: String) {
-        self.judge(cx, ledger, &Difference::Reported(reason));
+    pub fn report(&mut self, cx: &mut Context, shard_log: &mut ShardLog, reason: String) {
+        self.judge(cx, shard_log, &Difference::Reported(reason));
     }
 
-    /// A generator has not repeated its saved items. They are like calls to its reader, all from one site, so the new ones
-    /// are taken for them. Returns false if the stream must end instead.
-    pub fn pass_over_items(&mut self, cx: &mut Context, ledger: &mut Ledger) -> bool {
+    /// A generator has not repeated its saved items. They are like calls to its reader, all from one site, so the new
+    /// ones are taken for them. Returns false if the stream must end instead.
+    pub fn pass_over_items(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> bool {
         let id = self.attempt.step;
-        let may_differ =
-            |(job, step): (&Job, &Step)| self.policy(job, step, true) == OnDivergence::GoOn && !must_be_exact(step);
-        let goes_on = ledger.tables().job(id.job).zip(ledger.tables().step(id)).is_some_and(may_differ);
+        let may_differ = |(work_item, step): (&WorkItem, &Step)| {
+            self.policy(work_item, step, true) == OnDivergence::GoOn && !must_be_exact(step)
+        };
+        let goes_on =
+            shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id)).is_some_and(may_differ);
         if goes_on {
-            self.judge(cx, ledger, &Difference::Items);
+            self.judge(cx, shard_log, &Difference::Items);
         }
         goes_on
     }
 
-    /// The replay has differed. Returns whether it ends here, and the job goes on from its last cut.
-    pub fn turns_to_reserve(&mut self, cx: &mut Context, ledger: &mut Ledger) -> bool {
-        let turns = cuts::turn_to_reserve(cx, ledger, self.attempt.step.job);
+    /// The replay has differed. Returns whether it ends here, and the work item goes on from its last cut.
+    pub fn turns_to_reserve(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> bool {
+        let turns = cuts::turn_to_reserve(cx, shard_log, self.attempt.step.work_item);
         self.attempt.must_end |= turns;
         turns
     }
 
     /// Whether the attempt, whose results have this digest, has left anything out or changed its reply.
-    pub fn ends_otherwise(&self, ledger: &Ledger, digest: Digest) -> bool {
-        let (id, tables) = (self.attempt.step, ledger.tables());
+    pub fn ends_otherwise(&self, shard_log: &ShardLog, digest: Digest) -> bool {
+        let (id, tables) = (self.attempt.step, shard_log.tables());
         let differs = |step: &Step| match step.progress {
             Progress::Finished(sealed) => sealed != digest || self.attempt.owes_calls(step),
             _ => self.attempt.unrepeated(step).any(|event| matches!(event.answer, Answer::Made(_))),
@@ -204,23 +210,23 @@ impl Replay<'_> {
     }
 
     /// To go on would mix two runs of a task that has read afresh. One that kept crashing has been made to differ.
-    fn policy(&self, job: &Job, step: &Step, is_unseen: bool) -> OnDivergence {
+    fn policy(&self, work_item: &WorkItem, step: &Step, is_unseen: bool) -> OnDivergence {
         let would_mix = self.attempt.has_read_afresh && !step.has_redrawn() && !step.has_seen_marker();
-        policy(job, step, is_unseen && !would_mix)
+        policy(work_item, step, is_unseen && !would_mix)
     }
 
     fn has_warned(&self, step: &Step) -> bool {
         self.attempt.has_warned
-            || (step.progress != Progress::Open && self.host.as_ref().is_some_and(|host| host.warned))
+            || (step.progress != Progress::Open && self.instance.as_ref().is_some_and(|instance| instance.warned))
     }
 
-    fn difference_at(&self, step: &Step, Question { branch, asks, .. }: Question) -> Difference {
-        if branch != Branch::MAIN {
+    fn difference_at(&self, step: &Step, Question { input_stream, asks, .. }: Question) -> Difference {
+        if input_stream != InputStream::MAIN {
             let what =
                 if let Asks::Submission(spec) = asks { &format!("call to {}", spec.label) } else { "put or wait" };
             return Difference::Reported(format!("one of its threads made a different {what}"));
         }
-        let mut own = self.attempt.unrepeated(step).filter(|event| event.branch == branch);
+        let mut own = self.attempt.unrepeated(step).filter(|event| event.input_stream == input_stream);
         let before = own.find_map(|event| step.callee_of(event)).map(str::to_owned);
         let now = match asks {
             Asks::Wait => Now::Waited,
@@ -235,10 +241,13 @@ impl Replay<'_> {
         Some(Difference::Omission { first: calls.next()?.to_owned(), count: 1 + calls.count() })
     }
 
-    fn fail_as_crashed(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+    fn fail_as_crashed(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         let id = self.attempt.step;
-        let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
-        let (function, crashes) = (step.spec.label.clone(), job.crashes().max(1));
+        let Some((work_item, step)) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))
+        else {
+            return;
+        };
+        let (function, crashes) = (step.spec.label.clone(), work_item.crashes().max(1));
         // Its actor goes on as if it had not been called, and so in another process.
         self.attempt.must_end = id.index > 0;
         let record = if id.index > 0 {
@@ -246,29 +255,35 @@ impl Replay<'_> {
         } else {
             let crash = Failure::WorkerCrashed { function, crashes };
             Record::Fail {
-                job: id.job,
-                failure: job.actor.as_ref().map(|it| it.died(crash.to_string())).unwrap_or(crash),
+                work_item: id.work_item,
+                failure: work_item.actor.as_ref().map(|it| it.died(crash.to_string())).unwrap_or(crash),
             }
         };
-        ledger.commit(cx, record);
+        shard_log.commit(cx, record);
     }
 
-    fn judge(&mut self, cx: &mut Context, ledger: &mut Ledger, difference: &Difference) {
-        if self.turns_to_reserve(cx, ledger) {
+    fn judge(&mut self, cx: &mut Context, shard_log: &mut ShardLog, difference: &Difference) {
+        if self.turns_to_reserve(cx, shard_log) {
             return;
         }
         let id = self.attempt.step;
-        let Some((job, step)) = ledger.tables().job(id.job).zip(ledger.tables().step(id)) else { return };
-        let is_unsure = self.host.as_ref().is_some_and(|host| host.is_unsure);
+        let Some((work_item, step)) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))
+        else {
+            return;
+        };
+        let is_unsure = self.instance.as_ref().is_some_and(|instance| instance.is_unsure);
         // What a worker reports may be about the turns of calls that have been answered.
-        let is_reported = job.actor.is_some() && matches!(difference, Difference::Reported(_));
+        let is_reported = work_item.actor.is_some() && matches!(difference, Difference::Reported(_));
         let is_unseen = step.progress == Progress::Open && !is_reported;
-        let (text, failure) = match (self.policy(job, step, is_unseen), &job.actor) {
+        let (text, failure) = match (self.policy(work_item, step, is_unseen), &work_item.actor) {
             (OnDivergence::GoOn, _) if self.has_warned(step) => return,
-            (OnDivergence::GoOn, _) => (going_on(job, step, difference), None),
+            (OnDivergence::GoOn, _) => (going_on(work_item, step, difference), None),
             (OnDivergence::Fail, Some(actor)) => {
-                let failure =
-                    actor.died(format!("{} {}", what_happened(job, step, difference), cure(job, step, is_unsure)));
+                let failure = actor.died(format!(
+                    "{} {}",
+                    what_happened(work_item, step, difference),
+                    cure(work_item, step, is_unsure)
+                ));
                 (failure.to_string(), Some(failure))
             }
             (OnDivergence::Fail, None) => {
@@ -278,60 +293,76 @@ impl Replay<'_> {
             }
         };
         self.attempt.has_warned = true;
-        if let Some(host) = &mut self.host {
-            host.warned |= failure.is_none() && step.progress != Progress::Open;
+        if let Some(instance) = &mut self.instance {
+            instance.warned |= failure.is_none() && step.progress != Progress::Open;
         }
         // An actor may have outlived the program that made it, and be serving others.
-        let drivers = job.indices().filter_map(|index| Some(job.step(index)?.spec.driver)).chain([job.spec().driver]);
-        let warning = Warning { key: format!("diverged:{}", job.spec().label), text };
+        let drivers = work_item
+            .indices()
+            .filter_map(|index| Some(work_item.step(index)?.spec.driver))
+            .chain([work_item.spec().driver]);
+        let warning = Warning { key: format!("diverged:{}", work_item.spec().label), text };
         for driver in drivers.collect::<BTreeSet<_>>() {
-            ledger.commit(cx, Record::Warn(driver, warning.clone()));
+            shard_log.commit(cx, Record::Warn(driver, warning.clone()));
         }
         if let Some(failure) = failure {
-            ledger.commit(cx, Record::Fail { job: id.job, failure });
+            shard_log.commit(cx, Record::Fail { work_item: id.work_item, failure });
         }
     }
 }
 
-/// A step that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those back,
-/// so it may not make them with other values. It may leave them out, as one does that finds its own marker.
+/// A step that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those
+/// back, so it may not make them with other values. It may leave them out, as one does that finds its own marker.
 fn must_be_exact(step: &Step) -> bool {
     step.has_redrawn() && step.progress == Progress::Open
 }
 
 /// Whether nobody has seen anything of an attempt but its requests, so that its process may be ended for another.
-fn can_begin_again(job: &Job, step: &Step) -> bool {
-    !step.spec.deterministic && step.progress == Progress::Open && job.has_one_thread() && !job.has_state_to_lose()
+fn can_begin_again(work_item: &WorkItem, step: &Step) -> bool {
+    !step.spec.deterministic
+        && step.progress == Progress::Open
+        && work_item.has_one_thread()
+        && !work_item.has_state_to_lose()
 }
 
 /// The difference is in what an actor does outside its steps. Returns whether it goes on.
-pub(crate) fn judge_background(cx: &mut Context, ledger: &mut Ledger, host: &mut Host, difference: &str) -> bool {
-    if cuts::turn_to_reserve(cx, ledger, host.job) {
-        host.must_end = true;
+pub(crate) fn judge_background(
+    cx: &mut Context,
+    shard_log: &mut ShardLog,
+    instance: &mut ActorInstance,
+    difference: &str,
+) -> bool {
+    if cuts::turn_to_reserve(cx, shard_log, instance.work_item) {
+        instance.must_end = true;
         return false;
     }
-    let Some((job, actor)) = ledger.tables().job(host.job).and_then(|job| Some((job, job.actor.as_ref()?))) else {
+    let Some((work_item, actor)) = shard_log
+        .tables()
+        .work_item(instance.work_item)
+        .and_then(|work_item| Some((work_item, work_item.actor.as_ref()?)))
+    else {
         return false;
     };
-    let (class, driver) = (job.spec().label.clone(), job.spec().driver);
+    let (class, driver) = (work_item.spec().label.clone(), work_item.spec().driver);
     let what = format!("{class} was run again after a failure, and {difference}.");
-    let fails =
-        job.step(StepId::background(host.job).index).is_none_or(|step| policy(job, step, false) == OnDivergence::Fail);
+    let fails = work_item
+        .step(StepId::background(instance.work_item).index)
+        .is_none_or(|step| policy(work_item, step, false) == OnDivergence::Fail);
     let failure = fails.then(|| actor.died(format!("{what} {CURE_FOR_TURNS}")));
     let going_on = || format!("{what} It goes on, but its state may differ, and so may its threads' calls.");
     let text = failure.as_ref().map_or_else(going_on, Failure::to_string);
-    ledger.commit(cx, Record::Warn(driver, Warning { key: format!("diverged:{class}"), text }));
+    shard_log.commit(cx, Record::Warn(driver, Warning { key: format!("diverged:{class}"), text }));
     if let Some(failure) = failure {
-        ledger.commit(cx, Record::Fail { job: host.job, failure });
+        shard_log.commit(cx, Record::Fail { work_item: instance.work_item, failure });
     }
     !fails
 }
 
-fn policy(job: &Job, step: &Step, is_unseen: bool) -> OnDivergence {
-    let demand = job.demand();
-    // Nobody has seen the state that an open call leaves. And the last bits of a GPU's arithmetic are expected to differ.
-    // So is a replay that lacks a call, whose caller has been told that the actor goes on without it.
-    let is_excused = is_unseen || demand.resources.gpus() > 0 || job.lacks_a_call();
+fn policy(work_item: &WorkItem, step: &Step, is_unseen: bool) -> OnDivergence {
+    let demand = work_item.demand();
+    // Nobody has seen the state that an open call leaves. And the last bits of a GPU's arithmetic are expected to
+    // differ. So is a replay that lacks a call, whose caller has been told that the actor goes on without it.
+    let is_excused = is_unseen || demand.resources.gpus() > 0 || work_item.lacks_a_call();
     match demand.on_divergence {
         _ if step.spec.deterministic => OnDivergence::Fail,
         Some(chosen) => chosen,
@@ -340,21 +371,21 @@ fn policy(job: &Job, step: &Step, is_unseen: bool) -> OnDivergence {
     }
 }
 
-fn what_happened(job: &Job, step: &Step, difference: &Difference) -> String {
-    let (subject, label) = (&job.spec().label, &step.spec.label);
+fn what_happened(work_item: &WorkItem, step: &Step, difference: &Difference) -> String {
+    let (match_key, label) = (&work_item.spec().label, &step.spec.label);
     let name = match step.spec.callee() {
-        Some(_) => format!("{subject}.{label}"),
-        None if job.actor.is_some() => format!("{subject}.__init__"),
+        Some(_) => format!("{match_key}.{label}"),
+        None if work_item.actor.is_some() => format!("{match_key}.__init__"),
         None => label.clone(),
     };
     format!("{name} was run again after a failure, and {difference}.")
 }
 
-fn cure(job: &Job, step: &Step, is_unsure: bool) -> &'static str {
+fn cure(work_item: &WorkItem, step: &Step, is_unsure: bool) -> &'static str {
     match step.progress {
         _ if step.spec.deterministic => "So its deterministic=True is false.",
         _ if is_unsure => CURE_FOR_TURNS,
-        Progress::Finished(_) if !job.spec().is_concurrent() => {
+        Progress::Finished(_) if !work_item.spec().is_concurrent() => {
             "It depends on something that cannot be replayed. If you were warned that it cannot be checkpointed, cure \
              that. Otherwise give the class checkpoint=\"every_call\", so that no finished call is run again, or \
              on_divergence=\"warn\" to go on regardless."
@@ -366,7 +397,7 @@ fn cure(job: &Job, step: &Step, is_unsure: bool) -> &'static str {
     }
 }
 
-fn going_on(job: &Job, step: &Step, difference: &Difference) -> String {
+fn going_on(work_item: &WorkItem, step: &Step, difference: &Difference) -> String {
     let consequence = match (step.progress, difference) {
         (Progress::Open, Difference::Values { .. }) => {
             "That is taken for the call which was made there before, so it is not applied, and gets that one's reply."
@@ -376,10 +407,10 @@ fn going_on(job: &Job, step: &Step, difference: &Difference) -> String {
         (Progress::Open, _) => "It goes on, and its result may differ from what it would have been.",
         _ => "The actor goes on, and its state may differ from before. No call that it made is repeated.",
     };
-    let what = what_happened(job, step, difference);
+    let what = what_happened(work_item, step, difference);
     format!(
         "{what} {consequence} With on_divergence=\"fail\" this is an error. It is said once for {}.",
-        job.spec().label
+        work_item.spec().label
     )
 }
 

@@ -1,16 +1,16 @@
-//! Runs a shard's jobs on this node's workers. A shard that is away from home gives it nothing to do.
+//! Runs a shard's work items on this node's workers. A shard that is away from home gives it nothing to do.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use upwell_protocol::session::{BUNDLE_LIFE, Finish, Reply};
+use upwell_protocol::session::{DISPATCH_BATCH_LIFETIME, Finish, Reply};
 use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTime, RunTimes};
-use upwell_store::tables::{Crash, During, Job, MoveReason, Progress, Reach, Record, StepId};
+use upwell_store::tables::{Crash, During, MoveReason, Progress, Reach, Record, StepId, WorkItem};
 
-use super::actor::Host;
+use super::actor::ActorInstance;
 use super::attempt::Attempt;
 use super::blame::{Blame, Testimony};
-use super::checkpoints::{Drafts, Effort, Pacer, References, fallbacks};
+use super::checkpoints::{Effort, Pacer, PendingCheckpoints, References, retained_logs};
 use super::divergence::Replay;
 use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
@@ -19,14 +19,14 @@ use super::matcher::{Findings, Matcher};
 use super::memory_kills::{self, MemoryKills};
 use super::pooling::Pooling;
 use super::recording::record_crash;
-use super::staffing::Staffing;
 use super::vitals::Vitals;
-use super::{bundle, captures, carriers, cuts, outcome, unwinding};
+use super::worker_pool::WorkerPool;
+use super::{captures, carriers, cuts, dispatch_batch, outcome, unwinding};
 use crate::Output;
 use crate::context::Context;
-use crate::shard::log::{Ledger, Sight, Waiter};
+use crate::shard::log::{ShardLog, Visibility, Waiter};
 use crate::shard::placement::{arrival_of, is_pinned, mobility_of};
-use crate::shard::upkeep::Keeper;
+use crate::shard::upkeep::BlobReplicator;
 
 /// Asking for this many values takes some milliseconds. All of a long history's would silence the node for seconds.
 const MAX_FETCHED_AHEAD: usize = 16 << 10;
@@ -36,18 +36,18 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 pub(crate) struct Executor {
     pub pooling: Pooling,
-    pub staffing: Staffing,
+    pub worker_pool: WorkerPool,
     pub run_times: RunTimes,
     /// By the ID of the step's own spec, which is what a worker quotes.
     pub attempts: Map<TaskId, Attempt>,
-    pub hosts: Map<TaskId, Host>,
+    pub instances: Map<TaskId, ActorInstance>,
     hosted_by: Map<SessionId, TaskId>,
     /// The task that each other worker is running.
     running: Map<SessionId, TaskId>,
-    /// The tasks that have been made dormant and have not run since, with what each has printed.
-    dormant: Map<TaskId, Lines>,
+    /// The tasks that have been evicted and have not run since, with what each has printed.
+    evicted: Map<TaskId, Lines>,
     checkpoints: Pacer,
-    pub drafts: Drafts,
+    pub pending_checkpoints: PendingCheckpoints,
     pub references: References,
     /// The workers that are loading a task's savepoint.
     pub restoring: Map<SessionId, TaskId>,
@@ -64,7 +64,7 @@ pub(crate) struct Executor {
     pub followed: Map<SessionId, TaskId>,
     /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
     pub redone: Map<SessionId, TaskId>,
-    /// When to look at a job again, for the sake of an actor's checkpoint.
+    /// When to look at a work item again, for the sake of an actor's checkpoint.
     pub alarms: BTreeSet<(Time, TaskId)>,
     /// Large results are always copied, and actors take no more calls unless they cannot move.
     pub is_draining: bool,
@@ -77,15 +77,15 @@ impl Executor {
     pub fn new(resources: Resources) -> Self {
         Executor {
             pooling: Pooling::default(),
-            staffing: Staffing::new(resources),
+            worker_pool: WorkerPool::new(resources),
             run_times: RunTimes::default(),
             attempts: Map::default(),
-            hosts: Map::default(),
+            instances: Map::default(),
             hosted_by: Map::default(),
             running: Map::default(),
-            dormant: Map::default(),
+            evicted: Map::default(),
             checkpoints: Pacer::default(),
-            drafts: Drafts::default(),
+            pending_checkpoints: PendingCheckpoints::default(),
             references: References::default(),
             restoring: Map::default(),
             testimony: Testimony::default(),
@@ -104,18 +104,19 @@ impl Executor {
         }
     }
 
-    pub fn enqueue(&mut self, now: Time, job: &Job, mobility: Mobility) {
-        let code = job.spec().code();
-        let arrival = arrival_of(job, self.run_times.estimate(code));
-        let is_shut_out = mobility == Mobility::Free && self.staffing.local.shuts_out(&arrival.shape);
-        let is_guest = is_shut_out && code.is_some_and(|code| self.run_times.welcomes_guest(code));
-        let mobility = if is_guest { Mobility::Guest } else { mobility };
-        match (mobility, job.last_move) {
-            (Mobility::Free, Some(MoveReason::Overflow)) => self.staffing.local.push_visitor(now, arrival),
-            _ => self.staffing.local.push(now, arrival, mobility),
+    pub fn enqueue(&mut self, now: Time, work_item: &WorkItem, mobility: Mobility) {
+        let code = work_item.spec().code();
+        let arrival = arrival_of(work_item, self.run_times.estimate(code));
+        let is_shut_out = mobility == Mobility::Free && self.worker_pool.local.shuts_out(&arrival.shape);
+        let is_oversubscribed_task =
+            is_shut_out && code.is_some_and(|code| self.run_times.welcomes_oversubscribed_task(code));
+        let mobility = if is_oversubscribed_task { Mobility::OversubscribedTask } else { mobility };
+        match (mobility, work_item.last_move) {
+            (Mobility::Free, Some(MoveReason::Spillback)) => self.worker_pool.local.push_forwarded_task(now, arrival),
+            _ => self.worker_pool.local.push(now, arrival, mobility),
         }
-        if job.actor.is_none() {
-            self.lateness.note_queued_task(now, job.spec().id);
+        if work_item.actor.is_none() {
+            self.lateness.note_queued_task(now, work_item.spec().id);
         }
     }
 
@@ -127,46 +128,61 @@ impl Executor {
     /// The same, for a request that may differ from the attempt's history.
     pub fn replay(&mut self, session: SessionId, task: Option<TaskId>) -> Option<Replay<'_>> {
         let attempt = self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)?;
-        let host = attempt.replaying.then(|| self.hosts.get_mut(&attempt.step.job)).flatten();
-        Some(Replay { attempt, host })
+        let instance = attempt.replaying.then(|| self.instances.get_mut(&attempt.step.work_item)).flatten();
+        Some(Replay { attempt, instance })
     }
 
     /// For the threads that a worker's steps have started: they are declared, or run ahead, if all those steps do.
-    pub fn sight_of(&self, ledger: &Ledger, session: SessionId) -> Sight {
-        let tables = ledger.tables();
+    pub fn visibility_of(&self, shard_log: &ShardLog, session: SessionId) -> Visibility {
+        let tables = shard_log.tables();
         let on_worker = self.attempts.values().filter(|attempt| attempt.session == session);
-        let sights = on_worker.filter_map(|attempt| Sight::of_step(tables, attempt.step));
-        let common = sights.reduce(|one, other| if one == other { one } else { Sight::Undeclared });
-        let of_idle_actor = || Some(Sight::of(tables.job(self.actor_on(session)?)?.spec(), None));
-        common.or_else(of_idle_actor).unwrap_or(Sight::Undeclared)
+        let sights = on_worker.filter_map(|attempt| Visibility::of_step(tables, attempt.step));
+        let common = sights.reduce(|one, other| if one == other { one } else { Visibility::Undeclared });
+        let of_idle_actor = || Some(Visibility::of(tables.work_item(self.actor_on(session)?)?.spec(), None));
+        common.or_else(of_idle_actor).unwrap_or(Visibility::Undeclared)
     }
 
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
         self.hosted_by.get(&session).copied()
     }
 
-    pub fn job_on(&self, worker: SessionId) -> Option<TaskId> {
-        [&self.hosted_by, &self.running, &self.restoring].into_iter().find_map(|jobs| jobs.get(&worker)).copied()
+    pub fn work_item_on(&self, worker: SessionId) -> Option<TaskId> {
+        [&self.hosted_by, &self.running, &self.restoring]
+            .into_iter()
+            .find_map(|work_items| work_items.get(&worker))
+            .copied()
     }
 
     /// Only of what the worker has got past, since a step that it has yet to replay may come by another handle.
-    pub fn let_go(&mut self, cx: &mut Context, ledger: &mut Ledger, worker: SessionId, mut actors: Vec<ObjectId>) {
+    pub fn let_go(&mut self, cx: &mut Context, shard_log: &mut ShardLog, worker: SessionId, mut actors: Vec<ObjectId>) {
         let attempts = self.attempts.values().filter(|attempt| attempt.session == worker && !attempt.replaying);
         let mut steps: Vec<_> = attempts.map(|attempt| attempt.step).collect();
         steps.sort_unstable();
-        let host = self.actor_on(worker).and_then(|actor| self.hosts.get_mut(&actor));
-        let Some(job) = host.as_ref().map(|host| host.job).or(steps.first().map(|step| step.job)) else { return };
-        // A draft has counted the step's holds. The worker will speak again.
-        let Some(state) = ledger.tables().job(job).filter(|_| !self.drafts.is_under_way(worker)) else { return };
-        actors.retain(|id| *id != job.actor().object());
-        let background = host.as_ref().filter(|host| state.background().is_some() && host.may_background_let_go());
-        steps.extend(background.map(|_| StepId::background(job)));
-        let Some(before) = host.map_or(Some(0), |host| host.let_go(state, &actors)) else { return };
-        let running: Vec<_> =
-            steps.iter().filter(|step| step.job == job && state.is_open(step.index)).map(|step| step.index).collect();
-        if ledger.tables().would_let_go(job, Reach { before, running: &running }, &actors) {
-            unwinding::note_dropped(cx, ledger, self, job, &actors);
-            ledger.commit(cx, Record::LetGo { job, before, running, actors });
+        let instance = self.actor_on(worker).and_then(|actor| self.instances.get_mut(&actor));
+        let Some(work_item) =
+            instance.as_ref().map(|instance| instance.work_item).or(steps.first().map(|step| step.work_item))
+        else {
+            return;
+        };
+        // A pending checkpoint has counted the step's holds. The worker will speak again.
+        let Some(state) =
+            shard_log.tables().work_item(work_item).filter(|_| !self.pending_checkpoints.is_under_way(worker))
+        else {
+            return;
+        };
+        actors.retain(|id| *id != work_item.actor().object());
+        let background =
+            instance.as_ref().filter(|instance| state.background().is_some() && instance.may_background_let_go());
+        steps.extend(background.map(|_| StepId::background(work_item)));
+        let Some(before) = instance.map_or(Some(0), |instance| instance.let_go(state, &actors)) else { return };
+        let running: Vec<_> = steps
+            .iter()
+            .filter(|step| step.work_item == work_item && state.is_open(step.index))
+            .map(|step| step.index)
+            .collect();
+        if shard_log.tables().would_let_go(work_item, Reach { before, running: &running }, &actors) {
+            unwinding::note_dropped(cx, shard_log, self, work_item, &actors);
+            shard_log.commit(cx, Record::LetGo { work_item, before, running, actors });
         }
     }
 
@@ -174,13 +190,13 @@ impl Executor {
         self.attempts.values().any(|attempt| attempt.session == worker)
     }
 
-    pub fn host_on(&mut self, worker: SessionId) -> Option<&mut Host> {
-        self.hosts.get_mut(self.hosted_by.get(&worker)?)
+    pub fn host_on(&mut self, worker: SessionId) -> Option<&mut ActorInstance> {
+        self.instances.get_mut(self.hosted_by.get(&worker)?)
     }
 
     pub fn handle_begin(&mut self, worker: SessionId, task: Option<TaskId>) {
         self.testimony.handle_begin(worker);
-        let outputs = self.host_on(worker).map_or(0, |host| host.outputs);
+        let outputs = self.host_on(worker).map_or(0, |instance| instance.outputs);
         if let Some(attempt) = self.attempt(worker, task) {
             (attempt.is_pending, attempt.outputs_before) = (false, outputs);
         }
@@ -188,30 +204,30 @@ impl Executor {
 
     /// Returns all of the node's GPUs, and first those that this worker's actor then has.
     pub fn keep_gpus(&mut self, worker: SessionId, former: &[u32]) -> Vec<u32> {
-        self.hosted_by.get(&worker).map_or_else(Vec::new, |actor| self.staffing.local.exchange_gpus(*actor, former))
+        self.hosted_by.get(&worker).map_or_else(Vec::new, |actor| self.worker_pool.local.exchange_gpus(*actor, former))
     }
 
     /// Starts all that can start.
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
-        while let Some(&(_, job)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog, blob_replicator: &mut BlobReplicator) {
+        while let Some(&(_, work_item)) = self.alarms.first().filter(|(at, _)| *at <= cx.now) {
             self.alarms.pop_first();
-            self.pump(cx, ledger, keeper, job);
+            self.pump(cx, shard_log, blob_replicator, work_item);
         }
         self.backoffs.retain(|_, until| *until > cx.now);
-        lateness::report(cx, ledger, self);
+        lateness::report(cx, shard_log, self);
         while let Some(actor) = self.checkpoints.poll(cx.now) {
-            match self.hosts.get_mut(&actor).is_some_and(Host::grant_checkpoint) {
-                true => self.pump(cx, ledger, keeper, actor),
+            match self.instances.get_mut(&actor).is_some_and(ActorInstance::grant_checkpoint) {
+                true => self.pump(cx, shard_log, blob_replicator, actor),
                 false => self.checkpoints.withdraw(actor),
             }
         }
-        let mut waiting = self.staffing.take_unstaffed().into_iter();
-        while let Some(job) = waiting.next().or_else(|| self.staffing.start_next(cx.now, ledger)) {
-            if !self.staff(cx, ledger, keeper, job) {
-                self.staffing.await_worker(job);
+        let mut waiting = self.worker_pool.take_unstaffed().into_iter();
+        while let Some(work_item) = waiting.next().or_else(|| self.worker_pool.start_next(cx.now, shard_log)) {
+            if !self.staff(cx, shard_log, blob_replicator, work_item) {
+                self.worker_pool.await_worker(work_item);
             }
         }
-        for variables in self.staffing.poll_starts(cx.now) {
+        for variables in self.worker_pool.poll_starts(cx.now) {
             cx.outbox.push(Output::StartWorker(variables));
         }
     }
@@ -221,100 +237,109 @@ impl Executor {
             self.alarms.first().map(|(at, _)| *at),
             self.checkpoints.deadline(),
             self.lateness.deadline(),
-            self.staffing.deadline(),
+            self.worker_pool.deadline(),
         ])
     }
 
     pub fn drain(&mut self) {
         self.is_draining = true;
-        self.alarms.extend(self.hosts.keys().map(|actor| (Time(0), *actor)));
+        self.alarms.extend(self.instances.keys().map(|actor| (Time(0), *actor)));
     }
 
     /// The worker of an actor that can move now without replaying anything that a checkpoint could cover.
-    pub fn packed_actor(&self, ledger: &Ledger) -> Option<SessionId> {
-        let leaving = self.hosts.iter().filter(|(actor, host)| host.is_leaving && !is_pinned(ledger, **actor));
-        let packed = leaving.filter(|(_, host)| self.is_packed(host));
-        packed.map(|(_, host)| host.session).min()
+    pub fn packed_actor(&self, shard_log: &ShardLog) -> Option<SessionId> {
+        let leaving =
+            self.instances.iter().filter(|(actor, instance)| instance.is_leaving && !is_pinned(shard_log, **actor));
+        let packed = leaving.filter(|(_, instance)| self.is_packed(instance));
+        packed.map(|(_, instance)| instance.session).min()
     }
 
-    pub fn is_packed(&self, host: &Host) -> bool {
-        host.is_packed() && !self.drafts.is_under_way(host.session)
+    pub fn is_packed(&self, instance: &ActorInstance) -> bool {
+        instance.is_packed() && !self.pending_checkpoints.is_under_way(instance.session)
     }
 
     /// Whether nothing is running or about to, and only actors that cannot move are left.
-    pub fn is_spent(&self, ledger: &Ledger) -> bool {
-        let is_idle = self.attempts.is_empty() && self.restoring.is_empty() && self.staffing.has_no_queue();
-        is_idle && self.hosts.keys().all(|actor| is_pinned(ledger, *actor))
+    pub fn is_spent(&self, shard_log: &ShardLog) -> bool {
+        let is_idle = self.attempts.is_empty() && self.restoring.is_empty() && self.worker_pool.has_no_queue();
+        is_idle && self.instances.keys().all(|actor| is_pinned(shard_log, *actor))
     }
 
-    /// Returns false if the job must go on waiting for a worker.
-    fn staff(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) -> bool {
-        cuts::drop_if_behind(cx, ledger, id);
-        unwinding::end_if_hopeless(cx, ledger, id);
-        // What a job read before it moved stayed behind. Asked for one by one, each would cost a replay two letters.
-        let held = ledger.tables().job(id).into_iter().flat_map(Job::held_by_steps);
+    /// Returns false if the work item must go on waiting for a worker.
+    fn staff(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
+        id: TaskId,
+    ) -> bool {
+        cuts::drop_if_behind(cx, shard_log, id);
+        unwinding::end_if_hopeless(cx, shard_log, id);
+        // What a work item read before it moved stayed behind. Asked for one by one, each would cost a replay two shard
+        // messages.
+        let held = shard_log.tables().work_item(id).into_iter().flat_map(WorkItem::held_by_steps);
         let left_behind: Vec<_> = held.take(MAX_FETCHED_AHEAD).collect();
-        ledger.ask_for(cx, left_behind.iter().copied());
-        let Some(job) = ledger.tables().job(id) else {
-            self.dormant.remove(&id);
+        shard_log.ask_for(cx, left_behind.iter().copied());
+        let Some(work_item) = shard_log.tables().work_item(id) else {
+            self.evicted.remove(&id);
             self.never_sent.remove(&id);
-            self.staffing.release(id);
+            self.worker_pool.release(id);
             return true;
         };
-        let (tenant, gpus) = (job.demand().tenant, self.staffing.local.gpus_of(id));
-        if job.actor.is_some() {
+        let (tenant, gpus) = (work_item.demand().tenant, self.worker_pool.local.gpus_of(id));
+        if work_item.actor.is_some() {
             if self.backoffs.contains_key(&id) {
                 return false;
             }
-            let Some(session) = self.staffing.claim_unused(id, tenant) else { return false };
-            unwinding::count_worker(cx, ledger, id);
-            let job = ledger.tables().job(id).expect("that ends no actor");
-            let background = ledger.tables().step(StepId::background(id)).map(|step| Matcher::new(&step.history));
-            let mut host = Host::new(cx.now, id, session, gpus, background.unwrap_or_default());
-            host.vitals = Vitals::begin(cx, job);
-            host.keeps_no_history = job.spec().keeps_no_history();
-            host.trial = unwinding::Trial::of(cx.now, job);
-            host.arrange_turns(cx, job, self.never_sent.remove(&id));
-            self.hosts.insert(id, host);
+            let Some(session) = self.worker_pool.claim_unused(id, tenant) else { return false };
+            unwinding::count_worker(cx, shard_log, id);
+            let work_item = shard_log.tables().work_item(id).expect("that ends no actor");
+            let background = shard_log.tables().step(StepId::background(id)).map(|step| Matcher::new(&step.history));
+            let mut instance = ActorInstance::new(cx.now, id, session, gpus, background.unwrap_or_default());
+            instance.vitals = Vitals::begin(cx, work_item);
+            instance.keeps_no_history = work_item.spec().keeps_no_history();
+            instance.trial = unwinding::Trial::of(cx.now, work_item);
+            instance.arrange_turns(cx, work_item, self.never_sent.remove(&id));
+            self.instances.insert(id, instance);
             self.hosted_by.insert(session, id);
             self.testimony.hand_over(session);
-            carriers::tell_of_all(cx, ledger, session, &left_behind);
-            self.pump(cx, ledger, keeper, id);
+            carriers::tell_of_all(cx, shard_log, session, &left_behind);
+            self.pump(cx, shard_log, blob_replicator, id);
             return true;
         }
-        if memory_kills::holds_back(cx.now, ledger, self, job) {
+        if memory_kills::holds_back(cx.now, shard_log, self, work_item) {
             return false;
         }
         // It may have moved since, but several nodes' workers may be killed together.
-        if job.crashes() > 0 {
-            self.staffing.require_new_worker(cx.now, id);
+        if work_item.crashes() > 0 {
+            self.worker_pool.require_new_worker(cx.now, id);
         }
-        if job.is_captured() || job.current_chain().is_some() {
-            return captures::restore_task(cx, ledger, self, id);
+        if work_item.is_captured() || work_item.current_chain().is_some() {
+            return captures::restore_task(cx, shard_log, self, id);
         }
-        let (needs, sight) = (job.spec().needs.clone(), Sight::of_arguments(job.spec(), job.spec()));
-        let Ok(values) = ledger.gather(cx, Waiter::Job(id), &needs, 0, sight) else {
-            self.staffing.release(id);
+        let (needs, visibility) =
+            (work_item.spec().needs.clone(), Visibility::of_arguments(work_item.spec(), work_item.spec()));
+        let Ok(values) = shard_log.gather(cx, Waiter::WorkItem(id), &needs, 0, visibility) else {
+            self.worker_pool.release(id);
             return true;
         };
-        let must_be_cold = self.findings.contains_key(&id) || self.dormant.contains_key(&id);
-        let Some((session, is_warm)) = self.staffing.claim_for_task(id, tenant, must_be_cold) else { return false };
+        let must_be_cold = self.findings.contains_key(&id) || self.evicted.contains_key(&id);
+        let Some((session, is_warm)) = self.worker_pool.claim_for_task(id, tenant, must_be_cold) else { return false };
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));
         }
-        carriers::tell_of_all(cx, ledger, session, &left_behind);
-        let step = StepId { job: id, index: 0 };
-        bundle::prepare_replay(cx, ledger, session, step);
-        let run = bundle::order(ledger, step, values, gpus);
-        let may_lead = run.unhurried && run.gpus.is_empty();
+        carriers::tell_of_all(cx, shard_log, session, &left_behind);
+        let step = StepId { work_item: id, index: 0 };
+        dispatch_batch::prepare_replay(cx, shard_log, session, step);
+        let run = dispatch_batch::order(shard_log, step, values, gpus);
+        let may_lead = run.deferrable && run.gpus.is_empty();
         let (reply, followers) = match may_lead {
-            true => bundle::lead(cx, ledger, &mut self.staffing.local, &self.run_times, run),
+            true => dispatch_batch::lead(cx, shard_log, &mut self.worker_pool.local, &self.run_times, run),
             false => (Reply::Run(run), VecDeque::new()),
         };
         let is_alone = followers.is_empty();
-        let is_unannounced = is_alone && matches!(reply, Reply::Bundle(_));
+        let is_unannounced = is_alone && matches!(reply, Reply::DispatchBatch(_));
         cx.reply(session, reply);
-        self.begin_task(cx.now, ledger, id, session, followers);
+        self.begin_task(cx.now, shard_log, id, session, followers);
         self.attempts.entry(id).and_modify(|attempt| (attempt.is_timed, attempt.is_pending) = (is_alone, true));
         self.attempts
             .entry(id)
@@ -325,29 +350,31 @@ impl Executor {
     pub(super) fn begin_task(
         &mut self,
         now: Time,
-        ledger: &Ledger,
+        shard_log: &ShardLog,
         id: TaskId,
         session: SessionId,
         followers: VecDeque<TaskId>,
     ) {
-        *(if id.owner() == ledger.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
-        let mut attempt = Attempt::new(ledger, StepId { job: id, index: 0 }, session, now);
+        *(if id.owner() == shard_log.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
+        let mut attempt = Attempt::new(shard_log, StepId { work_item: id, index: 0 }, session, now);
         attempt.followers = followers;
-        if let Some(lines) = self.dormant.remove(&id) {
+        if let Some(lines) = self.evicted.remove(&id) {
             (attempt.has_woken, attempt.lines) = (true, lines);
         }
         *attempt.findings() = self.findings_of(id);
-        if let Some(job) = ledger.tables().job(id) {
-            attempt.depth = job.depth;
-            self.most_moves = self.most_moves.max(job.moves);
+        if let Some(work_item) = shard_log.tables().work_item(id) {
+            attempt.depth = work_item.depth;
+            self.most_moves = self.most_moves.max(work_item.moves);
         }
         self.attempts.insert(id, attempt);
         self.running.insert(session, id);
     }
 
     /// The attempt's process is about to be ended. The next has a cold one, and begins with what this has found out.
-    pub fn keep_findings(&mut self, ledger: &Ledger, task: TaskId) {
-        self.findings.retain(|_, (step, _)| ledger.tables().job(step.job).is_some_and(|job| job.is_open(step.index)));
+    pub fn keep_findings(&mut self, shard_log: &ShardLog, task: TaskId) {
+        self.findings.retain(|_, (step, _)| {
+            shard_log.tables().work_item(step.work_item).is_some_and(|work_item| work_item.is_open(step.index))
+        });
         if let Some(attempt) = self.attempts.get_mut(&task) {
             self.findings.insert(task, (attempt.step, attempt.findings().clone()));
         }
@@ -357,40 +384,50 @@ impl Executor {
         self.findings.get(&task).map(|(_, findings)| findings.clone()).unwrap_or_default()
     }
 
-    /// Queues the rest of a running task's bundle again, since the task has turned out not to be brief.
-    pub fn take_back(&mut self, now: Time, ledger: &Ledger, task: TaskId) {
+    /// Queues the rest of a running task's dispatch batch again, since the task has turned out not to be brief.
+    pub fn take_back(&mut self, now: Time, shard_log: &ShardLog, task: TaskId) {
         let followers = self.attempts.get_mut(&task).map(|attempt| std::mem::take(&mut attempt.followers));
-        for job in followers.into_iter().flatten().rev().filter_map(|id| ledger.tables().job(id)) {
-            self.staffing.local.put_back(now, arrival_of(job, RunTime::default()), mobility_of(job, ledger.shard));
+        for work_item in followers.into_iter().flatten().rev().filter_map(|id| shard_log.tables().work_item(id)) {
+            self.worker_pool.local.put_back(
+                now,
+                arrival_of(work_item, RunTime::default()),
+                mobility_of(work_item, shard_log.shard),
+            );
         }
-        if let Some(code) = ledger.tables().job(task).and_then(|job| job.spec().code()) {
-            self.run_times.note(code, BUNDLE_LIFE);
+        if let Some(code) = shard_log.tables().work_item(task).and_then(|work_item| work_item.spec().code()) {
+            self.run_times.note(code, DISPATCH_BATCH_LIFETIME);
         }
     }
 
-    /// Something that the job lacked may have come.
-    pub fn retry(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, id: TaskId) {
-        if let Some(host) = self.hosts.get_mut(&id) {
-            host.stalled = false;
-            self.pump(cx, ledger, keeper, id);
-        } else if let Some(task) = ledger.tables().job(id).filter(|job| job.actor.is_none()) {
-            // Its arguments are here now, so here is best. Only this node knows what a dormant task has printed.
-            let at_most = if self.dormant.contains_key(&id) { Mobility::Settled } else { Mobility::Reluctant };
-            self.enqueue(cx.now, task, mobility_of(task, ledger.shard).min(at_most));
+    /// Something that the work item lacked may have come.
+    pub fn retry(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
+        id: TaskId,
+    ) {
+        if let Some(instance) = self.instances.get_mut(&id) {
+            instance.stalled = false;
+            self.pump(cx, shard_log, blob_replicator, id);
+        } else if let Some(task) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_none()) {
+            // Its arguments are here now, so here is best. Only this node knows what an evicted task has printed.
+            let at_most = if self.evicted.contains_key(&id) { Mobility::Settled } else { Mobility::Reluctant };
+            self.enqueue(cx.now, task, mobility_of(task, shard_log.shard).min(at_most));
         } else {
-            self.dormant.remove(&id);
+            self.evicted.remove(&id);
         }
     }
 
     /// The task's worker is about to be ended, and it is not to be queued until [`Executor::retry`].
-    pub fn make_dormant(&mut self, task: TaskId) {
+    pub fn make_evicted(&mut self, task: TaskId) {
         let attempt = self.attempts.get_mut(&task).expect("it is blocked");
-        self.dormant.insert(task, std::mem::take(&mut attempt.lines).begin_again());
+        self.evicted.insert(task, std::mem::take(&mut attempt.lines).begin_again());
     }
 
-    /// Whether the task has been made dormant, and has yet to get back to where it was.
+    /// Whether the task has been evicted, and has yet to get back to where it was.
     pub fn is_returning(&self, task: TaskId) -> bool {
-        self.dormant.contains_key(&task) || self.attempts.get(&task).is_some_and(|it| it.has_woken && !it.has_blocked)
+        self.evicted.contains_key(&task) || self.attempts.get(&task).is_some_and(|it| it.has_woken && !it.has_blocked)
     }
 
     /// Whether the worker's driver has yet to be shown this text.
@@ -400,100 +437,120 @@ impl Executor {
     }
 
     /// Gives an actor all that is ready for it.
-    pub fn pump(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper, actor: TaskId) {
-        self.checkpoints.review(cx, self.hosts.values().map(|host| host.schedule.work()));
-        unwinding::review_trial(cx, ledger, self, actor);
-        let Some(host) = self.hosts.get_mut(&actor) else { return };
-        host.schedule.set_crowding(self.checkpoints.crowding);
-        host.set_leaving(ledger, host.is_suspending || (self.is_draining && !is_pinned(ledger, actor)));
-        host.record_checkpoint(cx, ledger, keeper, &mut self.checkpoints);
-        if !self.drafts.is_under_way(host.session) {
-            host.end_image(cx.now, &mut self.checkpoints);
+    pub fn pump(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
+        actor: TaskId,
+    ) {
+        self.checkpoints.review(cx, self.instances.values().map(|instance| instance.schedule.work()));
+        unwinding::review_trial(cx, shard_log, self, actor);
+        let Some(instance) = self.instances.get_mut(&actor) else { return };
+        instance.schedule.set_crowding(self.checkpoints.crowding);
+        instance.set_leaving(shard_log, instance.is_suspending || (self.is_draining && !is_pinned(shard_log, actor)));
+        instance.record_checkpoint(cx, shard_log, blob_replicator, &mut self.checkpoints);
+        if !self.pending_checkpoints.is_under_way(instance.session) {
+            instance.end_image(cx.now, &mut self.checkpoints);
         }
-        host.warn_if_far_behind(cx, ledger);
-        let session = host.session;
-        while let Some((step, values)) = self.hosts.get_mut(&actor).and_then(|host| host.next_step(cx, ledger)) {
-            let gpus = if step.index == 0 { self.staffing.local.gpus_of(actor) } else { Vec::new() };
-            bundle::prepare_replay(cx, ledger, session, step);
-            let run = bundle::order(ledger, step, values, gpus);
-            let mut attempt = Attempt::new(ledger, step, session, cx.now);
-            attempt.is_timed = self.hosts[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
+        instance.warn_if_far_behind(cx, shard_log);
+        let session = instance.session;
+        while let Some((step, values)) =
+            self.instances.get_mut(&actor).and_then(|instance| instance.next_step(cx, shard_log))
+        {
+            let gpus = if step.index == 0 { self.worker_pool.local.gpus_of(actor) } else { Vec::new() };
+            dispatch_batch::prepare_replay(cx, shard_log, session, step);
+            let run = dispatch_batch::order(shard_log, step, values, gpus);
+            let mut attempt = Attempt::new(shard_log, step, session, cx.now);
+            attempt.is_timed =
+                self.instances[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
             *attempt.findings() = self.findings_of(run.spec.id);
             attempt.is_pending = run.is_announced() && !attempt.is_resumed;
-            attempt.outputs_before = self.hosts[&actor].outputs;
+            attempt.outputs_before = self.instances[&actor].outputs;
             self.attempts.insert(run.spec.id, attempt);
             cx.reply(session, Reply::Run(run));
         }
-        let host = self.hosts.get_mut(&actor).expect("running a step removes no host");
-        if host.is_due_for_farewell(ledger) {
-            return ledger.commit(cx, Record::Farewell(actor.actor()));
+        let instance = self.instances.get_mut(&actor).expect("running a step removes no host");
+        if instance.is_due_for_farewell(shard_log) {
+            return shard_log.commit(cx, Record::Farewell(actor.actor()));
         }
-        let running = host.running().and_then(|step| ledger.tables().step(step));
+        let running = instance.running().and_then(|step| shard_log.tables().step(step));
         if running.is_some_and(|step| step.spec.id.is_farewell()) {
-            let by = *host.farewell_by.get_or_insert(cx.now + FAREWELL_TIMEOUT);
+            let by = *instance.farewell_by.get_or_insert(cx.now + FAREWELL_TIMEOUT);
             if by <= cx.now {
                 let (class, reason) = ("an actor".into(), "its hooks took too long".into());
-                return ledger.commit(cx, Record::Fail { job: actor, failure: Failure::ActorDied { class, reason } });
+                return shard_log
+                    .commit(cx, Record::Fail { work_item: actor, failure: Failure::ActorDied { class, reason } });
             }
             self.alarms.insert((by, actor));
         }
-        host.read_ahead(cx, ledger);
-        if (host.stalled || host.in_flight.len() > 1)
-            && !host.allows_overlap()
-            && let Some(last) = ledger.tables().job(actor).and_then(|job| job.indices().next_back())
+        instance.read_ahead(cx, shard_log);
+        if (instance.stalled || instance.in_flight.len() > 1)
+            && !instance.allows_overlap()
+            && let Some(last) =
+                shard_log.tables().work_item(actor).and_then(|work_item| work_item.indices().next_back())
         {
-            self.lateness.note_queued_call(cx.now, StepId { job: actor, index: last });
+            self.lateness.note_queued_call(cx.now, StepId { work_item: actor, index: last });
         }
-        self.alarms.extend(host.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
-        host.order_checkpoint_if_granted(cx, ledger);
+        self.alarms.extend(instance.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
+        instance.order_checkpoint_if_granted(cx, shard_log);
     }
 
     pub fn handle_checkpoint(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
-        keeper: &mut Keeper,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
         session: SessionId,
         state: Option<Value>,
         took: Duration,
     ) {
-        if let Some((actor, host)) = self.actor_on(session).and_then(|actor| Some((actor, self.hosts.get_mut(&actor)?)))
+        if let Some((actor, instance)) =
+            self.actor_on(session).and_then(|actor| Some((actor, self.instances.get_mut(&actor)?)))
         {
-            let background = ledger.tables().job(actor).map(Job::background_extent).unwrap_or_default();
-            host.handle_checkpoint(
+            let background = shard_log.tables().work_item(actor).map(WorkItem::background_extent).unwrap_or_default();
+            instance.handle_checkpoint(
                 cx.now,
                 &mut self.checkpoints,
-                (state, self.drafts.is_under_way(session)),
+                (state, self.pending_checkpoints.is_under_way(session)),
                 background,
                 took,
             );
-            self.pump(cx, ledger, keeper, actor);
+            self.pump(cx, shard_log, blob_replicator, actor);
         }
     }
 
     pub fn handle_image_written(&mut self, now: Time, worker: SessionId) {
-        if let Some(host) = self.actor_on(worker).and_then(|actor| self.hosts.get(&actor)) {
-            host.handle_image_written(now, &mut self.checkpoints);
+        if let Some(instance) = self.actor_on(worker).and_then(|actor| self.instances.get(&actor)) {
+            instance.handle_image_written(now, &mut self.checkpoints);
         }
     }
 
     /// Room is needed.
-    pub fn give_up_fallbacks(&self, cx: &mut Context, ledger: &mut Ledger) {
-        let running = self.hosts.keys().chain(self.attempts.values().map(|attempt| &attempt.step.job));
-        let spare = running.filter(|job| !ledger.tables().is_fallback_within(**job, 0)).copied();
-        spare.collect::<BTreeSet<_>>().into_iter().for_each(|job| ledger.commit(cx, Record::DropFallback(job)));
+    pub fn give_up_retained_logs(&self, cx: &mut Context, shard_log: &mut ShardLog) {
+        let running = self.instances.keys().chain(self.attempts.values().map(|attempt| &attempt.step.work_item));
+        let spare = running.filter(|work_item| !shard_log.tables().is_retained_log_within(**work_item, 0)).copied();
+        spare
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .for_each(|work_item| shard_log.commit(cx, Record::DropRetainedLog(work_item)));
     }
 
     /// Several checkpoints may have been let in for the same room, and each would wait for the others for ever.
-    pub fn give_up_a_checkpoint(&mut self, cx: &mut Context, ledger: &mut Ledger, keeper: &mut Keeper) {
-        if let Some(worker) = self.drafts.give_up_one(cx, ledger, keeper) {
+    pub fn give_up_a_checkpoint(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
+    ) {
+        if let Some(worker) = self.pending_checkpoints.give_up_one(cx, shard_log, blob_replicator) {
             return self.alarms.extend(self.actor_on(worker).map(|actor| (cx.now, actor)));
         }
-        let copying = self.hosts.iter_mut().filter(|(_, host)| host.is_copying_checkpoint());
-        let Some((&actor, host)) = copying.min_by_key(|(actor, _)| **actor) else { return };
-        host.drop_checkpoint().into_iter().for_each(|blob| keeper.let_go(ledger, blob));
+        let copying = self.instances.iter_mut().filter(|(_, instance)| instance.is_copying_checkpoint());
+        let Some((&actor, instance)) = copying.min_by_key(|(actor, _)| **actor) else { return };
+        instance.drop_checkpoint().into_iter().for_each(|blob| blob_replicator.let_go(shard_log, blob));
         self.checkpoints.withdraw(actor);
-        self.pump(cx, ledger, keeper, actor);
+        self.pump(cx, shard_log, blob_replicator, actor);
     }
 
     /// The step that a worker's read holds up. Any thread's holds up its process's task.
@@ -502,9 +559,9 @@ impl Executor {
     }
 
     /// A wait of the worker's has run out of time. Its task may well be polling for work that needs its CPU.
-    pub fn handle_vain_wait(&mut self, now: Time, ledger: &Ledger, session: SessionId) {
+    pub fn handle_vain_wait(&mut self, now: Time, shard_log: &ShardLog, session: SessionId) {
         if let Some(attempt) = self.running.get(&session).and_then(|task| self.attempts.get_mut(task)) {
-            self.staffing.lend_to_next(now, ledger, attempt);
+            self.worker_pool.lend_to_next(now, shard_log, attempt);
         }
     }
 
@@ -513,7 +570,7 @@ impl Executor {
         let Some(attempt) = self.attempts.get_mut(&task).filter(|attempt| attempt.session == session) else { return };
         attempt.blocked += 1;
         if attempt.blocked == 1 && !self.hosted_by.contains_key(&session) {
-            self.staffing.block(attempt);
+            self.worker_pool.block(attempt);
         }
     }
 
@@ -522,190 +579,210 @@ impl Executor {
         let Some(attempt) = self.attempts.get_mut(&task).filter(is_blocked) else { return };
         attempt.blocked -= 1;
         if attempt.blocked == 0 && !self.hosted_by.contains_key(&session) {
-            self.staffing.unblock(attempt);
+            self.worker_pool.unblock(attempt);
         }
     }
 
     pub fn finish(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
-        keeper: &mut Keeper,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
         task: TaskId,
         mut finish: Finish,
     ) {
-        let mut attempt = self.end_attempt(cx.now, ledger, task);
+        let mut attempt = self.end_attempt(cx.now, shard_log, task);
         let id = attempt.step;
-        let Some(step) = ledger.tables().step(id) else { return };
+        let Some(step) = shard_log.tables().step(id) else { return };
         if let Some(code) = step.spec.code() {
             self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
             self.memory_kills.note_finish(code);
         }
-        if task.caller.shard != ledger.shard
-            && !self.hosts.contains_key(&id.job)
-            && self.staffing.local.has_brief_queue()
+        if task.caller.shard != shard_log.shard
+            && !self.instances.contains_key(&id.work_item)
+            && self.worker_pool.local.has_brief_queue()
         {
             self.pooling.start(task.caller.shard);
         }
-        let host = self.hosts.get(&id.job).zip(ledger.tables().job(id.job));
-        let partial =
-            finish.checkpoint.take_if(|_| id.index > 0 && host.is_some_and(|(it, job)| it.is_catching_up(job)));
+        let instance = self.instances.get(&id.work_item).zip(shard_log.tables().work_item(id.work_item));
+        let partial = finish
+            .checkpoint
+            .take_if(|_| id.index > 0 && instance.is_some_and(|(it, work_item)| it.is_catching_up(work_item)));
         if let Some(blob) = partial.as_ref().and_then(Value::blob) {
-            keeper.let_go(ledger, blob.id);
+            blob_replicator.let_go(shard_log, blob.id);
         }
-        let replay = Replay { attempt: &mut attempt, host: self.hosts.get_mut(&id.job) };
+        let replay = Replay { attempt: &mut attempt, instance: self.instances.get_mut(&id.work_item) };
         let has_checkpoint = finish.checkpoint.is_some();
-        outcome::record(cx, ledger, replay, finish);
+        outcome::record(cx, shard_log, replay, finish);
         if has_checkpoint {
-            fallbacks::trim(cx, ledger, id.job, self.hosts.len());
+            retained_logs::trim(cx, shard_log, id.work_item, self.instances.len());
         }
-        self.pump(cx, ledger, keeper, id.job);
+        self.pump(cx, shard_log, blob_replicator, id.work_item);
     }
 
     /// The worker will not begin this step, because it is cancelled. Or it has run it, and the reply meets a `refusal`.
     pub fn withdraw(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
-        keeper: &mut Keeper,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
         task: TaskId,
         refusal: Option<Failure>,
     ) {
-        let id = self.end_attempt(cx.now, ledger, task).step;
-        self.hosts.entry(id.job).and_modify(|host| host.handle_finished(cx.now, id, Effort::default(), None));
-        if let Some(step) = ledger.tables().step(id).filter(|step| step.progress == Progress::Open) {
+        let id = self.end_attempt(cx.now, shard_log, task).step;
+        self.instances
+            .entry(id.work_item)
+            .and_modify(|instance| instance.handle_finished(cx.now, id, Effort::default(), None));
+        if let Some(step) = shard_log.tables().step(id).filter(|step| step.progress == Progress::Open) {
             let failure = refusal.unwrap_or_else(|| Failure::Cancelled { function: step.spec.label.clone() });
-            ledger.commit(cx, Record::Skip { step: id, failure });
+            shard_log.commit(cx, Record::Skip { step: id, failure });
         }
-        self.pump(cx, ledger, keeper, id.job);
+        self.pump(cx, shard_log, blob_replicator, id.work_item);
     }
 
-    pub fn may_abort(&self, ledger: &Ledger, task: Option<TaskId>) -> bool {
-        task.and_then(|task| self.attempts.get(&task)).is_some_and(|attempt| self.may_leave_out(ledger, attempt))
+    pub fn may_abort(&self, shard_log: &ShardLog, task: Option<TaskId>) -> bool {
+        task.and_then(|task| self.attempts.get(&task)).is_some_and(|attempt| self.may_leave_out(shard_log, attempt))
     }
 
-    fn may_leave_out(&self, ledger: &Ledger, attempt: &Attempt) -> bool {
-        let host = self.actor_on(attempt.session).and_then(|actor| self.hosts.get(&actor));
-        let job = ledger.tables().job(attempt.step.job).filter(|job| job.is_open(attempt.step.index));
-        job.is_some_and(|job| {
-            host.is_none_or(|host| {
-                (host.allows_overlap() || host.running() == Some(attempt.step))
-                    && (job.has_one_thread() || attempt.step.index == 0 || host.has_not_shown(attempt))
+    fn may_leave_out(&self, shard_log: &ShardLog, attempt: &Attempt) -> bool {
+        let instance = self.actor_on(attempt.session).and_then(|actor| self.instances.get(&actor));
+        let work_item = shard_log
+            .tables()
+            .work_item(attempt.step.work_item)
+            .filter(|work_item| work_item.is_open(attempt.step.index));
+        work_item.is_some_and(|work_item| {
+            instance.is_none_or(|instance| {
+                (instance.allows_overlap() || instance.running() == Some(attempt.step))
+                    && (work_item.has_one_thread() || attempt.step.index == 0 || instance.has_not_shown(attempt))
             })
         })
     }
 
-    /// Fails what the worker is running, as far as a replay can do without it. If it fails anything, the worker must go.
+    /// Fails what the worker is running, as far as a replay can do without it. If it fails anything, the worker must
+    /// go.
     ///
     /// Where an actor has several threads, one may have shown what another's call has done so far. That call stays.
-    pub fn abort(&mut self, cx: &mut Context, ledger: &mut Ledger, worker: SessionId, failure: &Failure) -> bool {
-        let host = self.actor_on(worker).and_then(|actor| self.hosts.get(&actor));
-        let may_go = |attempt: &&Attempt| self.may_leave_out(ledger, attempt);
+    pub fn abort(&mut self, cx: &mut Context, shard_log: &mut ShardLog, worker: SessionId, failure: &Failure) -> bool {
+        let instance = self.actor_on(worker).and_then(|actor| self.instances.get(&actor));
+        let may_go = |attempt: &&Attempt| self.may_leave_out(shard_log, attempt);
         let on_worker = self.attempts.values().filter(|attempt| attempt.session == worker);
         let steps: BTreeSet<_> = on_worker.filter(may_go).map(|attempt| attempt.step).collect();
-        self.never_sent.extend(host.filter(|_| !steps.is_empty()).map(|host| (host.job, host.first_never_sent())));
-        let is_constructor = |step: &&StepId| host.is_some() && step.index == 0;
+        self.never_sent.extend(
+            instance.filter(|_| !steps.is_empty()).map(|instance| (instance.work_item, instance.first_never_sent())),
+        );
+        let is_constructor = |step: &&StepId| instance.is_some() && step.index == 0;
         match steps.first().filter(is_constructor) {
-            Some(step) => ledger.commit(cx, Record::Fail { job: step.job, failure: failure.clone() }),
-            None => steps.iter().for_each(|&step| ledger.commit(cx, Record::Skip { step, failure: failure.clone() })),
+            Some(step) => shard_log.commit(cx, Record::Fail { work_item: step.work_item, failure: failure.clone() }),
+            None => {
+                steps.iter().for_each(|&step| shard_log.commit(cx, Record::Skip { step, failure: failure.clone() }))
+            }
         }
         !steps.is_empty()
     }
 
-    /// The next task of its bundle, if there is one, inherits its worker and all that it had taken.
-    fn end_attempt(&mut self, now: Time, ledger: &mut Ledger, task: TaskId) -> Attempt {
+    /// The next task of its dispatch batch, if there is one, inherits its worker and all that it had taken.
+    fn end_attempt(&mut self, now: Time, shard_log: &mut ShardLog, task: TaskId) -> Attempt {
         let mut attempt = self.attempts.remove(&task).expect("only a running step ends");
-        ledger.private.remove_all(&attempt.private);
-        if !self.hosts.contains_key(&attempt.step.job) {
+        shard_log.private.remove_all(&attempt.private);
+        if !self.instances.contains_key(&attempt.step.work_item) {
             self.running.remove(&attempt.session);
             if attempt.blocked > 0 {
-                self.staffing.unblock(&attempt);
+                self.worker_pool.unblock(&attempt);
             }
             if let Some(next) = attempt.followers.pop_front() {
-                self.staffing.pass_on(task, next);
-                self.begin_task(now, ledger, next, attempt.session, std::mem::take(&mut attempt.followers));
+                self.worker_pool.pass_on(task, next);
+                self.begin_task(now, shard_log, next, attempt.session, std::mem::take(&mut attempt.followers));
                 return attempt;
             }
-            self.staffing.finish(now, attempt.session, task);
+            self.worker_pool.finish(now, attempt.session, task);
             if attempt.is_resumed {
-                self.staffing.retire(attempt.session);
+                self.worker_pool.retire(attempt.session);
             }
         }
         attempt
     }
 
-    /// The worker of a job, if it has one yet.
-    pub fn worker_of(&self, job: TaskId) -> Option<SessionId> {
-        let running = self.hosts.get(&job).map(|host| host.session).or_else(|| Some(self.attempts.get(&job)?.session));
-        running.or_else(|| self.restoring.iter().find(|(_, task)| **task == job).map(|(worker, _)| *worker))
+    /// The worker of a work item, if it has one yet.
+    pub fn worker_of(&self, work_item: TaskId) -> Option<SessionId> {
+        let running = self
+            .instances
+            .get(&work_item)
+            .map(|instance| instance.session)
+            .or_else(|| Some(self.attempts.get(&work_item)?.session));
+        running.or_else(|| self.restoring.iter().find(|(_, task)| **task == work_item).map(|(worker, _)| *worker))
     }
 
     /// Has all that the worker was running start again. A crash counts against whatever may have caused it.
     pub fn remove_worker(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
-        keeper: &mut Keeper,
+        shard_log: &mut ShardLog,
+        blob_replicator: &mut BlobReplicator,
         session: SessionId,
         crashed: bool,
     ) {
         let kill = self.memory_kills.reports.remove(&session);
-        let crashed = crashed && !kill.is_some_and(|kill| memory_kills::handle(cx, ledger, self, session, kill));
-        let crashed = crashed && !captures::handle_crash(cx, ledger, self, session);
-        self.staffing.withhold(session);
+        let crashed = crashed && !kill.is_some_and(|kill| memory_kills::handle(cx, shard_log, self, session, kill));
+        let crashed = crashed && !captures::handle_crash(cx, shard_log, self, session);
+        self.worker_pool.withhold(session);
         self.redone.remove(&session);
         self.followed.remove(&session);
-        self.drafts.drop(ledger, keeper, session);
+        self.pending_checkpoints.drop(shard_log, blob_replicator, session);
         let death = self.testimony.take(session);
         if let Some(task) = self.restoring.remove(&session) {
-            if let Some(crash) = death.in_restore().filter(|_| crashed && ledger.tables().job(task).is_some()) {
-                ledger.commit(cx, Record::Crash { job: task, crash });
+            if let Some(crash) = death.in_restore().filter(|_| crashed && shard_log.tables().work_item(task).is_some())
+            {
+                shard_log.commit(cx, Record::Crash { work_item: task, crash });
             }
-            return self.staffing.await_worker(task);
+            return self.worker_pool.await_worker(task);
         }
         let on_worker = self.attempts.iter().filter(|(_, attempt)| attempt.session == session);
         let on_worker = on_worker.map(|(task, attempt)| (*task, attempt)).collect();
-        let host = self.actor_on(session).and_then(|actor| ledger.tables().job(actor).zip(self.hosts.get(&actor)));
-        let actors_crash = host.and_then(|(job, host)| death.in_actor(job, host, &on_worker)).filter(|_| crashed);
+        let instance = self
+            .actor_on(session)
+            .and_then(|actor| shard_log.tables().work_item(actor).zip(self.instances.get(&actor)));
+        let actors_crash = instance
+            .and_then(|(work_item, instance)| death.in_actor(work_item, instance, &on_worker))
+            .filter(|_| crashed);
         let blame = Blame::new(on_worker, death);
         let mut ended = Vec::new();
         for task in blame.running() {
-            self.take_back(cx.now, ledger, task);
-            ended.push((task, self.end_attempt(cx.now, ledger, task)));
+            self.take_back(cx.now, shard_log, task);
+            ended.push((task, self.end_attempt(cx.now, shard_log, task)));
         }
-        self.staffing.forget(session);
+        self.worker_pool.forget(session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
-            let mut host = self.hosts.remove(&actor).expect("a hosted actor has a host");
+            let mut instance = self.instances.remove(&actor).expect("a hosted actor has a host");
             self.checkpoints.withdraw(actor);
-            if let Some(blob) = host.drop_checkpoint() {
-                keeper.let_go(ledger, blob);
+            if let Some(blob) = instance.drop_checkpoint() {
+                blob_replicator.let_go(shard_log, blob);
             }
-            let is_loss = ledger.tables().job(actor).is_some_and(Job::has_state_to_lose);
+            let is_loss = shard_log.tables().work_item(actor).is_some_and(WorkItem::has_state_to_lose);
             if let Some(crash) = actors_crash.or(is_loss.then_some(Crash { is_own_doing: false, during: During::Rest }))
             {
-                record_crash(cx, ledger, actor, crash);
-                self.back_off(cx.now, ledger, actor);
-                self.staffing.require_new_worker(cx.now, actor);
+                record_crash(cx, shard_log, actor, crash);
+                self.back_off(cx.now, shard_log, actor);
+                self.worker_pool.require_new_worker(cx.now, actor);
             }
-            return self.staffing.await_worker(actor);
+            return self.worker_pool.await_worker(actor);
         }
         if crashed {
-            blame.record_suspects(cx, ledger);
+            blame.record_suspects(cx, shard_log);
         }
         for (task, attempt) in ended {
-            let is_to_blame = crashed && blame.falls_on(task) && ledger.tables().job(task).is_some();
+            let is_to_blame = crashed && blame.falls_on(task) && shard_log.tables().work_item(task).is_some();
             if let Some(crash) = death.in_task(&attempt).filter(|_| is_to_blame) {
-                record_crash(cx, ledger, task, crash);
+                record_crash(cx, shard_log, task, crash);
             }
-            if !self.dormant.contains_key(&task) {
-                self.retry(cx, ledger, keeper, task);
+            if !self.evicted.contains_key(&task) {
+                self.retry(cx, shard_log, blob_replicator, task);
             }
         }
     }
 
-    fn back_off(&mut self, now: Time, ledger: &Ledger, actor: TaskId) {
-        if let Some(crashes @ 3..) = ledger.tables().job(actor).map(Job::crashes) {
+    fn back_off(&mut self, now: Time, shard_log: &ShardLog, actor: TaskId) {
+        if let Some(crashes @ 3..) = shard_log.tables().work_item(actor).map(WorkItem::crashes) {
             let until = now + (BACKOFF_STEP * (crashes - 2)).min(MAX_BACKOFF);
             self.backoffs.insert(actor, until);
             self.alarms.insert((until, actor));

@@ -4,7 +4,7 @@ use upwell_protocol::session::Warning;
 use upwell_store::tables::{Progress, Record, Step, StepId};
 
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// How much a step's next attempt would be given of what its earlier ones read and did.
 #[derive(Clone, Copy)]
@@ -19,8 +19,8 @@ impl Remembered {
     }
 }
 
-pub(super) fn tell_if_forgotten(cx: &mut Context, ledger: &mut Ledger, id: StepId, before: Remembered) {
-    let Some(step) = ledger.tables().step(id).filter(|step| step.progress == Progress::Open) else { return };
+pub(super) fn tell_if_forgotten(cx: &mut Context, shard_log: &mut ShardLog, id: StepId, before: Remembered) {
+    let Some(step) = shard_log.tables().step(id).filter(|step| step.progress == Progress::Open) else { return };
     let now = Remembered::of(step);
     if now.input_bytes < before.input_bytes || now.has_redrawn != before.has_redrawn {
         let (function, driver) = (&step.spec.label, step.spec.driver);
@@ -29,6 +29,6 @@ pub(super) fn tell_if_forgotten(cx: &mut Context, ledger: &mut Ledger, id: StepI
             reads its inputs afresh. What it had changed in files or elsewhere may be done a second time."
         );
         let warning = Warning { key: format!("afresh:{function}"), text };
-        ledger.commit(cx, Record::Warn(driver, warning));
+        shard_log.commit(cx, Record::Warn(driver, warning));
     }
 }

@@ -10,7 +10,7 @@ use upwell_store::tables::{Progress, StepId};
 
 use super::executor::Executor;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// A step is late if it has not begun after this long.
 const LATE_AFTER: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ impl Lateness {
         let is_of_another_shard = self.last_owner != Some(task.owner()) && self.samples.len() < SPARE_SAMPLES;
         if now >= self.next_task_at || is_of_another_shard {
             (self.next_task_at, self.last_owner) = (now + SAMPLE_GAP, Some(task.owner()));
-            self.samples.push_back((now + LATE_AFTER, StepId { job: task, index: 0 }));
+            self.samples.push_back((now + LATE_AFTER, StepId { work_item: task, index: 0 }));
         }
     }
 
@@ -52,14 +52,14 @@ impl Lateness {
     }
 }
 
-pub(super) fn report(cx: &mut Context, ledger: &Ledger, executor: &mut Executor) {
+pub(super) fn report(cx: &mut Context, shard_log: &ShardLog, executor: &mut Executor) {
     if executor.lateness.deadline().is_none_or(|at| cx.now < at) {
         return;
     }
     executor.lateness.review_at = cx.now + REVIEW_GAP;
     let mut late = BTreeSet::new();
     while let Some((_, step)) = executor.lateness.samples.pop_front_if(|(at, _)| *at <= cx.now) {
-        late.extend(waiting(ledger, executor, step).map(|spec| (spec.id.owner(), spec.driver, &spec.label)));
+        late.extend(waiting(shard_log, executor, step).map(|spec| (spec.id.owner(), spec.driver, &spec.label)));
     }
     for (shard, driver, function) in late {
         if let Some(primary) = cx.view.primary(shard) {
@@ -69,15 +69,15 @@ pub(super) fn report(cx: &mut Context, ledger: &Ledger, executor: &mut Executor)
 }
 
 /// The step's spec, if it is still here and has yet to begin.
-fn waiting<'a>(ledger: &'a Ledger, executor: &Executor, id: StepId) -> Option<&'a Spec> {
-    let tables = ledger.tables();
+fn waiting<'a>(shard_log: &'a ShardLog, executor: &Executor, id: StepId) -> Option<&'a Spec> {
+    let tables = shard_log.tables();
     let step = tables.step(id).filter(|step| step.progress == Progress::Open)?;
-    let is_waiting = match executor.hosts.get(&id.job) {
-        None => id.index == 0 && !executor.staffing.has_started(id.job),
-        Some(host) => match host.in_flight.front() {
+    let is_waiting = match executor.instances.get(&id.work_item) {
+        None => id.index == 0 && !executor.worker_pool.has_started(id.work_item),
+        Some(instance) => match instance.in_flight.front() {
             Some(running) => running.index < id.index,
             None => {
-                let next = tables.step(StepId { index: host.next?, ..id })?;
+                let next = tables.step(StepId { index: instance.next?, ..id })?;
                 !next.spec.needs.iter().any(|need| tables.objects().is_pending(*need))
             }
         },

@@ -1,4 +1,4 @@
-//! What a task has printed, so that its driver is not shown that again when it wakes from being dormant.
+//! What a task has printed, so that its driver is not shown that again when it wakes from being evicted.
 
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,10 +1,11 @@
 //! Matches a re-run's requests with those in its step's history, in whatever order they come.
 //!
-//! A history only grows. What is matched gets its old answer and is not applied again, and what is never matched stays applied.
+//! A history only grows. What is matched gets its old answer and is not applied again, and what is never matched stays
+//! applied.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use upwell_protocol::session::{Branch, CallSite};
+use upwell_protocol::session::{CallSite, InputStream};
 use upwell_protocol::{Digest, Map, Set};
 use upwell_store::tables::Event;
 
@@ -19,15 +20,15 @@ pub(crate) struct Matcher {
     pub findings: Findings,
     /// By the question and the stack of each event that was given to a call which may not have been its own.
     guesses: Map<(Digest, u32), Guess>,
-    /// The first call from each stack that was taken for one with the same subject.
+    /// The first call from each stack that was taken for one with the same match key.
     first_guessed: Map<u32, Digest>,
 }
 
 /// What the attempts at a step have found out about its stacks, by being begun again.
 pub(crate) type Findings = Map<u32, Finding>;
 
-/// A call about a subject that was not logged may be about another row, or its subject may be noise. Only noise changes
-/// from one cold process to the next.
+/// A call about a match key that was not logged may be about another row, or its match key may be noise. Only noise
+/// changes from one cold process to the next.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Finding {
     Asked {
@@ -49,11 +50,12 @@ pub(crate) enum Finding {
 struct Guess {
     /// That of the call which was given the event.
     stack: u32,
-    /// Another was made there before. Noise may hit on one of many logged values by chance, so it takes more to refute these.
+    /// Another was made there before. Noise may hit on one of many logged values by chance, so it takes more to refute
+    /// these.
     is_later: bool,
 }
 
-/// How the subjects of one stack's calls have gone.
+/// How the match keys of one stack's calls have gone.
 #[derive(Clone, Copy)]
 struct Trend {
     last: u16,
@@ -64,34 +66,35 @@ struct Trend {
 
 impl Trend {
     fn begin(site: CallSite) -> Self {
-        Trend { last: site.subject, is_several: false, is_constant: true, is_counting: site.is_numbered() }
+        Trend { last: site.match_key, is_several: false, is_constant: true, is_counting: site.is_numbered() }
     }
 
-    fn follow(&mut self, CallSite { subject, .. }: CallSite) {
-        self.is_constant &= subject == self.last;
-        self.is_counting &= subject > self.last;
-        (self.last, self.is_several) = (subject, true);
+    fn follow(&mut self, CallSite { match_key, .. }: CallSite) {
+        self.is_constant &= match_key == self.last;
+        self.is_counting &= match_key > self.last;
+        (self.last, self.is_several) = (match_key, true);
     }
 }
 
 /// The places of the events that are not matched yet.
 #[derive(Default)]
 struct Index {
-    by_question: BTreeMap<([u8; 16], Branch), VecDeque<usize>>,
-    by_stack: BTreeSet<(Branch, Option<u32>, usize)>,
-    by_site: BTreeSet<(Branch, CallSite, usize)>,
+    by_question: BTreeMap<([u8; 16], InputStream), VecDeque<usize>>,
+    by_stack: BTreeSet<(InputStream, Option<u32>, usize)>,
+    by_site: BTreeSet<(InputStream, CallSite, usize)>,
     calls: usize,
     /// Of the whole history: who asked anything, and what was asked more than once.
-    askers: Set<Branch>,
+    askers: Set<InputStream>,
     common: Set<[u8; 16]>,
     /// Where calls come in no fixed order, so that the position of one says nothing.
     unordered: Set<u32>,
-    /// Where the very same call has been made twice. Its subject is then a choice, such as an action, and names no row.
+    /// Where the very same call has been made twice. Its match key is then a choice, such as an action, and names no
+    /// row.
     repetitive: Set<u32>,
     trends: Map<u32, Trend>,
     /// Where a call has been taken for one with other values.
     guessed_at: Set<u32>,
-    /// One branch has done what another did before.
+    /// One input stream has done what another did before.
     is_shuffled: bool,
 }
 
@@ -104,17 +107,17 @@ impl Matcher {
         self.findings.get(&stack) == Some(&finding)
     }
 
-    fn ignores_subjects(&self, stack: u32) -> bool {
+    fn ignores_match_keys(&self, stack: u32) -> bool {
         matches!(self.findings.get(&stack), Some(Finding::Noisy | Finding::Counted))
     }
 
-    /// For a call that has been looked up. If it is a logged one whose place another has taken, that one was new after all.
-    /// So were those whose subjects were taken for noise, if logged ones come in another order.
+    /// For a call that has been looked up. If it is a logged one whose place another has taken, that one was new after
+    /// all. So were those whose match keys were taken for noise, if logged ones come in another order.
     pub fn refutes(&mut self, question: Digest, CallSite { stack, .. }: CallSite) -> bool {
         let unordered = self.index.as_ref().filter(|index| index.unordered.contains(&stack));
         let guess = self.guesses.get(&(question, stack)).filter(|guess| !guess.is_later || unordered.is_some());
         let was_order =
-            unordered.is_some_and(|index| index.guessed_at.contains(&stack)) && self.ignores_subjects(stack);
+            unordered.is_some_and(|index| index.guessed_at.contains(&stack)) && self.ignores_match_keys(stack);
         let wrong = guess.map(|guess| guess.stack).or(was_order.then_some(stack));
         self.findings.extend(wrong.map(|stack| (stack, Finding::Distrusted)));
         wrong.is_some()
@@ -132,14 +135,20 @@ impl Matcher {
     /// For a call that matches nothing: whether a cold process must make it again before anything is guessed.
     ///
     /// A warm one may have cached the very call whose place this would take, and so never show a guess to be wrong.
-    pub fn doubts(&mut self, history: &[Event], branch: Branch, asked: (Digest, CallSite), is_warm: bool) -> bool {
+    pub fn doubts(
+        &mut self,
+        history: &[Event],
+        input_stream: InputStream,
+        asked: (Digest, CallSite),
+        is_warm: bool,
+    ) -> bool {
         let (question, site) = asked;
         let Some(index) =
-            self.index_for_guess(history, site).filter(|it| it.oldest(branch, Some(site.stack)).is_some())
+            self.index_for_guess(history, site).filter(|it| it.oldest(input_stream, Some(site.stack)).is_some())
         else {
             return false;
         };
-        if index.same_site(branch, site).is_some() || index.names_no_rows(site.stack) {
+        if index.same_site(input_stream, site).is_some() || index.names_no_rows(site.stack) {
             self.first_guessed.entry(site.stack).or_insert(question);
             if let Some(&Finding::Suspect(before)) = self.findings.get(&site.stack) {
                 self.findings
@@ -179,35 +188,47 @@ impl Matcher {
         places
     }
 
-    /// Whether the branch itself asked this, and has not asked it again yet.
-    pub fn expects(&mut self, history: &[Event], branch: Branch, question: Digest) -> bool {
-        self.is_next(history, branch, question)
-            || (!self.is_done() && self.index(history).by_question.contains_key(&(question.0, branch)))
+    /// Whether the input stream itself asked this, and has not asked it again yet.
+    pub fn expects(&mut self, history: &[Event], input_stream: InputStream, question: Digest) -> bool {
+        self.is_next(history, input_stream, question)
+            || (!self.is_done() && self.index(history).by_question.contains_key(&(question.0, input_stream)))
     }
 
-    fn is_next(&self, history: &[Event], branch: Branch, question: Digest) -> bool {
-        let is_same = |event: &Event| (event.branch, event.question) == (branch, question);
+    fn is_next(&self, history: &[Event], input_stream: InputStream, question: Digest) -> bool {
+        let is_same = |event: &Event| (event.input_stream, event.question) == (input_stream, question);
         self.index.is_none() && self.next < self.end && is_same(&history[self.next])
     }
 
     /// For code that has promised to repeat itself in order.
-    pub fn claim_next<'a>(&mut self, history: &'a [Event], branch: Branch, question: Digest) -> Option<&'a Event> {
-        self.is_next(history, branch, question).then(|| {
+    pub fn claim_next<'a>(
+        &mut self,
+        history: &'a [Event],
+        input_stream: InputStream,
+        question: Digest,
+    ) -> Option<&'a Event> {
+        self.is_next(history, input_stream, question).then(|| {
             self.next += 1;
             &history[self.next - 1]
         })
     }
 
-    /// The first time that this branch asked the same, or else that another did whose work it may have taken over.
-    pub fn claim<'a>(&mut self, history: &'a [Event], branch: Branch, question: Digest) -> Option<&'a Event> {
-        if self.is_done() || self.is_next(history, branch, question) {
-            return self.claim_next(history, branch, question);
+    /// The first time that this input stream asked the same, or else that another did whose work it may have taken
+    /// over.
+    pub fn claim<'a>(
+        &mut self,
+        history: &'a [Event],
+        input_stream: InputStream,
+        question: Digest,
+    ) -> Option<&'a Event> {
+        if self.is_done() || self.is_next(history, input_stream, question) {
+            return self.claim_next(history, input_stream, question);
         }
         let index = self.index(history);
-        let own = index.by_question.get(&(question.0, branch)).and_then(VecDeque::front).copied();
-        let place = own.or_else(|| index.asked_by_another(branch, question))?;
+        let own = index.by_question.get(&(question.0, input_stream)).and_then(VecDeque::front).copied();
+        let place = own.or_else(|| index.asked_by_another(input_stream, question))?;
         let event = &history[place];
-        let has_overtaken = !index.common.contains(&question.0) && index.oldest(branch, stack_of(event)) != Some(place);
+        let has_overtaken =
+            !index.common.contains(&question.0) && index.oldest(input_stream, stack_of(event)) != Some(place);
         index.unordered.extend(stack_of(event).filter(|_| own.is_none() || has_overtaken));
         index.is_shuffled |= own.is_none();
         Some(index.take(history, place))
@@ -217,33 +238,38 @@ impl Matcher {
     pub fn claim_at<'a>(
         &mut self,
         history: &'a [Event],
-        branch: Branch,
+        input_stream: InputStream,
         question: Digest,
         CallSite { stack, .. }: CallSite,
     ) -> Option<&'a Event> {
         let is_distrusted = self.has_found(stack, Finding::Distrusted);
         if !self.findings.is_empty()
-            && let Some(places) = self.index(history).by_question.get(&(question.0, branch))
+            && let Some(places) = self.index(history).by_question.get(&(question.0, input_stream))
         {
             let own = places.iter().copied().find(|place| stack_of(&history[*place]) == Some(stack));
             if own != places.front().copied() && (own.is_some() || is_distrusted) {
                 return Some(self.index(history).take(history, own?));
             }
         }
-        let event = self.claim(history, branch, question)?;
-        if let Some(other) = stack_of(event).filter(|other| *other != stack && event.branch == branch) {
+        let event = self.claim(history, input_stream, question)?;
+        if let Some(other) = stack_of(event).filter(|other| *other != stack && event.input_stream == input_stream) {
             self.guesses.insert((question, other), Guess { stack, is_later: false });
         }
         Some(event)
     }
 
     /// The guess for a call that matches nothing: it is the oldest one from its site, with other values in it.
-    pub fn claim_alike<'a>(&mut self, history: &'a [Event], branch: Branch, site: CallSite) -> Option<&'a Event> {
-        let is_ignored = self.ignores_subjects(site.stack);
+    pub fn claim_alike<'a>(
+        &mut self,
+        history: &'a [Event],
+        input_stream: InputStream,
+        site: CallSite,
+    ) -> Option<&'a Event> {
+        let is_ignored = self.ignores_match_keys(site.stack);
         let index = self.index_for_guess(history, site)?;
         let names_no_row = is_ignored || index.names_no_rows(site.stack);
-        let oldest = index.oldest(branch, Some(site.stack)).filter(|_| names_no_row);
-        let place = index.same_site(branch, site).filter(|_| !is_ignored).or(oldest)?;
+        let oldest = index.oldest(input_stream, Some(site.stack)).filter(|_| names_no_row);
+        let place = index.same_site(input_stream, site).filter(|_| !is_ignored).or(oldest)?;
         let (event, is_later) = (index.take(history, place), !index.guessed_at.insert(site.stack));
         if !index.repetitive.contains(&site.stack) && !index.common.contains(&event.question.0) {
             self.guesses.insert((event.question, site.stack), Guess { stack: site.stack, is_later });
@@ -251,10 +277,10 @@ impl Matcher {
         Some(event)
     }
 
-    /// The branch's oldest request, whatever that was.
-    pub fn claim_any<'a>(&mut self, history: &'a [Event], branch: Branch) -> Option<&'a Event> {
+    /// The input stream's oldest request, whatever that was.
+    pub fn claim_any<'a>(&mut self, history: &'a [Event], input_stream: InputStream) -> Option<&'a Event> {
         let index = self.index(history);
-        let place = index.of_branch(branch).min()?;
+        let place = index.of_input_stream(input_stream).min()?;
         Some(index.take(history, place))
     }
 
@@ -275,70 +301,70 @@ fn stack_of(event: &Event) -> Option<u32> {
 impl Index {
     fn new(history: &[Event], matched: usize) -> Self {
         let (mut index, mut asked) = (Index::default(), Set::default());
-        let mut callers: Map<u32, Map<Branch, usize>> = Map::default();
-        for (place, event @ &Event { question, branch, site, .. }) in history.iter().enumerate() {
-            index.askers.insert(branch);
+        let mut callers: Map<u32, Map<InputStream, usize>> = Map::default();
+        for (place, event @ &Event { question, input_stream, site, .. }) in history.iter().enumerate() {
+            index.askers.insert(input_stream);
             if !asked.insert(question.0) {
                 index.common.insert(question.0);
                 index.repetitive.extend(stack_of(event));
             }
             if let Some(site) = site {
-                *callers.entry(site.stack).or_default().entry(branch).or_default() += 1;
+                *callers.entry(site.stack).or_default().entry(input_stream).or_default() += 1;
                 index.trends.entry(site.stack).and_modify(|trend| trend.follow(site)).or_insert(Trend::begin(site));
             }
             if place >= matched {
-                index.by_question.entry((question.0, branch)).or_default().push_back(place);
-                index.by_stack.insert((branch, stack_of(event), place));
-                index.by_site.extend(site.map(|site| (branch, site, place)));
+                index.by_question.entry((question.0, input_stream)).or_default().push_back(place);
+                index.by_stack.insert((input_stream, stack_of(event), place));
+                index.by_site.extend(site.map(|site| (input_stream, site, place)));
                 index.calls += usize::from(event.is_call());
             }
         }
         index.trends.retain(|_, trend| trend.is_several);
-        // Several branches that loop at one site may be taking their work from one source.
-        let may_share = |(branch, calls): (&Branch, &usize)| branch.shares_work || *calls > 1;
+        // Several input streams that loop at one site may be taking their work from one source.
+        let may_share = |(input_stream, calls): (&InputStream, &usize)| input_stream.shares_work || *calls > 1;
         callers.retain(|_, callers| callers.len() > 1 && callers.iter().any(may_share));
         index.unordered.extend(callers.into_keys());
         index
     }
 
-    fn of_branch(&self, branch: Branch) -> impl Iterator<Item = usize> {
-        self.by_stack.range((branch, None, 0)..).take_while(move |it| it.0 == branch).map(|it| it.2)
+    fn of_input_stream(&self, input_stream: InputStream) -> impl Iterator<Item = usize> {
+        self.by_stack.range((input_stream, None, 0)..).take_while(move |it| it.0 == input_stream).map(|it| it.2)
     }
 
-    fn oldest(&self, branch: Branch, stack: Option<u32>) -> Option<usize> {
-        self.by_stack.range((branch, stack, 0)..=(branch, stack, usize::MAX)).next().map(|it| it.2)
+    fn oldest(&self, input_stream: InputStream, stack: Option<u32>) -> Option<usize> {
+        self.by_stack.range((input_stream, stack, 0)..=(input_stream, stack, usize::MAX)).next().map(|it| it.2)
     }
 
-    /// A subject that never changes says at most which process is calling.
+    /// A match key that never changes says at most which process is calling.
     fn names_no_rows(&self, stack: u32) -> bool {
         self.repetitive.contains(&stack) || self.trends.get(&stack).is_some_and(|trend| trend.is_constant)
     }
 
-    fn same_site(&self, branch: Branch, site: CallSite) -> Option<usize> {
-        self.by_site.range((branch, site, 0)..=(branch, site, usize::MAX)).next().map(|it| it.2)
+    fn same_site(&self, input_stream: InputStream, site: CallSite) -> Option<usize> {
+        self.by_site.range((input_stream, site, 0)..=(input_stream, site, usize::MAX)).next().map(|it| it.2)
     }
 
     /// A piece of work that has repeated all of its own requests may well go on to ask what others ask too, such as for
     /// the next number of a counter. It must not take their answers.
-    fn asked_by_another(&self, branch: Branch, Digest(question): Digest) -> Option<usize> {
-        let is_out_of_step = self.is_shuffled || self.of_branch(branch).next().is_some();
-        let may_take_any = is_out_of_step || (self.askers.contains(&branch) && !self.common.contains(&question));
-        let same = self.by_question.range((question, Branch::MAIN)..).take_while(|(key, _)| key.0 == question);
-        let mut free = same.filter(|((_, asker), _)| may_take_any || (branch.shares_work && asker.shares_work));
+    fn asked_by_another(&self, input_stream: InputStream, Digest(question): Digest) -> Option<usize> {
+        let is_out_of_step = self.is_shuffled || self.of_input_stream(input_stream).next().is_some();
+        let may_take_any = is_out_of_step || (self.askers.contains(&input_stream) && !self.common.contains(&question));
+        let same = self.by_question.range((question, InputStream::MAIN)..).take_while(|(key, _)| key.0 == question);
+        let mut free = same.filter(|((_, asker), _)| may_take_any || (input_stream.shares_work && asker.shares_work));
         free.next()?.1.front().copied()
     }
 
     fn take<'a>(&mut self, history: &'a [Event], place: usize) -> &'a Event {
         let event = &history[place];
-        let key = (event.question.0, event.branch);
+        let key = (event.question.0, event.input_stream);
         let places = self.by_question.get_mut(&key).expect("it is not matched yet");
         places.remove(places.binary_search(&place).expect("it is not matched yet"));
         if places.is_empty() {
             self.by_question.remove(&key);
         }
-        self.by_stack.remove(&(event.branch, stack_of(event), place));
+        self.by_stack.remove(&(event.input_stream, stack_of(event), place));
         if let Some(site) = event.site {
-            self.by_site.remove(&(event.branch, site, place));
+            self.by_site.remove(&(event.input_stream, site, place));
         }
         self.calls -= usize::from(event.is_call());
         event
@@ -351,16 +377,18 @@ mod tests {
 
     use super::*;
 
-    const MAIN: Branch = Branch::MAIN;
-    const THREADS: [Branch; 2] = [Branch { id: 1, shares_work: true }, Branch { id: 2, shares_work: true }];
-    const PIECES: [Branch; 2] = [Branch { id: 1, shares_work: false }, Branch { id: 2, shares_work: false }];
+    const MAIN: InputStream = InputStream::MAIN;
+    const THREADS: [InputStream; 2] =
+        [InputStream { id: 1, shares_work: true }, InputStream { id: 2, shares_work: true }];
+    const PIECES: [InputStream; 2] =
+        [InputStream { id: 1, shares_work: false }, InputStream { id: 2, shares_work: false }];
 
     /// Who asked, what, and from which site.
-    type Call = (Branch, u8, u32);
+    type Call = (InputStream, u8, u32);
 
-    /// The tens are its subject.
+    /// The tens are its match key.
     fn site_of(site: u32) -> CallSite {
-        CallSite { stack: site % 10, subject: (site / 10) as u16 }
+        CallSite { stack: site % 10, match_key: (site / 10) as u16 }
     }
 
     /// The place of the logged call that each of the re-run's is taken for, once it has been begun as often as need be.
@@ -370,9 +398,9 @@ mod tests {
 
     /// The same where each attempt, which is given its number, makes calls of its own. Only the first is warm.
     fn matches_of<const N: usize>(logged: &[Call], rerun: impl Fn(u8) -> [Call; N]) -> [Option<u32>; N] {
-        let event = |(place, &(branch, question, site)): (u32, &Call)| {
+        let event = |(place, &(input_stream, question, site)): (u32, &Call)| {
             let (question, site) = (Digest([question; 16]), Some(site_of(site)));
-            Event { question, answer: Answer::Ready(vec![place]), act: Act::Call(0), branch, site }
+            Event { question, answer: Answer::Ready(vec![place]), act: Act::Call(0), input_stream, site }
         };
         let history: Vec<_> = (0..).zip(logged).map(event).collect();
         let mut findings = Findings::default();
@@ -388,30 +416,30 @@ mod tests {
 
     /// `None` if the attempt must begin again.
     fn ask(matcher: &mut Matcher, history: &[Event], call: Call, is_warm: bool) -> Option<Option<u32>> {
-        let (branch, question, site) = (call.0, Digest([call.1; 16]), site_of(call.2));
-        let same = matcher.claim_at(history, branch, question, site);
+        let (input_stream, question, site) = (call.0, Digest([call.1; 16]), site_of(call.2));
+        let same = matcher.claim_at(history, input_stream, question, site);
         if matcher.refutes(question, site)
-            || (same.is_none() && matcher.doubts(history, branch, (question, site), is_warm))
+            || (same.is_none() && matcher.doubts(history, input_stream, (question, site), is_warm))
         {
             return None;
         }
         let place = |event: &Event| if let Answer::Ready(place) = &event.answer { place[0] } else { unreachable!() };
-        Some(same.or_else(|| matcher.claim_alike(history, branch, site)).map(place))
+        Some(same.or_else(|| matcher.claim_alike(history, input_stream, site)).map(place))
     }
 
-    /// Its subject is all that there is to it.
-    fn about(subject: u8) -> Call {
-        (MAIN, subject, 10 * u32::from(subject) + 1)
+    /// Its match key is all that there is to it.
+    fn about(match_key: u8) -> Call {
+        (MAIN, match_key, 10 * u32::from(match_key) + 1)
     }
 
     #[test]
-    fn subjects_that_change_from_one_cold_process_to_the_next_are_noise() {
-        let noise = |attempt: u8| [10, 20, 30].map(|subject| about(subject + attempt));
+    fn match_keys_that_change_from_one_cold_process_to_the_next_are_noise() {
+        let noise = |attempt: u8| [10, 20, 30].map(|match_key| about(match_key + attempt));
         assert_eq!(matches_of(&[about(1), about(2)], noise), [Some(0), Some(1), None]);
     }
 
     #[test]
-    fn subjects_that_only_come_in_another_order_each_time_are_not() {
+    fn match_keys_that_only_come_in_another_order_each_time_are_not() {
         let shuffled = |attempt: u8| [10 + attempt, 2, 20, 1].map(about);
         assert_eq!(matches_of(&[about(1), about(2)], shuffled), [None, Some(1), None, Some(0)]);
     }
@@ -465,14 +493,14 @@ mod tests {
     }
 
     #[test]
-    fn a_call_about_another_subject_is_new_unless_subjects_recur_there() {
+    fn a_call_about_another_match_key_is_new_unless_match_keys_recur_there() {
         let rerun = [(MAIN, 3, 31), (MAIN, 9, 21)];
         assert_eq!(matches(&[(MAIN, 1, 11), (MAIN, 2, 21)], rerun), [None, Some(1)]);
         assert_eq!(matches(&[(MAIN, 1, 11), (MAIN, 1, 11)], rerun), [Some(0), Some(1)]);
     }
 
     #[test]
-    fn a_subject_that_all_logged_calls_share_names_no_row() {
+    fn a_match_key_that_all_logged_calls_share_names_no_row() {
         let logged = [(MAIN, 1, 71), (MAIN, 2, 71)];
         assert_eq!(matches(&logged, [3, 4, 5].map(|question| (MAIN, question, 11))), [Some(0), Some(1), None]);
         assert_eq!(matches(&logged, [(MAIN, 3, 11), logged[0], logged[1]]), [None, Some(0), Some(1)]);

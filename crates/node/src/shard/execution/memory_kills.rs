@@ -1,26 +1,27 @@
 //! What follows when a worker is killed for the memory that it takes.
 //!
-//! If other tasks took much beside it, their functions are *hungry*, and fewer such tasks run at once. That death is free.
-//! A step that keeps being killed with nobody else to blame fails, however many retries it has.
+//! If other tasks took much beside it, their functions are *hungry*, and fewer such tasks run at once. That death is
+//! free. A step that keeps being killed with nobody else to blame fails, however many retries it has.
 
 use upwell_protocol::session::Warning;
 use upwell_protocol::{Duration, Failure, Map, ObjectId, SessionId, Set, TaskId, Time};
-use upwell_store::tables::{Job, Record, StepId};
+use upwell_store::tables::{Record, StepId, WorkItem};
 
 use super::{Attempt, Executor};
 use crate::MemoryKill;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// At one point of one step.
 const MAX_KILLS: u32 = 8;
 const MAX_FREE_KILLS: u32 = 16;
-/// Something other than the kernel may keep a limit. Its kills come at sizes that differ by less than one part in this many.
+/// Something other than the kernel may keep a limit. Its kills come at sizes that differ by less than one part in this
+/// many.
 const SAME_SIZE_RATIO: u64 = 8;
 /// One more hungry task is let in once this many have finished for each that may run.
 const FINISHES_PER_PLACE: usize = 16;
 /// A task that has been blocked for this long may be waiting for one that is held back, so it gives up its place.
-const BLOCKED_PATIENCE: Duration = Duration::from_secs(5);
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct MemoryKills {
@@ -54,13 +55,13 @@ struct Limit {
 }
 
 impl Limit {
-    fn covers(&self, ledger: &Ledger, task: TaskId) -> bool {
-        code_of(ledger, task).is_some_and(|code| self.hungry.contains(&code))
+    fn covers(&self, shard_log: &ShardLog, task: TaskId) -> bool {
+        code_of(shard_log, task).is_some_and(|code| self.hungry.contains(&code))
     }
 }
 
-fn code_of(ledger: &Ledger, task: TaskId) -> Option<ObjectId> {
-    ledger.tables().job(task).filter(|job| job.actor.is_none())?.spec().code()
+fn code_of(shard_log: &ShardLog, task: TaskId) -> Option<ObjectId> {
+    shard_log.tables().work_item(task).filter(|work_item| work_item.actor.is_none())?.spec().code()
 }
 
 impl MemoryKills {
@@ -75,23 +76,24 @@ impl MemoryKills {
 }
 
 /// Whether the task must wait for a place. It never waits for those that are less deep, which may be its ancestors.
-pub(super) fn holds_back(now: Time, ledger: &Ledger, executor: &mut Executor, job: &Job) -> bool {
-    let id = job.spec().id;
-    let Some(limit) = executor.memory_kills.limit.as_mut().filter(|limit| limit.covers(ledger, id)) else {
+pub(super) fn holds_back(now: Time, shard_log: &ShardLog, executor: &mut Executor, work_item: &WorkItem) -> bool {
+    let id = work_item.spec().id;
+    let Some(limit) = executor.memory_kills.limit.as_mut().filter(|limit| limit.covers(shard_log, id)) else {
         return false;
     };
-    let is_rival = |attempt: &&Attempt| attempt.depth >= job.depth && limit.covers(ledger, attempt.step.job);
+    let is_rival =
+        |attempt: &&Attempt| attempt.depth >= work_item.depth && limit.covers(shard_log, attempt.step.work_item);
     let (mut blocked, mut taken) =
-        (Map::default(), executor.restoring.values().filter(|it| limit.covers(ledger, **it)).count());
+        (Map::default(), executor.restoring.values().filter(|it| limit.covers(shard_log, **it)).count());
     for attempt in executor.attempts.values().filter(is_rival) {
-        let earlier = limit.blocked.get(&attempt.step.job).filter(|(_, outputs)| *outputs == attempt.outputs);
+        let earlier = limit.blocked.get(&attempt.step.work_item).filter(|(_, outputs)| *outputs == attempt.outputs);
         let since = earlier.filter(|_| attempt.blocked > 0).map_or(now, |(since, _)| *since);
-        blocked.extend((attempt.blocked > 0).then_some((attempt.step.job, (since, attempt.outputs))));
-        taken += usize::from(now - since < BLOCKED_PATIENCE);
+        blocked.extend((attempt.blocked > 0).then_some((attempt.step.work_item, (since, attempt.outputs))));
+        taken += usize::from(now - since < BLOCKED_TIMEOUT);
     }
     limit.blocked = blocked;
     if taken >= limit.places && limit.review_at <= now {
-        limit.review_at = now + BLOCKED_PATIENCE;
+        limit.review_at = now + BLOCKED_TIMEOUT;
         executor.alarms.insert((limit.review_at, id));
     }
     taken >= limit.places
@@ -100,28 +102,30 @@ pub(super) fn holds_back(now: Time, ledger: &Ledger, executor: &mut Executor, jo
 /// For a worker that has died. Returns whether that is dealt with, so that it is to count as no crash.
 pub(super) fn handle(
     cx: &mut Context,
-    ledger: &mut Ledger,
+    shard_log: &mut ShardLog,
     executor: &mut Executor,
     worker: SessionId,
     kill: MemoryKill,
 ) -> bool {
-    let Some((id, job)) = executor.job_on(worker).and_then(|id| Some((id, ledger.tables().job(id)?))) else {
+    let Some((id, work_item)) =
+        executor.work_item_on(worker).and_then(|id| Some((id, shard_log.tables().work_item(id)?)))
+    else {
         return false;
     };
-    let has_made_room = make_room(ledger, executor, id, &kill.rivals);
-    let (driver, subject) = (job.spec().driver, job.spec().label.clone());
-    let index = job.indices().find(|index| job.is_open(*index) && job.unwinding(*index).is_none());
-    let Some((index, step)) = index.and_then(|index| Some((index, job.step(index)?))) else { return false };
+    let has_made_room = make_room(shard_log, executor, id, &kill.rivals);
+    let (driver, subject) = (work_item.spec().driver, work_item.spec().label.clone());
+    let index = work_item.indices().find(|index| work_item.is_open(*index) && work_item.unwinding(*index).is_none());
+    let Some((index, step)) = index.and_then(|index| Some((index, work_item.step(index)?))) else { return false };
     let outputs = executor.attempts.get(&step.spec.id).map_or(0, |attempt| attempt.outputs);
 
     let all = &mut executor.memory_kills.series;
-    all.retain(|job, _| ledger.tables().job(*job).is_some());
+    all.retain(|work_item, _| shard_log.tables().work_item(*work_item).is_some());
     let series = all.entry(id).or_default();
     let is_alike = kill.is_certain || series.peak_bytes.abs_diff(kill.peak_bytes) < kill.peak_bytes / SAME_SIZE_RATIO;
     if index != series.point.0 || outputs > series.point.1 || !is_alike {
         *series = Series { point: (index, outputs), peak_bytes: kill.peak_bytes, ..Series::default() };
     }
-    let (is_task, max_retries) = (job.actor.is_none(), job.demand().max_retries);
+    let (is_task, max_retries) = (work_item.actor.is_none(), work_item.demand().max_retries);
     if has_made_room && is_task && max_retries > 0 && series.free_kills < MAX_FREE_KILLS {
         series.free_kills += 1;
         let text = format!(
@@ -129,35 +133,36 @@ pub(super) fn handle(
              killed and run again, reserve what each needs by the option `memory`.",
             cx.me()
         );
-        ledger.commit(cx, Record::Warn(driver, Warning { key: format!("out of memory:{subject}"), text }));
+        shard_log.commit(cx, Record::Warn(driver, Warning { key: format!("out of memory:{subject}"), text }));
         return true;
     }
     series.kills += 1;
     // A task that dies in loading its arguments has not begun, and so has used no retry.
     let is_out_of_retries = match is_task {
-        true => job.is_last_attempt(0, outputs) || series.kills > max_retries,
-        false => job.is_last_attempt(index, outputs) && series.kills > 1 && !job.has_state_to_lose(),
+        true => work_item.is_last_attempt(0, outputs) || series.kills > max_retries,
+        false => work_item.is_last_attempt(index, outputs) && series.kills > 1 && !work_item.has_state_to_lose(),
     };
     if series.kills < MAX_KILLS && !(kill.is_certain && is_out_of_retries) {
         return false;
     }
-    let record = failure_of(StepId { job: id, index }, &step.spec.label, series.kills, &kill);
-    ledger.commit(cx, record);
+    let record = failure_of(StepId { work_item: id, index }, &step.spec.label, series.kills, &kill);
+    shard_log.commit(cx, record);
     true
 }
 
 /// Ends the rivals that are idle, and limits those that run tasks. Returns whether there were any of either.
-fn make_room(ledger: &Ledger, executor: &mut Executor, victim: TaskId, rivals: &[SessionId]) -> bool {
-    let idle: Vec<_> = rivals.iter().copied().filter(|worker| executor.job_on(*worker).is_none()).collect();
+fn make_room(shard_log: &ShardLog, executor: &mut Executor, victim: TaskId, rivals: &[SessionId]) -> bool {
+    let idle: Vec<_> = rivals.iter().copied().filter(|worker| executor.work_item_on(*worker).is_none()).collect();
     for &worker in &idle {
-        executor.staffing.withhold(worker);
-        executor.staffing.retire(worker);
+        executor.worker_pool.withhold(worker);
+        executor.worker_pool.retire(worker);
     }
-    let mut codes: Vec<_> = rivals.iter().filter_map(|worker| code_of(ledger, executor.job_on(*worker)?)).collect();
+    let mut codes: Vec<_> =
+        rivals.iter().filter_map(|worker| code_of(shard_log, executor.work_item_on(*worker)?)).collect();
     if codes.is_empty() {
         return !idle.is_empty();
     }
-    codes.extend(code_of(ledger, victim));
+    codes.extend(code_of(shard_log, victim));
     let limit = executor.memory_kills.limit.get_or_insert_with(|| Limit { places: usize::MAX, ..Limit::default() });
     (limit.places, limit.finishes) = (limit.places.min(codes.len() - 1).max(1), 0);
     limit.most_places = limit.most_places.max(codes.len());
@@ -174,7 +179,7 @@ fn failure_of(step: StepId, label: &str, crashes: u32, kill: &MemoryKill) -> Rec
     };
     let function = format!("{label} ({doubt}out of memory at {size_mb} MB: {cure})");
     match step.index {
-        0 => Record::Fail { job: step.job, failure: Failure::WorkerCrashed { function, crashes } },
+        0 => Record::Fail { work_item: step.work_item, failure: Failure::WorkerCrashed { function, crashes } },
         _ => Record::Skip { step, failure: Failure::CallCrashed { function, crashes } },
     }
 }

@@ -1,13 +1,13 @@
-//! Running jobs on this node's workers.
+//! Running work items on this node's workers.
 
 mod actor;
 mod attempt;
 mod blame;
-mod bundle;
 pub(crate) mod captures;
 pub(crate) mod carriers;
 mod checkpoints;
 pub(crate) mod cuts;
+mod dispatch_batch;
 mod divergence;
 mod executor;
 mod forgetting;
@@ -20,13 +20,13 @@ mod outcome;
 mod pooling;
 mod read_ahead;
 pub(crate) mod recording;
-mod staffing;
 pub(crate) mod unwinding;
 mod vitals;
+mod worker_pool;
 
-pub(crate) use self::actor::{Host, end_if_replay_is_lost};
+pub(crate) use self::actor::{ActorInstance, end_if_replay_is_lost};
 pub(crate) use self::attempt::{Attempt, Verdict};
-pub(crate) use self::checkpoints::fallbacks;
+pub(crate) use self::checkpoints::retained_logs;
 pub(crate) use self::divergence::{Asks, Question, judge_background};
 pub(crate) use self::executor::Executor;
 pub(crate) use self::interruptions::{FAREWELL_TIMEOUT, Interruptions};

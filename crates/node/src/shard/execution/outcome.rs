@@ -7,47 +7,48 @@ use upwell_store::tables::{Progress, Record};
 use super::checkpoints::Effort;
 use super::divergence::Replay;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
-pub(super) fn record(cx: &mut Context, ledger: &mut Ledger, mut replay: Replay, finish: Finish) {
-    let (attempt, tables) = (&*replay.attempt, ledger.tables());
+pub(super) fn record(cx: &mut Context, shard_log: &mut ShardLog, mut replay: Replay, finish: Finish) {
+    let (attempt, tables) = (&*replay.attempt, shard_log.tables());
     let id = attempt.step;
-    let (Some(job), Some(step)) = (tables.job(id.job), tables.step(id)) else { return };
+    let (Some(work_item), Some(step)) = (tables.work_item(id.work_item), tables.step(id)) else { return };
     let is_new = step.progress == Progress::Open;
     let took = Duration::from_micros(finish.took_us.into());
-    cx.chronicle.note_step(cx.now, &step.spec, attempt.session, finish.took_us);
+    cx.event_buffer.note_step(cx.now, &step.spec, attempt.session, finish.took_us);
     if is_new {
         let has_failed = finish.results.iter().any(|result| result.is_error);
-        cx.chronicle.programs.note_end(cx.now, &step.spec, finish.took_us, has_failed);
+        cx.event_buffer.programs.note_end(cx.now, &step.spec, finish.took_us, has_failed);
     }
     if attempt.is_timed {
-        cx.chronicle.totals.overhead.note(cx.now - (attempt.started_at + took));
+        cx.event_buffer.totals.overhead.note(cx.now - (attempt.started_at + took));
     }
-    if let Some(host) = &mut replay.host {
-        host.vitals.note_step(cx, job, finish.took_us, is_new);
+    if let Some(instance) = &mut replay.instance {
+        instance.vitals.note_step(cx, work_item, finish.took_us, is_new);
         let effort = Effort {
             took,
             work: Duration::from_micros(finish.work_us.into()),
             holds_objects: step.holds_any(),
             args_bytes: step.spec.args.len() as u64,
         };
-        host.handle_finished(cx.now, id, effort, finish.checkpoint.as_ref().filter(|_| is_new));
+        instance.handle_finished(cx.now, id, effort, finish.checkpoint.as_ref().filter(|_| is_new));
     }
     // A step that was interrupted has not had the chance to repeat itself.
     let is_cancelled = || tables.cancellation(id).is_some();
     if step.spec.deterministic {
-        if !attempt.was_faithful(step, finish.digest) && (job.actor.is_some() || !is_cancelled()) {
+        if !attempt.was_faithful(step, finish.digest) && (work_item.actor.is_some() || !is_cancelled()) {
             let divergence = Failure::Diverged { function: step.spec.label.clone() };
-            let failure = job.actor.as_ref().map(|actor| actor.died(divergence.to_string())).unwrap_or(divergence);
-            return ledger.commit(cx, Record::Fail { job: id.job, failure });
+            let failure =
+                work_item.actor.as_ref().map(|actor| actor.died(divergence.to_string())).unwrap_or(divergence);
+            return shard_log.commit(cx, Record::Fail { work_item: id.work_item, failure });
         }
     } else if attempt.replaying && !is_cancelled() {
-        replay.finish(cx, ledger, finish.digest);
-        if ledger.tables().job(id.job).is_none() {
+        replay.finish(cx, shard_log, finish.digest);
+        if shard_log.tables().work_item(id.work_item).is_none() {
             return;
         }
     }
     if is_new {
-        ledger.commit(cx, Record::Finish { step: id, finish });
+        shard_log.commit(cx, Record::Finish { step: id, finish });
     }
 }

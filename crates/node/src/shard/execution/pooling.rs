@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use upwell_protocol::{Lsn, ShardId, Time};
 
-use crate::shard::log::{AT_ONCE, LAZY_FLUSH, Ledger, Mark};
+use crate::shard::log::{AT_ONCE, LAZY_FLUSH, Mark, ShardLog};
 
 #[derive(Default)]
 pub(crate) struct Pooling {
     /// The shards for which more results are about to follow.
     shards: BTreeSet<ShardId>,
-    /// Where the last letter to any of them ends.
+    /// Where the last shard message to any of them ends.
     through: Option<Lsn>,
 }
 
@@ -23,7 +23,7 @@ impl Pooling {
         !self.shards.is_empty()
     }
 
-    /// Returns by when the letter that ends at `lsn` must be flushed.
+    /// Returns by when the shard message that ends at `lsn` must be flushed.
     pub fn handle_posted(&mut self, now: Time, to: ShardId, lsn: Lsn) -> Time {
         if !self.shards.contains(&to) {
             return AT_ONCE;
@@ -32,10 +32,10 @@ impl Pooling {
         now + LAZY_FLUSH
     }
 
-    pub fn stop(&mut self, ledger: &mut Ledger) {
+    pub fn stop(&mut self, shard_log: &mut ShardLog) {
         self.shards.clear();
         if let Some(lsn) = self.through.take() {
-            ledger.flush_by(Mark::Saved, lsn, AT_ONCE);
+            shard_log.flush_by(Mark::Saved, lsn, AT_ONCE);
         }
     }
 }

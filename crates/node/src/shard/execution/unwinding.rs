@@ -4,18 +4,18 @@
 
 use upwell_protocol::session::{Reply, Unwind, Warning};
 use upwell_protocol::{Duration, Failure, ObjectId, OnDivergence, TaskId, Time};
-use upwell_store::tables::{Job, MAX_UNWINDINGS, Record, Step, StepId, Unwinding};
+use upwell_store::tables::{MAX_UNWINDINGS, Record, Step, StepId, Unwinding, WorkItem};
 
-use super::actor::Host;
+use super::actor::ActorInstance;
 use super::cuts;
 use super::executor::Executor;
 use crate::Output;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 const DEADLY: &str = "has failed, and no worker lives through what it had done by then";
 /// A replay that makes no output for this long may be waiting for something that the call on trial had done.
-const TRIAL_PATIENCE: Duration = Duration::from_secs(10);
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Only the end of a step has a trial looked at, and the last thing that it repeats may be a submission.
 const TRIAL_TICK: Duration = Duration::from_millis(50);
 
@@ -29,118 +29,130 @@ pub(crate) struct Trial {
 }
 
 impl Trial {
-    pub fn of(now: Time, job: &Job) -> Option<Self> {
-        let trial = Trial { end: job.indices().end, outputs: 0, fails_at: now + TRIAL_PATIENCE, looks_at: now };
-        (job.has_call_on_trial() && job.current_chain().is_none()).then_some(trial)
+    pub fn of(now: Time, work_item: &WorkItem) -> Option<Self> {
+        let trial = Trial { end: work_item.indices().end, outputs: 0, fails_at: now + TRIAL_TIMEOUT, looks_at: now };
+        (work_item.has_call_on_trial() && work_item.current_chain().is_none()).then_some(trial)
     }
 }
 
 /// The order for a call that is to be unwound.
-pub(super) fn order(job: &Job, index: u64) -> Option<Reply> {
-    let unwinding = job.unwinding(index)?;
-    let may_undo = job.has_one_thread() && !unwinding.was_cancelled;
+pub(super) fn order(work_item: &WorkItem, index: u64) -> Option<Reply> {
+    let unwinding = work_item.unwinding(index)?;
+    let may_undo = work_item.has_one_thread() && !unwinding.was_cancelled;
     let (dropped, is_last_try) = (unwinding.dropped.clone(), unwinding.workers >= MAX_UNWINDINGS);
-    Some(Reply::Unwind(job.step(index)?.spec.id, Unwind { dropped, may_undo, is_last_try }))
+    Some(Reply::Unwind(work_item.step(index)?.spec.id, Unwind { dropped, may_undo, is_last_try }))
 }
 
 /// A cancelled call would have run to its end, so it is first given a moment for that. Any other may be about to crash.
-pub(super) fn is_at_once(job: &Job, index: u64) -> bool {
-    job.unwinding(index).is_some_and(|it| !it.was_cancelled || it.workers > 1)
+pub(super) fn is_at_once(work_item: &WorkItem, index: u64) -> bool {
+    work_item.unwinding(index).is_some_and(|it| !it.was_cancelled || it.workers > 1)
 }
 
 /// The actor is about to let go of these. That cannot be undone, and so nor can any call that may have dropped them.
 pub(super) fn note_dropped(
     cx: &mut Context,
-    ledger: &mut Ledger,
+    shard_log: &mut ShardLog,
     executor: &Executor,
     actor: TaskId,
     ids: &[ObjectId],
 ) {
-    let Some((job, host)) = ledger.tables().job(actor).zip(executor.hosts.get(&actor)) else { return };
-    let may_be_running = |sent: &StepId| host.allows_overlap() || host.running() == Some(*sent);
-    let calls = host.in_flight.iter().copied().filter(|it| it.index > 0 && job.is_open(it.index) && may_be_running(it));
-    let attempt_at = |sent: &StepId| executor.attempts.get(&job.step(sent.index)?.spec.id);
+    let Some((work_item, instance)) = shard_log.tables().work_item(actor).zip(executor.instances.get(&actor)) else {
+        return;
+    };
+    let may_be_running = |sent: &StepId| instance.allows_overlap() || instance.running() == Some(*sent);
+    let calls = instance
+        .in_flight
+        .iter()
+        .copied()
+        .filter(|it| it.index > 0 && work_item.is_open(it.index) && may_be_running(it));
+    let attempt_at = |sent: &StepId| executor.attempts.get(&work_item.step(sent.index)?.spec.id);
     let calls: Vec<_> = calls.filter(|sent| attempt_at(sent).is_some_and(|it| !it.is_pending)).collect();
-    if !calls.is_empty() && job.held_before_open_calls(ids) {
+    if !calls.is_empty() && work_item.held_before_open_calls(ids) {
         for step in calls {
-            ledger
+            shard_log
                 .commit(cx, Record::Dropped { step, actors: ids.iter().copied().filter(|id| id.is_actor()).collect() });
         }
     }
 }
 
 /// The actor is being given a worker.
-pub(super) fn count_worker(cx: &mut Context, ledger: &mut Ledger, actor: TaskId) {
-    for index in Vec::from_iter(ledger.tables().job(actor).into_iter().flat_map(Job::calls_to_unwind)) {
-        ledger.commit(cx, Record::Unwind(StepId { job: actor, index }));
-        if let Some(job) = ledger.tables().job(actor).filter(|job| !job.is_open(index))
-            && let Some(step) = job.step(index)
+pub(super) fn count_worker(cx: &mut Context, shard_log: &mut ShardLog, actor: TaskId) {
+    for index in Vec::from_iter(shard_log.tables().work_item(actor).into_iter().flat_map(WorkItem::calls_to_unwind)) {
+        shard_log.commit(cx, Record::Unwind(StepId { work_item: actor, index }));
+        if let Some(work_item) = shard_log.tables().work_item(actor).filter(|work_item| !work_item.is_open(index))
+            && let Some(step) = work_item.step(index)
         {
-            let class = &job.spec().label;
+            let class = &work_item.spec().label;
             let text = format!("{class}.{} {DEADLY}. So the actor is recovered without that.", step.spec.label);
-            ledger.commit(cx, Record::Warn(step.spec.driver, Warning { key: format!("left-out:{class}"), text }));
+            shard_log.commit(cx, Record::Warn(step.spec.driver, Warning { key: format!("left-out:{class}"), text }));
         }
     }
 }
 
 /// Ends an actor that is about to lose a call whose own outputs bind it. Whether other calls' do, its replay will show.
-pub(super) fn end_if_hopeless(cx: &mut Context, ledger: &mut Ledger, id: TaskId) {
-    let Some(job) = ledger.tables().job(id) else { return };
+pub(super) fn end_if_hopeless(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) {
+    let Some(work_item) = shard_log.tables().work_item(id) else { return };
     let is_hopeless = |it: &Unwinding| it.workers >= MAX_UNWINDINGS && (it.was_cancelled || !it.dropped.is_empty());
-    let index = job.calls_to_unwind().find(|index| job.unwinding(*index).is_some_and(is_hopeless));
-    if let Some((step, actor)) = index.and_then(|index| job.step(index)).zip(job.actor.as_ref())
-        && job.demand().on_divergence != Some(OnDivergence::GoOn)
+    let index = work_item.calls_to_unwind().find(|index| work_item.unwinding(*index).is_some_and(is_hopeless));
+    if let Some((step, actor)) = index.and_then(|index| work_item.step(index)).zip(work_item.actor.as_ref())
+        && work_item.demand().on_divergence != Some(OnDivergence::GoOn)
     {
         let cure = "Others have seen that. Give the class on_divergence=\"warn\" to go on without it.";
         let failure = actor.died(format!("its call {} {DEADLY}. {cure}", step.spec.label));
-        ledger.commit(cx, Record::Fail { job: id, failure });
+        shard_log.commit(cx, Record::Fail { work_item: id, failure });
     }
 }
 
-fn has_caught_up(executor: &Executor, host: &Host, job: &Job) -> bool {
+fn has_caught_up(executor: &Executor, instance: &ActorInstance, work_item: &WorkItem) -> bool {
     let is_past = |sent: &StepId| {
-        let attempt = job.step(sent.index).and_then(|step| executor.attempts.get(&step.spec.id));
-        attempt.is_none_or(|attempt| !attempt.is_behind_history(job))
+        let attempt = work_item.step(sent.index).and_then(|step| executor.attempts.get(&step.spec.id));
+        attempt.is_none_or(|attempt| !attempt.is_behind_history(work_item))
     };
-    host.has_caught_up(job) && host.in_flight.iter().all(is_past)
+    instance.has_caught_up(work_item) && instance.in_flight.iter().all(is_past)
 }
 
 /// Ends the actor's trial, if it has been passed or has taken too long.
-pub(super) fn review_trial(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, actor: TaskId) {
-    let Some(host) = executor.hosts.get(&actor).filter(|host| host.trial.is_some()) else { return };
-    let is_passed = ledger.tables().job(actor).is_none_or(|job| has_caught_up(executor, host, job));
-    let host = executor.hosts.get_mut(&actor).expect("it was just found");
-    host.trial.take_if(|_| is_passed);
-    let is_starting = host.is_restoring || host.stalled || host.running().is_none_or(|step| step.index == 0);
-    let Some(trial) = host.trial.as_mut().filter(|_| !host.must_end) else { return };
-    if std::mem::replace(&mut trial.outputs, host.outputs) != host.outputs || is_starting {
-        trial.fails_at = cx.now + TRIAL_PATIENCE;
+pub(super) fn review_trial(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, actor: TaskId) {
+    let Some(instance) = executor.instances.get(&actor).filter(|instance| instance.trial.is_some()) else { return };
+    let is_passed =
+        shard_log.tables().work_item(actor).is_none_or(|work_item| has_caught_up(executor, instance, work_item));
+    let instance = executor.instances.get_mut(&actor).expect("it was just found");
+    instance.trial.take_if(|_| is_passed);
+    let is_starting =
+        instance.is_restoring || instance.stalled || instance.running().is_none_or(|step| step.index == 0);
+    let Some(trial) = instance.trial.as_mut().filter(|_| !instance.must_end) else { return };
+    if std::mem::replace(&mut trial.outputs, instance.outputs) != instance.outputs || is_starting {
+        trial.fails_at = cx.now + TRIAL_TIMEOUT;
     }
     if cx.now < trial.fails_at {
         if trial.looks_at <= cx.now {
             trial.looks_at = cx.now + TRIAL_TICK;
             executor.alarms.insert((trial.looks_at, actor));
         }
-    } else if cuts::turn_to_reserve(cx, ledger, actor) {
-        host.must_end = true;
-        cx.outbox.push(Output::Dismiss(host.session));
+    } else if cuts::turn_to_reserve(cx, shard_log, actor) {
+        instance.must_end = true;
+        cx.outbox.push(Output::Dismiss(instance.session));
     }
 }
 
 /// The actor's worker is about to show something new. Returns whether that fails a trial, so that it must not be heard.
-pub(crate) fn fails_trial(cx: &mut Context, ledger: &mut Ledger, executor: &Executor, actor: TaskId) -> bool {
-    let host = executor.hosts.get(&actor).filter(|host| host.trial.is_some());
-    host.is_some_and(|host| ledger.tables().job(actor).is_some_and(|job| !has_caught_up(executor, host, job)))
-        && cuts::turn_to_reserve(cx, ledger, actor)
+pub(crate) fn fails_trial(cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor, actor: TaskId) -> bool {
+    let instance = executor.instances.get(&actor).filter(|instance| instance.trial.is_some());
+    instance.is_some_and(|instance| {
+        shard_log.tables().work_item(actor).is_some_and(|work_item| !has_caught_up(executor, instance, work_item))
+    }) && cuts::turn_to_reserve(cx, shard_log, actor)
 }
 
 /// A task is about to make a new call. If it is cancelled and owes others, those were made as it cleaned up, and this
 /// attempt has passed the place where that one was interrupted. Returns whether it has been ended for that.
-pub(crate) fn ends_stray_task(cx: &mut Context, ledger: &mut Ledger, executor: &Executor, id: StepId) -> bool {
-    let Some(attempt) = executor.attempts.get(&id.job).filter(|it| it.replaying && it.step == id) else { return false };
-    let step = ledger.tables().cancellation(id).and_then(|_| ledger.tables().step(id));
-    let owes = |step: &&Step| attempt.unrepeated(step).any(|it| it.is_call() && it.branch == attempt.branch);
+pub(crate) fn ends_stray_task(cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor, id: StepId) -> bool {
+    let Some(attempt) = executor.attempts.get(&id.work_item).filter(|it| it.replaying && it.step == id) else {
+        return false;
+    };
+    let step = shard_log.tables().cancellation(id).and_then(|_| shard_log.tables().step(id));
+    let owes =
+        |step: &&Step| attempt.unrepeated(step).any(|it| it.is_call() && it.input_stream == attempt.input_stream);
     let Some(function) = step.filter(owes).map(|step| step.spec.label.clone()) else { return false };
-    ledger.commit(cx, Record::Skip { step: id, failure: Failure::Cancelled { function } });
+    shard_log.commit(cx, Record::Skip { step: id, failure: Failure::Cancelled { function } });
     true
 }

@@ -2,7 +2,7 @@
 
 use upwell_protocol::watch::{self, Subject, What};
 use upwell_protocol::{Duration, Time};
-use upwell_store::tables::{Job, Progress};
+use upwell_store::tables::{Progress, WorkItem};
 
 use crate::context::Context;
 
@@ -23,14 +23,14 @@ struct Recovery {
 }
 
 impl Vitals {
-    pub fn begin(cx: &mut Context, job: &Job) -> Self {
-        if !job.has_state() {
-            cx.chronicle.note(cx.now, subject(job), What::Started);
+    pub fn begin(cx: &mut Context, work_item: &WorkItem) -> Self {
+        if !work_item.has_state() {
+            cx.event_buffer.note(cx.now, subject(work_item), What::Started);
             return Vitals::default();
         }
-        let first = job.savepoint().map_or(job.indices().start, |(index, _)| index);
-        let first = if job.current_chain().is_some() { job.indices().end } else { first };
-        let steps = (first..job.indices().end).filter_map(|index| job.step(index));
+        let first = work_item.savepoint().map_or(work_item.indices().start, |(index, _)| index);
+        let first = if work_item.current_chain().is_some() { work_item.indices().end } else { first };
+        let steps = (first..work_item.indices().end).filter_map(|index| work_item.step(index));
         let steps = steps.filter(|step| matches!(step.progress, Progress::Finished(_))).count() as u64;
         Vitals { recovery: Some(Recovery { since: cx.now, steps, left: steps }), ..Vitals::default() }
     }
@@ -46,25 +46,25 @@ impl Vitals {
     }
 
     /// The worker has been sent the checkpoint to start from.
-    pub fn note_restore(&mut self, cx: &mut Context, job: &Job) {
+    pub fn note_restore(&mut self, cx: &mut Context, work_item: &WorkItem) {
         self.note_checkpoint(cx.now);
-        self.end_recovery(cx, job);
+        self.end_recovery(cx, work_item);
     }
 
-    pub fn note_step(&mut self, cx: &mut Context, job: &Job, took_us: u32, is_new: bool) {
+    pub fn note_step(&mut self, cx: &mut Context, work_item: &WorkItem, took_us: u32, is_new: bool) {
         // A savepoint may have covered most of it.
         let age_us = self.checkpointed_at.map_or(u64::MAX, |at| (cx.now - at).as_micros() as u64);
         (self.uncovered_us, self.finished_at) = (self.uncovered_us + age_us.min(took_us.into()), cx.now);
         if let Some(recovery) = &mut self.recovery {
             recovery.left = recovery.left.saturating_sub(u64::from(!is_new));
-            self.end_recovery(cx, job);
+            self.end_recovery(cx, work_item);
         }
     }
 
-    fn end_recovery(&mut self, cx: &mut Context, job: &Job) {
+    fn end_recovery(&mut self, cx: &mut Context, work_item: &WorkItem) {
         if let Some(Recovery { since, steps, .. }) = self.recovery.take_if(|recovery| recovery.left == 0) {
             let what = What::Restored { replayed: steps, took_us: (cx.now - since).as_micros() as u64 };
-            cx.chronicle.note(cx.now, subject(job), what);
+            cx.event_buffer.note(cx.now, subject(work_item), what);
         }
     }
 
@@ -85,6 +85,6 @@ impl Vitals {
     }
 }
 
-fn subject(job: &Job) -> Subject {
-    Subject::Job(job.spec().id, job.spec().label.clone())
+fn subject(work_item: &WorkItem) -> Subject {
+    Subject::WorkItem(work_item.spec().id, work_item.spec().label.clone())
 }

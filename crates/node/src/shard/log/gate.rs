@@ -8,21 +8,21 @@ use upwell_protocol::Lsn;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Mark {
     /// In every copy's memory. That is enough for the shard's own workers, which die with whatever a power cut takes.
-    Mirrored,
+    Replicated,
     /// On every copy's disk. Whoever might outlive the shard's machines is told of nothing less.
     Saved,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reached {
-    pub mirrored: Lsn,
+    pub replicated: Lsn,
     pub saved: Lsn,
 }
 
 impl Reached {
     pub fn of(self, mark: Mark) -> Lsn {
         match mark {
-            Mark::Mirrored => self.mirrored,
+            Mark::Replicated => self.replicated,
             Mark::Saved => self.saved,
         }
     }
@@ -47,7 +47,7 @@ impl<T> Gate<T> {
     /// What passes together keeps its order, whichever mark it was waiting for.
     pub fn release(&mut self, reached: Reached) -> Option<T> {
         let first = |mark: Mark| Some((*self.waiting[mark as usize].first_key_value()?.0, mark));
-        let firsts = [Mark::Mirrored, Mark::Saved].into_iter().filter_map(first);
+        let firsts = [Mark::Replicated, Mark::Saved].into_iter().filter_map(first);
         let (_, mark) = firsts.filter(|((lsn, _), mark)| *lsn <= reached.of(*mark)).min_by_key(|(key, _)| *key)?;
         self.waiting[mark as usize].pop_first().map(|(_, thing)| thing)
     }

@@ -1,34 +1,35 @@
 //! Chooses the shards through which this one looks names up. They form a tree by seniority, under the registry.
-//! Once the first registry is lost there is no tree, and all lookups go to its heir.
+//! Once the first registry is lost there is no tree, and all lookups go to its successor.
 
 use std::iter;
 
 use upwell_protocol::{Outage, ShardId, View};
 use upwell_store::tables::Record;
 
-use super::ledger::Ledger;
+use super::shard_log::ShardLog;
 use crate::context::Context;
 
 /// Call before a lookup is submitted. A route stays for as long as all of its shards are saving.
-pub(crate) fn review(cx: &mut Context, ledger: &mut Ledger) {
-    let (view, fan_out, current) = (cx.view, cx.copies.limits().name_fan_out, ledger.tables().name_route());
+pub(crate) fn review(cx: &mut Context, shard_log: &mut ShardLog) {
+    let (view, fan_out, current) = (cx.view, cx.copies.limits().name_fan_out, shard_log.tables().name_route());
     let is_sound = !current.is_empty() && current.iter().all(|shard| Outage::of(view, *shard).is_none());
     if !is_sound && !view.is_lost(view.registry) && view.members.len() > fan_out * fan_out {
-        let route = route(view, ledger.shard, fan_out);
+        let route = route(view, shard_log.shard, fan_out);
         if route != current {
-            ledger.commit(cx, Record::NameRoute(route));
+            shard_log.commit(cx, Record::NameRoute(route));
         }
     }
 }
 
-/// Call once losses are recorded. Shards hear of them at different times, but all come to the same heir in the end.
-pub(crate) fn replace_lost_registry(cx: &mut Context, ledger: &mut Ledger) {
-    if ledger.tables().post().is_closed(ledger.tables().registry()) {
+/// Call once losses are recorded. Shards hear of them at different times, but all come to the same successor in the
+/// end.
+pub(crate) fn replace_lost_registry(cx: &mut Context, shard_log: &mut ShardLog) {
+    if shard_log.tables().shard_outbox().is_closed(shard_log.tables().registry()) {
         let view = cx.view;
         let left = || view.shards.keys().copied().filter(|shard| !view.is_lost(*shard));
-        let heir = left().min_by_key(|shard| view.seniority(shard.home())).expect("this shard is left");
-        let owners = if heir == ledger.shard { left().collect() } else { Vec::new() };
-        ledger.commit(cx, Record::Succession { heir, owners });
+        let successor = left().min_by_key(|shard| view.seniority(shard.home())).expect("this shard is left");
+        let owners = if successor == shard_log.shard { left().collect() } else { Vec::new() };
+        shard_log.commit(cx, Record::Succession { successor, owners });
     }
 }
 

@@ -1,9 +1,9 @@
-//! The declared children whose results may be shown before they are saved.
+//! The deterministic children whose results may be shown before they are saved.
 //!
 //! Such a result can be made again after a crash, unless a cancellation gets there first. Only the holder of a ref can
 //! cancel. So a child is *private* for as long as its parent has given its ref to nobody, and the parent may then read
 //! it unsaved: its re-run will have read it again before it does anything more with the ref. For that same reason, a
-//! result that the parent has read may be shown to other declared code too. The store's `chains` are the one
+//! result that the parent has read may be shown to other deterministic code too. The store's `chains` are the one
 //! other case: any other task's result waits for its save.
 
 use upwell_protocol::session::Op;

@@ -75,7 +75,7 @@ impl ProvisionalBlobs {
         self.is_hurried |= self.sizes_bytes.contains_key(&blob);
     }
 
-    pub fn handle_mirrored(&mut self, through: Lsn) {
+    pub fn handle_replicated(&mut self, through: Lsn) {
         self.sent.take_if(|(_, end)| *end <= through);
     }
 

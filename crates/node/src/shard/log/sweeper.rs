@@ -3,7 +3,7 @@
 use upwell_protocol::{Duration, Time, earliest};
 use upwell_store::tables::{RETENTION_TICKS, Record};
 
-use super::ledger::Ledger;
+use super::shard_log::ShardLog;
 use crate::context::Context;
 
 /// Holds are given back to other shards in batches, this often.
@@ -11,7 +11,7 @@ const SETTLE_GAP: Duration = Duration::from_millis(50);
 
 /// How long the refs of a driver that has gone are kept.
 pub(crate) fn retention(cx: &Context) -> Duration {
-    Duration::from_secs(cx.view.charter.retention_s.into())
+    Duration::from_secs(cx.view.cluster_config.retention_s.into())
 }
 
 #[derive(Default)]
@@ -21,8 +21,8 @@ pub(crate) struct Sweeper {
 }
 
 impl Sweeper {
-    pub fn arm(&mut self, cx: &Context, ledger: &Ledger) {
-        let tables = ledger.tables();
+    pub fn arm(&mut self, cx: &Context, shard_log: &ShardLog) {
+        let tables = shard_log.tables();
         if tables.objects().owes() {
             self.settle_at.get_or_insert(cx.now + SETTLE_GAP);
         }
@@ -31,12 +31,12 @@ impl Sweeper {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         if self.settle_at.take_if(|at| *at <= cx.now).is_some() {
-            ledger.commit(cx, Record::Settle);
+            shard_log.commit(cx, Record::Settle);
         }
         if self.age_at.take_if(|at| *at <= cx.now).is_some() {
-            ledger.commit(cx, Record::Age);
+            shard_log.commit(cx, Record::Age);
         }
     }
 

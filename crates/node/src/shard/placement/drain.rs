@@ -5,8 +5,8 @@ use upwell_protocol::{BlobId, Duration, Lsn, SessionId, Time};
 use super::placer::Placer;
 use crate::context::Context;
 use crate::shard::execution::Executor;
-use crate::shard::log::{AT_ONCE, Ledger, Mark};
-use crate::shard::upkeep::Keeper;
+use crate::shard::log::{AT_ONCE, Mark, ShardLog};
+use crate::shard::upkeep::BlobReplicator;
 
 /// How long running steps get to finish. Those that need longer are replayed elsewhere, as after a crash.
 const GRACE: Duration = Duration::from_secs(20);
@@ -16,40 +16,49 @@ pub(crate) struct Drain {
     grace_until: Option<Time>,
     /// Blobs that are on this node alone. The executor makes no more of them.
     uncopied: Vec<BlobId>,
-    /// The end of the log when the last job and the last blob were seen to.
+    /// The end of the log when the last work item and the last blob were seen to.
     emptied_at: Option<Lsn>,
 }
 
 impl Drain {
-    pub fn begin(now: Time, ledger: &Ledger, executor: &mut Executor) -> Self {
+    pub fn begin(now: Time, shard_log: &ShardLog, executor: &mut Executor) -> Self {
         executor.drain();
-        Drain { grace_until: Some(now + GRACE), uncopied: ledger.tables().objects().lineage_blobs(), emptied_at: None }
+        Drain {
+            grace_until: Some(now + GRACE),
+            uncopied: shard_log.tables().objects().lineage_blobs(),
+            emptied_at: None,
+        }
     }
 
-    /// Passes on every job that is not running. Returns the worker of an actor that is ready to go, if there is one.
+    /// Passes on every work item that is not running. Returns the worker of an actor that is ready to go, if there is
+    /// one.
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        shard_log: &mut ShardLog,
         executor: &mut Executor,
-        keeper: &mut Keeper,
+        blob_replicator: &mut BlobReplicator,
         placer: &mut Placer,
     ) -> Option<SessionId> {
         self.grace_until.take_if(|until| *until <= cx.now);
-        if let Some(worker) = executor.packed_actor(ledger) {
+        if let Some(worker) = executor.packed_actor(shard_log) {
             return Some(worker);
         }
-        executor.staffing.evict(ledger).into_iter().for_each(|job| placer.place(cx, ledger, executor, job));
-        self.uncopied.retain(|blob| !keeper.preserve(cx, ledger, *blob));
-        if self.uncopied.is_empty() && (self.grace_until.is_none() || executor.is_spent(ledger)) {
-            let emptied_at = *self.emptied_at.get_or_insert(ledger.appended());
-            ledger.flush_by(Mark::Saved, emptied_at, AT_ONCE);
+        executor
+            .worker_pool
+            .evict(shard_log)
+            .into_iter()
+            .for_each(|work_item| placer.place(cx, shard_log, executor, work_item));
+        self.uncopied.retain(|blob| !blob_replicator.preserve(cx, shard_log, *blob));
+        if self.uncopied.is_empty() && (self.grace_until.is_none() || executor.is_spent(shard_log)) {
+            let emptied_at = *self.emptied_at.get_or_insert(shard_log.appended());
+            shard_log.flush_by(Mark::Saved, emptied_at, AT_ONCE);
         }
         None
     }
 
-    pub fn is_done(&self, ledger: &Ledger) -> bool {
-        self.emptied_at.is_some_and(|lsn| ledger.is_saved(lsn))
+    pub fn is_done(&self, shard_log: &ShardLog) -> bool {
+        self.emptied_at.is_some_and(|lsn| shard_log.is_saved(lsn))
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -1,5 +1,6 @@
-//! Where jobs and placement groups go.
+//! Where work items and placement groups go.
 
+pub(crate) mod bundle_slots;
 mod demand;
 mod drain;
 mod intake;
@@ -8,19 +9,18 @@ mod outbound;
 mod placer;
 mod planner;
 mod prospects;
-pub(crate) mod seats;
 mod starvation;
 mod surveys;
 pub(crate) mod suspension;
 mod ticket;
 mod waiting;
 
+pub(crate) use self::bundle_slots::BundleSlots;
 pub(crate) use self::demand::{arrival_of, is_pinned, mobility_of, shape_of};
 pub(crate) use self::drain::Drain;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::lent_room::LentRoom;
 pub(crate) use self::placer::{Placer, send_ahead};
 pub(crate) use self::planner::Planner;
-pub(crate) use self::seats::Seats;
 pub(crate) use self::surveys::Surveys;
 pub(crate) use self::ticket::Ticket;

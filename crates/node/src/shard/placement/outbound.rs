@@ -1,4 +1,4 @@
-//! Jobs that wait for a global scheduler to say where they go.
+//! Work items that wait for a global scheduler to say where they go.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
@@ -6,23 +6,23 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use upwell_protocol::{CallerId, Class, GroupId, Resources, Shape, TaskId, Time, Want};
 use upwell_scheduler::Surplus;
 
-/// One request for credit asks about the jobs of this many placement groups, and the next about others.
+/// One request for credit asks about the work items of this many placement groups, and the next about others.
 const GROUPS_PER_REQUEST: usize = 256;
 
-/// Jobs by their shapes and programs, each with when it came. None is empty.
+/// Work items by their shapes and programs, each with when it came. None is empty.
 type Lines = BTreeMap<(Shape, CallerId), VecDeque<(Time, TaskId)>>;
 
 #[derive(Default)]
 pub(super) struct Outbound {
     by_group: BTreeMap<Option<GroupId>, Lines>,
-    /// The lines that have had a job which must not have lent room.
+    /// The lines that have had a work item which must not have lent room.
     for_good: BTreeSet<(Shape, CallerId)>,
     /// The next request begins after this.
     asked_through: Option<GroupId>,
 }
 
 fn group_of(shape: &Shape) -> Option<GroupId> {
-    shape.terms.seat.map(|seat| seat.group)
+    shape.constraints.bundle_slot.map(|bundle_slot| bundle_slot.group)
 }
 
 impl Outbound {
@@ -30,40 +30,45 @@ impl Outbound {
         self.by_group.is_empty()
     }
 
-    pub fn push(&mut self, now: Time, job: TaskId, shape: Shape, program: CallerId) {
-        self.by_group.entry(group_of(&shape)).or_default().entry((shape, program)).or_default().push_back((now, job));
+    pub fn push(&mut self, now: Time, work_item: TaskId, shape: Shape, program: CallerId) {
+        self.by_group
+            .entry(group_of(&shape))
+            .or_default()
+            .entry((shape, program))
+            .or_default()
+            .push_back((now, work_item));
     }
 
-    pub fn push_for_good(&mut self, now: Time, job: TaskId, shape: Shape, program: CallerId) {
+    pub fn push_for_good(&mut self, now: Time, work_item: TaskId, shape: Shape, program: CallerId) {
         self.for_good.insert((shape.clone(), program));
-        self.push(now, job, shape, program);
+        self.push(now, work_item, shape, program);
     }
 
     pub fn pop(&mut self, shape: &Shape, program: CallerId) -> Option<TaskId> {
-        let jobs = self.by_group.get_mut(&group_of(shape))?.get_mut(&(shape.clone(), program))?;
-        let (_, job) = jobs.pop_front()?;
-        if jobs.is_empty() {
+        let work_items = self.by_group.get_mut(&group_of(shape))?.get_mut(&(shape.clone(), program))?;
+        let (_, work_item) = work_items.pop_front()?;
+        if work_items.is_empty() {
             self.tidy(group_of(shape), |_| false);
         }
-        Some(job)
+        Some(work_item)
     }
 
     pub fn take_group(&mut self, group: GroupId) -> Vec<TaskId> {
         let lines = self.by_group.remove(&Some(group)).unwrap_or_default();
-        lines.into_values().flatten().map(|(_, job)| job).collect()
+        lines.into_values().flatten().map(|(_, work_item)| work_item).collect()
     }
 
     pub fn take_where(&mut self, which: impl Fn(&Shape) -> bool) -> Vec<TaskId> {
         let taken = self.by_group.values_mut().flat_map(|lines| lines.extract_if(.., |(shape, _), _| which(shape)));
-        let jobs = taken.flat_map(|(_, jobs)| jobs).map(|(_, job)| job).collect();
+        let work_items = taken.flat_map(|(_, work_items)| work_items).map(|(_, work_item)| work_item).collect();
         self.by_group.retain(|_, lines| !lines.is_empty());
-        jobs
+        work_items
     }
 
     pub fn retain_tasks_that_need_nothing(&mut self, mut stays: impl FnMut(&Shape, TaskId) -> bool) {
-        for ((shape, _), jobs) in self.by_group.get_mut(&None).into_iter().flatten() {
+        for ((shape, _), work_items) in self.by_group.get_mut(&None).into_iter().flatten() {
             if shape.class == Class::Task && shape.resources == Resources::default() {
-                jobs.retain(|(_, job)| stays(shape, *job));
+                work_items.retain(|(_, work_item)| stays(shape, *work_item));
             }
         }
         self.tidy(None, |_| false);
@@ -74,16 +79,16 @@ impl Outbound {
         let later = self.by_group.range((Excluded(self.asked_through), Unbounded));
         let round = later.chain(self.by_group.range((Excluded(None), Included(self.asked_through))));
         let mut groups = Vec::from_iter(round.map(|(group, _)| *group).take(GROUPS_PER_REQUEST));
-        // Requests go round the districts too. With an even stride, a group might always miss its own.
+        // Requests go round the cells too. With an even stride, a group might always miss its own.
         self.asked_through = groups.iter().rev().nth(now.0 as usize % 31).copied().flatten();
         groups.insert(0, None);
         groups.iter().for_each(|group| self.tidy(*group, &is_gone));
         self.for_good.retain(|line| self.by_group.get(&None).is_some_and(|lines| lines.contains_key(line)));
         let lines = groups.iter().filter_map(|group| self.by_group.get(group)).flatten();
-        Vec::from_iter(lines.map(|(line @ (shape, program), jobs)| Surplus {
-            want: Want { shape: shape.clone(), count: jobs.len() as u32, may_queue: true, parcel: None },
+        Vec::from_iter(lines.map(|(line @ (shape, program), work_items)| Surplus {
+            want: Want { shape: shape.clone(), count: work_items.len() as u32, may_queue: true, spill_batch: None },
             program: *program,
-            since: jobs[0].0,
+            since: work_items[0].0,
             must_leave: true,
             is_for_good: self.for_good.contains(line),
         }))
@@ -91,9 +96,9 @@ impl Outbound {
 
     fn tidy(&mut self, group: Option<GroupId>, is_gone: impl Fn(TaskId) -> bool) {
         let Some(lines) = self.by_group.get_mut(&group) else { return };
-        lines.retain(|_, jobs| {
-            while jobs.pop_front_if(|(_, job)| is_gone(*job)).is_some() {}
-            !jobs.is_empty()
+        lines.retain(|_, work_items| {
+            while work_items.pop_front_if(|(_, work_item)| is_gone(*work_item)).is_some() {}
+            !work_items.is_empty()
         });
         if lines.is_empty() {
             self.by_group.remove(&group);

@@ -12,7 +12,7 @@ use super::prospects::Prospects;
 use super::surveys::Surveys;
 use super::waiting;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// The pause before another look for room doubles from this...
 const MIN_PAUSE: Duration = Duration::from_millis(2);
@@ -21,7 +21,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// Groups that have each lost a bundle may hold the room that the others need. So of those that have lacked one for
 /// this long, all but the first give up the rest.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
-const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 const NOT_FOUND: &str =
     "is so tight that no way to fit it has been found yet. The search goes on. One more node would help.";
 const TOO_LARGE: &str = "would not fit the living nodes even if they were idle. It waits for more to join.";
@@ -62,21 +62,21 @@ fn fits_afresh(spec: &GroupSpec, layout: &Layout, rooms: &[Room], searches: &mut
     arrange(spec, &vec![None; layout.len()], &mut rooms, searches).is_some()
 }
 
-fn lacks_room(ledger: &Ledger, group: GroupId) -> bool {
-    let spec = ledger.tables().job(group.task).and_then(|job| job.group());
-    spec.is_some_and(|spec| ledger.tables().groups().layout(group, spec).contains(&None))
+fn lacks_room(shard_log: &ShardLog, group: GroupId) -> bool {
+    let spec = shard_log.tables().work_item(group.task).and_then(|work_item| work_item.group());
+    spec.is_some_and(|spec| shard_log.tables().groups().layout(group, spec).contains(&None))
 }
 
 impl Planner {
     /// The group is new, or a round of it has ended.
-    pub fn consider(&mut self, now: Time, ledger: &Ledger, group: GroupId) {
-        let tables = ledger.tables();
-        let spec = tables.job(group.task).and_then(|job| job.group());
+    pub fn consider(&mut self, now: Time, shard_log: &ShardLog, group: GroupId) {
+        let tables = shard_log.tables();
+        let spec = tables.work_item(group.task).and_then(|work_item| work_item.group());
         if spec.is_some_and(|spec| tables.groups().needs_round(group, spec)) {
             self.waiting.insert(group);
             // After a refusal the same stale reports would lead to the same choice.
             if tables.groups().has_tried(group) { self.look_later(now) } else { self.hurry(now) }
-        } else if !lacks_room(ledger, group) {
+        } else if !lacks_room(shard_log, group) {
             self.prospects.handle_whole(group);
         }
     }
@@ -98,20 +98,20 @@ impl Planner {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context, ledger: &Ledger, surveys: &mut Surveys) {
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &ShardLog, surveys: &mut Surveys) {
         if self.searches.poll(cx.now) {
             self.look_later(cx.now);
         }
         if self.survey_at.take_if(|at| *at <= cx.now).is_some() {
             self.first_stuck = self.broken.keys().copied().find(|group| self.is_stuck(cx.now, *group));
-            let groups = ledger.tables().groups();
+            let groups = shard_log.tables().groups();
             let own = self.waiting.iter().filter(|group| groups.was_whole(**group)).filter_map(|&group| {
-                let spec = ledger.tables().job(group.task)?.group()?;
+                let spec = shard_log.tables().work_item(group.task)?.group()?;
                 Some(Displaced { group, spec: spec.clone(), layout: groups.layout(group, spec) })
             });
             self.displaced.clear();
-            self.prospects.ask(cx, ledger.shard, |group| lacks_room(ledger, group));
-            surveys.start(cx, ledger.shard, None, self.first_stuck, own.take(MAX_DISPLACED).collect());
+            self.prospects.ask(cx, shard_log.shard, |group| lacks_room(shard_log, group));
+            surveys.start(cx, shard_log.shard, None, self.first_stuck, own.take(MAX_DISPLACED).collect());
         }
     }
 
@@ -131,14 +131,14 @@ impl Planner {
         self.prospects.handle_answer(prospects);
     }
 
-    pub fn handle_survey(&mut self, cx: &mut Context, ledger: &mut Ledger, free: &Map<NodeId, Resources>) {
+    pub fn handle_survey(&mut self, cx: &mut Context, shard_log: &mut ShardLog, free: &Map<NodeId, Resources>) {
         let (mut rooms, empty) = (rooms(cx, free), rooms(cx, &Map::default()));
         let (mut broken, mut undecided) = (BTreeMap::new(), BTreeMap::new());
         let mut waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
-        waiting.sort_by_key(|group| !ledger.tables().groups().was_whole(*group));
-        self.displaced.retain(|group, it| group.owner() != ledger.shard && it.layout.len() == it.spec.bundles.len());
+        waiting.sort_by_key(|group| !shard_log.tables().groups().was_whole(*group));
+        self.displaced.retain(|group, it| group.owner() != shard_log.shard && it.layout.len() == it.spec.bundles.len());
         for group in waiting {
-            let groups = ledger.tables().groups();
+            let groups = shard_log.tables().groups();
             let was_whole = groups.was_whole(group);
             if !was_whole {
                 // Room that another shard's displaced group is about to take is left to it. If that would not be enough
@@ -150,7 +150,7 @@ impl Planner {
                     }
                 }
             }
-            let spec = ledger.tables().job(group.task).and_then(|job| job.group());
+            let spec = shard_log.tables().work_item(group.task).and_then(|work_item| work_item.group());
             let Some(spec) = spec.filter(|spec| groups.needs_round(group, spec)) else { continue };
             let layout = groups.layout(group, spec);
             let in_free_room = arrange(spec, &layout, &mut rooms, &mut self.searches)
@@ -158,7 +158,7 @@ impl Planner {
             if let Some(nodes) =
                 in_free_room.or_else(|| self.prospects.arrange(cx, group, spec, &layout, &mut self.searches))
             {
-                ledger.commit(cx, Record::Group(group, Decision::Try(nodes)));
+                shard_log.commit(cx, Record::Group(group, Decision::Try(nodes)));
                 continue;
             }
             self.waiting.insert(group);
@@ -170,29 +170,29 @@ impl Planner {
                 if self.searches.undecided() > doubts {
                     let since = self.undecided.get(&group).copied().unwrap_or(cx.now);
                     undecided.insert(group, since);
-                    if cx.now - since >= SEARCH_PATIENCE {
-                        self.warn_of(cx, ledger, group, NOT_FOUND);
+                    if cx.now - since >= SEARCH_TIMEOUT {
+                        self.warn_of(cx, shard_log, group, NOT_FOUND);
                     }
                     self.look_later(cx.now);
                     continue;
                 }
                 let vacant = vec![None; layout.len()];
                 if !holds_bundles || arrange(spec, &vacant, &mut empty.clone(), &mut self.searches).is_none() {
-                    self.warn_of(cx, ledger, group, TOO_LARGE);
+                    self.warn_of(cx, shard_log, group, TOO_LARGE);
                     if was_whole {
                         self.look_later(cx.now);
                     }
                     continue;
                 }
                 // The bundles that are left stand in the way of the others, and always will.
-                ledger.commit(cx, Record::Group(group, Decision::Yield));
+                shard_log.commit(cx, Record::Group(group, Decision::Yield));
                 self.look_later(cx.now);
                 continue;
             }
             self.look_later(cx.now);
             let is_behind = || self.first_stuck.is_some_and(|first| first < group);
             if self.is_stuck(cx.now, group) && (is_behind() || fits_afresh(spec, &layout, &rooms, &mut self.searches)) {
-                ledger.commit(cx, Record::Group(group, Decision::Yield));
+                shard_log.commit(cx, Record::Group(group, Decision::Yield));
             } else if holds_bundles && was_whole {
                 // One that has given room back has met no failure, so its other bundles' work must not be ended.
                 broken.insert(group, self.broken.get(&group).copied().unwrap_or(cx.now));
@@ -202,15 +202,17 @@ impl Planner {
         self.searches.forget_unasked();
     }
 
-    fn warn_of(&mut self, cx: &mut Context, ledger: &mut Ledger, group: GroupId, verdict: &'static str) {
-        let Some(spec) = ledger.tables().job(group.task).and_then(|job| job.group()) else { return };
+    fn warn_of(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId, verdict: &'static str) {
+        let Some(spec) = shard_log.tables().work_item(group.task).and_then(|work_item| work_item.group()) else {
+            return;
+        };
         let mut total = Resources::default();
         spec.bundles.iter().for_each(|bundle| total.add(&bundle.resources));
-        if let Some(driver) = ledger.tables().job(group.task).map(|job| job.spec().driver)
+        if let Some(driver) = shard_log.tables().work_item(group.task).map(|work_item| work_item.spec().driver)
             && self.warned.insert((driver, total.clone(), verdict))
         {
             let text = format!("A placement group of {} bundle(s), with {total} in all, {verdict}", spec.bundles.len());
-            waiting::warn(cx, ledger, driver, format_args!("{total} {verdict}"), text);
+            waiting::warn(cx, shard_log, driver, format_args!("{total} {verdict}"), text);
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{Displaced, GroupId, GroupSpec, Layout, Map, NodeId, PlacementMessage, Prospect, ShardId, Time};
-use upwell_scheduler::{OVERDUE, Room, Searches, arrange, patience_after};
+use upwell_scheduler::{OVERDUE, Room, Searches, arrange, max_wait_after};
 
 use crate::context::Context;
 
@@ -53,7 +53,7 @@ impl Prospects {
         let chosen = (cx.now - since >= OVERDUE).then(|| self.take(cx, spec, layout, since, searches))??;
         self.watched_since.insert(group, cx.now);
         for node in BTreeSet::from_iter(chosen.iter().map(|(_, node)| *node)) {
-            cx.send(node, PlacementMessage::SaveUp { group, patience: patience_after(cx.now - since) });
+            cx.send(node, PlacementMessage::SaveUp { group, max_wait: max_wait_after(cx.now - since) });
         }
         Some(chosen)
     }

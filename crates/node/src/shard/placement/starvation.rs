@@ -1,16 +1,17 @@
-//! Tells a program of its jobs that get no worker, and of its actors that find no room. Other actors may hold it for ever, which no task does.
+//! Tells a program of its work items that get no worker, and of its actors that find no room. Other actors may hold it
+//! for ever, which no task does.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::{CallerId, Duration, Resources, TaskId, Time};
-use upwell_store::tables::Job;
+use upwell_store::tables::WorkItem;
 
 use super::waiting;
 use crate::context::Context;
 use crate::shard::execution::Executor;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Starvation {
@@ -22,18 +23,21 @@ pub(crate) struct Starvation {
 
 impl Starvation {
     pub fn watch(&mut self, now: Time, actor: TaskId) {
-        self.looks.push_back((now + PATIENCE, actor));
+        self.looks.push_back((now + TIMEOUT, actor));
     }
 
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) {
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor) {
         while let Some(&(_, id)) = self.looks.front().filter(|(at, _)| *at <= cx.now) {
             self.looks.pop_front();
-            let is_staffed = executor.hosts.contains_key(&id) || executor.staffing.has_started(id);
-            let Some(job) = ledger.tables().job(id).filter(|job| !is_staffed && !job.is_dead() && !job.has_state())
+            let is_staffed = executor.instances.contains_key(&id) || executor.worker_pool.has_started(id);
+            let Some(work_item) = shard_log
+                .tables()
+                .work_item(id)
+                .filter(|work_item| !is_staffed && !work_item.is_dead() && !work_item.has_state())
             else {
                 continue;
             };
-            let (spec, needs) = (job.spec(), &job.demand().resources);
+            let (spec, needs) = (work_item.spec(), &work_item.demand().resources);
             // One that no node could hold has been reported already.
             let could_fit = cx.view.living_nodes().any(|info| info.resources.covers(needs));
             if could_fit && self.warned.insert((spec.driver, needs.clone())) {
@@ -41,23 +45,23 @@ impl Starvation {
                     "The actor {} has waited {} s for {needs}. An actor holds its resources for as long as it lives, \
                      so if others have them, ask for less, end some, or add a node. `upwell list actors` shows them.",
                     spec.label,
-                    PATIENCE.as_secs(),
+                    TIMEOUT.as_secs(),
                 );
                 let (driver, cause) = (spec.driver, format!("room for {needs}"));
-                waiting::warn(cx, ledger, driver, cause, text);
+                waiting::warn(cx, shard_log, driver, cause, text);
             }
         }
     }
 
-    pub fn handle_no_workers(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor, reason: &str) {
-        for id in executor.staffing.unstaffed() {
-            if let Some(spec) = ledger.tables().job(*id).map(Job::spec)
+    pub fn handle_no_workers(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor, reason: &str) {
+        for id in executor.worker_pool.unstaffed() {
+            if let Some(spec) = shard_log.tables().work_item(*id).map(WorkItem::spec)
                 && self.told_why.insert((spec.driver, reason.into()))
             {
                 let text =
                     format!("{} waits for a worker, and node {} cannot start one: {reason}.", spec.label, cx.me());
                 let driver = spec.driver;
-                waiting::warn(cx, ledger, driver, reason, text);
+                waiting::warn(cx, shard_log, driver, reason, text);
             }
         }
     }

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{CallerId, Duration, GroupId, Resources, SessionId, TaskId, Time, earliest};
-use upwell_store::tables::{Decision, Job, Record};
+use upwell_store::tables::{Decision, Record, WorkItem};
 
 use super::lent_room::can_be_stopped;
 use crate::context::Context;
 use crate::shard::execution::Executor;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 use crate::shard::sessions::Callers;
 
 /// Longer than a driver takes to find its shard again after a failover.
@@ -20,11 +20,11 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 /// An actor that has had no call for this long takes a checkpoint and is suspended...
 const ACTOR_IDLE: Duration = Duration::from_secs(3);
 /// ...or, after this long, is suspended with its log alone.
-const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(15);
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(15);
 /// Another program's actors are suspended only if the lenders have found no other room in this time.
 const STRANGERS_GRACE: Duration = Duration::from_secs(3);
 /// A lender that finds no room in this time has lost it to what cannot be suspended, and holds the others up no longer.
-const RECALL_PATIENCE: Duration = Duration::from_secs(10);
+const RECALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A borrower that has no checkpoint when only this much of that time is left is suspended with its log alone.
 const LENDERS_START: Duration = Duration::from_secs(3);
 /// A group gives up its bundles once no shard has said for this long that it has work in it.
@@ -67,14 +67,23 @@ struct Loan {
 
 impl Loan {
     /// As few as will make room for the lenders, and none if that cannot be done.
-    fn recall_from_strangers(&mut self, ledger: &Ledger, executor: &Executor, reserved: &BTreeMap<GroupId, Resources>) {
-        let job_of = |actor: &TaskId| ledger.tables().job(*actor).filter(|job| job.spec().group().is_none());
-        let (mut needs, mut room) = (Resources::default(), executor.staffing.local.load().capacity.clone());
-        self.lenders.iter().filter_map(job_of).for_each(|job| needs.add(&job.demand().resources));
+    fn recall_from_strangers(
+        &mut self,
+        shard_log: &ShardLog,
+        executor: &Executor,
+        reserved: &BTreeMap<GroupId, Resources>,
+    ) {
+        let work_item_of = |actor: &TaskId| {
+            shard_log.tables().work_item(*actor).filter(|work_item| work_item.spec().group().is_none())
+        };
+        let (mut needs, mut room) = (Resources::default(), executor.worker_pool.local.load().capacity.clone());
+        self.lenders.iter().filter_map(work_item_of).for_each(|work_item| needs.add(&work_item.demand().resources));
         self.lending_groups.values().for_each(|resources| needs.add(resources));
         let held_by = |id: &TaskId| match reserved.get(&id.group()) {
-            Some(held) => running_in(ledger, executor, id.group()).all(can_be_stopped).then_some(held),
-            None => job_of(id).filter(|_| executor.hosts.contains_key(id)).map(|job| &job.demand().resources),
+            Some(held) => running_in(shard_log, executor, id.group()).all(can_be_stopped).then_some(held),
+            None => work_item_of(id)
+                .filter(|_| executor.instances.contains_key(id))
+                .map(|work_item| &work_item.demand().resources),
         };
         // What is on its way out counts as room.
         self.borrowers.iter().filter_map(held_by).for_each(|held| room.add(held));
@@ -92,8 +101,8 @@ impl Loan {
         for (id, _) in in_the_way {
             self.strangers.remove(&id);
             self.borrowers.insert(id);
-            let actors = running_in(ledger, executor, id.group()).filter(|job| job.actor.is_some());
-            self.borrowers.extend(actors.map(|job| job.spec().id));
+            let actors = running_in(shard_log, executor, id.group()).filter(|work_item| work_item.actor.is_some());
+            self.borrowers.extend(actors.map(|work_item| work_item.spec().id));
         }
     }
 
@@ -102,9 +111,11 @@ impl Loan {
     }
 }
 
-fn running_in<'a>(ledger: &'a Ledger, executor: &Executor, group: GroupId) -> impl Iterator<Item = &'a Job> {
-    let ready = ledger.tables().ready_jobs_in(group).into_iter();
-    ready.filter(|job| executor.worker_of(*job).is_some()).filter_map(|job| ledger.tables().job(job))
+fn running_in<'a>(shard_log: &'a ShardLog, executor: &Executor, group: GroupId) -> impl Iterator<Item = &'a WorkItem> {
+    let ready = shard_log.tables().ready_work_items_in(group).into_iter();
+    ready
+        .filter(|work_item| executor.worker_of(*work_item).is_some())
+        .filter_map(|work_item| shard_log.tables().work_item(work_item))
 }
 
 /// What the shard is to do.
@@ -121,15 +132,17 @@ pub(crate) enum Step {
 }
 
 impl Suspension {
-    pub fn is_suspended(&self, job: TaskId) -> bool {
-        self.suspended.contains(&job)
+    pub fn is_suspended(&self, work_item: TaskId) -> bool {
+        self.suspended.contains(&work_item)
     }
 
-    /// Returns whether the job, which is ready, is to stay suspended instead of being placed.
-    pub fn withholds(&mut self, ledger: &Ledger, id: TaskId) -> bool {
-        let Some(job) = ledger.tables().job(id).filter(|job| job.actor.is_some()) else { return false };
-        let is_suspended = ledger.tables().absences().may_suspend(job)
-            || (job.group().is_some() && self.is_suspended(id))
+    /// Returns whether the work item, which is ready, is to stay suspended instead of being placed.
+    pub fn withholds(&mut self, shard_log: &ShardLog, id: TaskId) -> bool {
+        let Some(work_item) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_some()) else {
+            return false;
+        };
+        let is_suspended = shard_log.tables().absences().may_suspend(work_item)
+            || (work_item.group().is_some() && self.is_suspended(id))
             || self.is_recalled(id);
         _ = if is_suspended { self.suspended.insert(id) } else { self.suspended.remove(&id) };
         is_suspended
@@ -160,58 +173,61 @@ impl Suspension {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        shard_log: &mut ShardLog,
         callers: &Callers,
         executor: &mut Executor,
     ) -> Vec<Step> {
-        self.announce(cx, ledger, callers);
-        if self.look_at.map_or(ledger.tables().absences().is_empty(), |at| cx.now < at) {
+        self.announce(cx, shard_log, callers);
+        if self.look_at.map_or(shard_log.tables().absences().is_empty(), |at| cx.now < at) {
             return Vec::new();
         }
-        self.look_at_loans(cx.now, ledger, executor);
-        let mut steps = self.look_at_actors(cx.now, ledger, executor);
-        self.look_at_groups(cx, ledger, executor);
-        steps.extend(self.recall_from_groups(cx, ledger, executor));
-        let is_over = ledger.tables().absences().is_empty() && self.loans.is_empty();
+        self.look_at_loans(cx.now, shard_log, executor);
+        let mut steps = self.look_at_actors(cx.now, shard_log, executor);
+        self.look_at_groups(cx, shard_log, executor);
+        steps.extend(self.recall_from_groups(cx, shard_log, executor));
+        let is_over = shard_log.tables().absences().is_empty() && self.loans.is_empty();
         self.look_at = (!is_over).then_some(cx.now + LOOK_GAP);
-        let tables = ledger.tables();
+        let tables = shard_log.tables();
         let stays = |id: &TaskId| {
-            let may_stay = |job| tables.absences().may_suspend(job) || self.needed_at.contains_key(&id.group());
-            tables.job(*id).is_some_and(may_stay) || self.is_recalled(*id)
+            let may_stay =
+                |work_item| tables.absences().may_suspend(work_item) || self.needed_at.contains_key(&id.group());
+            tables.work_item(*id).is_some_and(may_stay) || self.is_recalled(*id)
         };
         let (staying, woken): (BTreeSet<_>, _) = self.suspended.iter().copied().partition(stays);
         self.suspended = staying;
         steps.extend(woken.into_iter().map(Step::Place));
-        steps.extend(executor.staffing.lent_room.turned_away.drain(..).map(Step::PlaceForGood));
-        self.count_lent_room(ledger, executor);
+        steps.extend(executor.worker_pool.lent_room.turned_away.drain(..).map(Step::PlaceForGood));
+        self.count_lent_room(shard_log, executor);
         steps
     }
 
     /// Call whenever a group's bundles here have changed.
-    pub fn handle_seats(&self, ledger: &Ledger, executor: &mut Executor, group: GroupId) {
+    pub fn handle_bundle_slots(&self, shard_log: &ShardLog, executor: &mut Executor, group: GroupId) {
         if self.absent_drivers.contains_key(&group) {
-            self.count_lent_room(ledger, executor);
+            self.count_lent_room(shard_log, executor);
         }
     }
 
-    fn count_lent_room(&self, ledger: &Ledger, executor: &mut Executor) {
-        let (tables, mut lent) = (ledger.tables(), Resources::default());
-        let lenders = self.loans.values().flat_map(|loan| &loan.lenders).filter_map(|actor| tables.job(*actor));
-        lenders.filter(|job| job.spec().group().is_none()).for_each(|job| lent.add(&job.demand().resources));
+    fn count_lent_room(&self, shard_log: &ShardLog, executor: &mut Executor) {
+        let (tables, mut lent) = (shard_log.tables(), Resources::default());
+        let lenders = self.loans.values().flat_map(|loan| &loan.lenders).filter_map(|actor| tables.work_item(*actor));
+        lenders
+            .filter(|work_item| work_item.spec().group().is_none())
+            .for_each(|work_item| lent.add(&work_item.demand().resources));
         // An actor that comes back would rather share a core than wait for one.
         lent.cpu = 0;
         let just_left = self.absent_drivers.keys().filter(|it| tables.groups().reservations(**it).next().is_none());
         let bundles = self.loans.values().flat_map(|loan| loan.lending_groups.values());
         bundles.chain(just_left.map(|group| &self.reserved[group])).for_each(|held| lent.add(held));
         let has_borrowed = |id| self.loans.values().any(|it| it.strangers.contains(id) || it.borrowers.contains(id));
-        executor.staffing.lent_room.owners =
+        executor.worker_pool.lent_room.owners =
             self.reserved.keys().filter(|it| !has_borrowed(&it.task)).copied().collect();
-        executor.staffing.local.on_loan = lent;
+        executor.worker_pool.local.on_loan = lent;
     }
 
-    fn look_at_loans(&mut self, now: Time, ledger: &Ledger, executor: &Executor) {
-        let tables = ledger.tables();
-        let before = std::mem::replace(&mut self.hosted, executor.hosts.keys().copied().collect());
+    fn look_at_loans(&mut self, now: Time, shard_log: &ShardLog, executor: &Executor) {
+        let tables = shard_log.tables();
+        let before = std::mem::replace(&mut self.hosted, executor.instances.keys().copied().collect());
         let reserved_before = std::mem::replace(&mut self.reserved, tables.groups().reserved());
         for (group, held) in reserved_before.iter().filter(|(group, _)| !self.reserved.contains_key(group)) {
             if let Some(loan) = self.absent_drivers.get(group).map(|driver| self.loans.entry(*driver).or_default())
@@ -226,46 +242,53 @@ impl Suspension {
             let new_groups = self.reserved.keys().filter(|group| !reserved_before.contains_key(group));
             loan.strangers.extend(new_groups.filter(|it| loan.lending_groups.remove(it).is_none()).map(|it| it.task));
             let could_give_back = |actor: &&TaskId| {
-                tables.job(**actor).map(Job::spec).is_some_and(|spec| {
+                tables.work_item(**actor).map(WorkItem::spec).is_some_and(|spec| {
                     let has_room = spec.demand().is_some_and(|demand| demand.resources != Resources::default());
                     has_room && !spec.keeps_no_history()
                 })
             };
             let newcomers = self.hosted.difference(&before).filter(could_give_back);
             for actor in newcomers.filter(|actor| !loan.lenders.contains(actor)) {
-                let is_own = tables.job(*actor).is_some_and(|job| job.spec().driver == *driver);
+                let is_own = tables.work_item(*actor).is_some_and(|work_item| work_item.spec().driver == *driver);
                 (if is_own { &mut loan.borrowers } else { &mut loan.strangers }).insert(*actor);
             }
-            loan.lenders.retain(|id| !self.hosted.contains(id) && tables.job(*id).is_some_and(|job| !job.is_dead()));
+            loan.lenders.retain(|id| {
+                !self.hosted.contains(id) && tables.work_item(*id).is_some_and(|work_item| !work_item.is_dead())
+            });
             if loan.is_over() || tables.absences().drivers().any(|absent| absent == *driver) {
                 return !loan.is_over();
             }
-            let until = *loan.recalled_until.get_or_insert(now + RECALL_PATIENCE);
-            let after_grace = now + (RECALL_PATIENCE - STRANGERS_GRACE);
+            let until = *loan.recalled_until.get_or_insert(now + RECALL_TIMEOUT);
+            let after_grace = now + (RECALL_TIMEOUT - STRANGERS_GRACE);
             if until <= after_grace {
                 // A group's task that cannot be stopped will end, and meanwhile nobody is held up.
                 if loan.borrowers.is_empty() && loan.strangers.iter().any(|id| self.reserved.contains_key(&id.group()))
                 {
                     loan.recalled_until = Some(after_grace);
                 }
-                loan.recall_from_strangers(ledger, executor, &self.reserved);
+                loan.recall_from_strangers(shard_log, executor, &self.reserved);
             }
             now < until
         });
     }
 
-    /// A group gives its bundles back once its actors have been suspended and its tasks have ended, or when that is overdue.
-    fn recall_from_groups(&self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) -> Vec<Step> {
+    /// A group gives its bundles back once its actors have been suspended and its tasks have ended, or when that is
+    /// overdue.
+    fn recall_from_groups(&self, cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor) -> Vec<Step> {
         for loan in self.loans.values().filter(|loan| loan.recalled_until.is_some()) {
-            loan.lending_groups.keys().for_each(|group| ledger.commit(cx, Record::Group(*group, Decision::OfferRoom)));
+            loan.lending_groups
+                .keys()
+                .for_each(|group| shard_log.commit(cx, Record::Group(*group, Decision::OfferRoom)));
         }
         let mut steps = Vec::new();
         for &group in self.reserved.keys() {
             let Some(until) = self.recalled_until(group.task) else { continue };
             let is_overdue = until <= cx.now + LENDERS_START;
-            if running_in(ledger, executor, group).all(|job| is_overdue && can_be_stopped(job)) {
-                let rounds = Vec::from_iter(ledger.tables().groups().reservations(group).map(|(round, _)| round));
-                rounds.into_iter().for_each(|round| ledger.commit(cx, Record::Group(group, Decision::GiveBack(round))));
+            if running_in(shard_log, executor, group).all(|work_item| is_overdue && can_be_stopped(work_item)) {
+                let rounds = Vec::from_iter(shard_log.tables().groups().reservations(group).map(|(round, _)| round));
+                rounds
+                    .into_iter()
+                    .for_each(|round| shard_log.commit(cx, Record::Group(group, Decision::GiveBack(round))));
                 steps.push(Step::Settle(group));
             }
         }
@@ -273,9 +296,9 @@ impl Suspension {
     }
 
     /// Tells every shard when one of this shard's drivers has come to be absent, and when it has returned or gone.
-    fn announce(&mut self, cx: &mut Context, ledger: &mut Ledger, callers: &Callers) {
-        let (tables, now) = (ledger.tables(), cx.now);
-        let announced = || tables.absences().drivers().filter(|driver| driver.shard == ledger.shard);
+    fn announce(&mut self, cx: &mut Context, shard_log: &mut ShardLog, callers: &Callers) {
+        let (tables, now) = (shard_log.tables(), cx.now);
+        let announced = || tables.absences().drivers().filter(|driver| driver.shard == shard_log.shard);
         let unannounced = || callers.away().filter(|(driver, _)| announced().all(|it| it != *driver));
         let over = announced().filter(|driver| callers.away().all(|(it, _)| it != *driver)).map(|it| (it, false));
         let new = unannounced().filter(|(_, since)| now - *since >= ABSENT_AFTER).map(|(it, _)| (it, true));
@@ -286,30 +309,37 @@ impl Suspension {
         self.announce_at = unannounced().map(|(_, since)| since + ABSENT_AFTER).filter(|at| *at > now).min();
         for (driver, is_absent) in changes {
             let shards = cx.view.shards.keys().copied().collect();
-            ledger.commit(cx, Record::Absence { driver, is_absent, shards });
+            shard_log.commit(cx, Record::Absence { driver, is_absent, shards });
         }
     }
 
-    fn look_at_actors(&mut self, now: Time, ledger: &Ledger, executor: &mut Executor) -> Vec<Step> {
-        let (tables, before, mut steps) = (ledger.tables(), std::mem::take(&mut self.idle), Vec::new());
-        let hosted: BTreeSet<_> = executor.hosts.keys().copied().collect();
+    fn look_at_actors(&mut self, now: Time, shard_log: &ShardLog, executor: &mut Executor) -> Vec<Step> {
+        let (tables, before, mut steps) = (shard_log.tables(), std::mem::take(&mut self.idle), Vec::new());
+        let hosted: BTreeSet<_> = executor.instances.keys().copied().collect();
         for actor in hosted {
-            let host = executor.hosts.get_mut(&actor).expect("it was just listed");
-            let job = tables.job(actor).filter(|job| tables.absences().may_suspend(job));
-            let idle_for = job.map(|job| (job.indices().end, host.submissions)).map_or(Duration::ZERO, |end| {
-                let since = before.get(&actor).filter(|(earlier, _)| *earlier == end).map_or(now, |(_, since)| *since);
-                self.idle.insert(actor, (end, since));
-                now - since
-            });
+            let instance = executor.instances.get_mut(&actor).expect("it was just listed");
+            let work_item = tables.work_item(actor).filter(|work_item| tables.absences().may_suspend(work_item));
+            let idle_for = work_item.map(|work_item| (work_item.indices().end, instance.submissions)).map_or(
+                Duration::ZERO,
+                |end| {
+                    let since =
+                        before.get(&actor).filter(|(earlier, _)| *earlier == end).map_or(now, |(_, since)| *since);
+                    self.idle.insert(actor, (end, since));
+                    now - since
+                },
+            );
             let recalled_until = self.recalled_until(actor);
             let is_due = idle_for >= ACTOR_IDLE || recalled_until.is_some();
             let is_overdue =
-                idle_for >= CHECKPOINT_PATIENCE || recalled_until.is_some_and(|it| it <= now + LENDERS_START);
-            if std::mem::replace(&mut host.is_suspending, is_due) != is_due {
+                idle_for >= CHECKPOINT_TIMEOUT || recalled_until.is_some_and(|it| it <= now + LENDERS_START);
+            if std::mem::replace(&mut instance.is_suspending, is_due) != is_due {
                 steps.push(Step::Pump(actor));
-            } else if is_due && (is_overdue || (host.is_packed() && !executor.drafts.is_under_way(host.session))) {
-                steps.push(Step::Evict(actor, host.session));
-                if let Some(loan) = job.map(|job| self.loans.entry(job.spec().driver).or_default())
+            } else if is_due
+                && (is_overdue
+                    || (instance.is_packed() && !executor.pending_checkpoints.is_under_way(instance.session)))
+            {
+                steps.push(Step::Evict(actor, instance.session));
+                if let Some(loan) = work_item.map(|work_item| self.loans.entry(work_item.spec().driver).or_default())
                     && !loan.borrowers.contains(&actor)
                 {
                     loan.lenders.insert(actor);
@@ -319,25 +349,26 @@ impl Suspension {
         steps
     }
 
-    fn look_at_groups(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &Executor) {
-        let (tables, before) = (ledger.tables(), std::mem::take(&mut self.needed_at));
+    fn look_at_groups(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor) {
+        let (tables, before) = (shard_log.tables(), std::mem::take(&mut self.needed_at));
         let groups: BTreeSet<_> = tables.absences().groups().collect();
         if groups.is_empty() {
             return;
         }
-        let owned = groups.iter().copied().filter(|group| tables.job(group.task).is_some());
+        let owned = groups.iter().copied().filter(|group| tables.work_item(group.task).is_some());
         self.needed_at = owned.map(|group| (group, before.get(&group).copied().unwrap_or(cx.now))).collect();
-        let active = tables.open_jobs().filter(|job| {
-            !job.is_dead() && (executor.hosts.contains_key(&job.spec().id) || !tables.absences().may_suspend(job))
+        let active = tables.open_work_items().filter(|work_item| {
+            !work_item.is_dead()
+                && (executor.instances.contains_key(&work_item.spec().id) || !tables.absences().may_suspend(work_item))
         });
         let needed: BTreeSet<_> =
-            active.filter_map(|job| job.spec().group()).filter(|it| groups.contains(it)).collect();
+            active.filter_map(|work_item| work_item.spec().group()).filter(|it| groups.contains(it)).collect();
         for (group, at) in &self.needed_at {
             if cx.now - *at >= GROUP_IDLE && !needed.contains(group) && self.suspended.insert(group.task) {
-                ledger.commit(cx, Record::Group(*group, Decision::Yield));
+                shard_log.commit(cx, Record::Group(*group, Decision::Yield));
             }
         }
-        needed.into_iter().for_each(|group| ledger.commit(cx, Record::Group(group, Decision::Need)));
+        needed.into_iter().for_each(|group| shard_log.commit(cx, Record::Group(group, Decision::Need)));
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -26,15 +26,18 @@ pub(super) fn check(
         Op::Put { id, .. } => require(!tables.objects().contains(id.result(0)), Invalid::ReusedId(*id)),
         Op::Finish(finish) if let Some(step) = step.filter(|step| step.progress == Progress::Open) => {
             let is_out_of_turn = |id: StepId| {
-                tables.job(id.job).is_some_and(|job| (job.indices().start..id.index).any(|index| job.is_open(index)))
+                tables.work_item(id.work_item).is_some_and(|work_item| {
+                    (work_item.indices().start..id.index).any(|index| work_item.is_open(index))
+                })
             };
             require(finish.checkpoint.is_none() || !id.is_some_and(is_out_of_turn), early_checkpoint)?;
             let count = finish.results.len();
             require(is_constructor || count == step.spec.returns as usize, Invalid::ResultCount(count))
         }
-        Op::Checkpoint { state: Some(_), .. } => {
-            require(!executor.host_on(session).is_some_and(|host| host.is_amid_checkpointed_step()), early_checkpoint)
-        }
+        Op::Checkpoint { state: Some(_), .. } => require(
+            !executor.host_on(session).is_some_and(|instance| instance.is_amid_checkpointed_step()),
+            early_checkpoint,
+        ),
         Op::Withdraw => require(!is_constructor, Invalid::Other("a constructor cannot be cancelled")),
         Op::Get(_) | Op::Wait { .. } | Op::AwaitRoom { .. } => {
             let is_open = reads.is_open(ReadId { session, number: request.number });

@@ -4,15 +4,15 @@ use upwell_protocol::session::Warning;
 use upwell_store::tables::{By, Record};
 
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// Some tens of megabytes, and some seconds to replay.
 const LONG_HISTORY: usize = 100_000;
 
 /// Call before anything enters a history, since only the entry that passes the limit is remarked on.
-pub(super) fn warn_if_long(cx: &mut Context, ledger: &mut Ledger, by: By) {
+pub(super) fn warn_if_long(cx: &mut Context, shard_log: &mut ShardLog, by: By) {
     if let By::Step { step, .. } = by
-        && let Some(step) = ledger.tables().step(step)
+        && let Some(step) = shard_log.tables().step(step)
         && step.history.len() == LONG_HISTORY
     {
         let text = format!(
@@ -21,6 +21,6 @@ pub(super) fn warn_if_long(cx: &mut Context, ledger: &mut Ledger, by: By) {
             step.spec.label
         );
         let warning = Warning { key: format!("long history:{}", step.spec.label), text };
-        ledger.commit(cx, Record::Warn(step.spec.driver, warning));
+        shard_log.commit(cx, Record::Warn(step.spec.driver, warning));
     }
 }

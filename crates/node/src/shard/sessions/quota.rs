@@ -1,23 +1,23 @@
 //! Keeps requests from filling the disks of a shard's copies. One that does not fit waits a moment for room, and is
 //! then refused: what it would have made is an error instead. A routine checkpoint that does not fit is left out.
-//! One that goes with a reply may be the only record of what the call did. If every reply has one, the call fails and its
-//! worker goes on: nothing shows what it did until a later checkpoint has been kept. Any other such reply, like what a
-//! step has read, can be refused only by ending the worker. So it waits for longer first.
-//! So does a cut, with all its outputs, unless it is optional.
+//! One that goes with a reply may be the only record of what the call did. If every reply has one, the call fails and
+//! its worker goes on: nothing shows what it did until a later checkpoint has been kept. Any other such reply, like
+//! what a step has read, can be refused only by ending the worker. So it waits for longer first. So does a cut, with
+//! all its outputs, unless it is optional.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
 use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, Time, Value};
 use upwell_store::tables::Record;
 
 use super::callers::{Caller, Callers};
-use super::requests::Desk;
+use super::requests::RequestHandler;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// Long enough for refs that have just been dropped to free their room on every copy.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// The same, where a refusal costs an actor its process.
-const LONG_PATIENCE: Duration = Duration::from_secs(10);
+const LONG_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Anything larger is data, and not just the cost of asking.
 const TRIFLE_BYTES: u64 = 1 << 10;
@@ -29,8 +29,8 @@ const REPORT_LAG: Duration = Duration::from_millis(300);
 /// Other shards may be filling the same disks just as fast.
 const BURST_RIVALS: u64 = 4;
 
-/// An optional chain is begun only with room for its base, its deltas and the base that follows them. It must leave this
-/// much too, since its job can do without one but not without its history.
+/// An optional chain is begun only with room for its base, its deltas and the base that follows them. It must leave
+/// this much too, since its work item can do without one but not without its history.
 const CHAIN_RATIO: u64 = 3;
 const CHAIN_RESERVE_BYTES: u64 = 256 << 20;
 
@@ -38,7 +38,8 @@ pub(super) enum Ruling {
     /// Its values may have been replaced by the failure.
     Serve,
     Wait,
-    /// For a submission, for an input that has yet to be used, or for a reply, whose call is then left out of any replay.
+    /// For a submission, for an input that has yet to be used, or for a reply, whose call is then left out of any
+    /// replay.
     Refuse(Failure),
     /// The worker cannot go on without it, so what it is running fails.
     Abort(Failure),
@@ -48,7 +49,7 @@ pub(super) enum Ruling {
 #[derive(Clone, Copy, Default)]
 struct Asker {
     is_step: bool,
-    is_declared: bool,
+    is_deterministic: bool,
     is_replaying: bool,
 }
 
@@ -63,8 +64,8 @@ pub(crate) struct Burst {
 
 impl Burst {
     /// The room that they may yet take.
-    fn claim_bytes(&mut self, now: Time, ledger: &Ledger) -> u64 {
-        if !ledger.is_saved(self.end.min(ledger.appended())) {
+    fn claim_bytes(&mut self, now: Time, shard_log: &ShardLog) -> u64 {
+        if !shard_log.is_saved(self.end.min(shard_log.appended())) {
             self.unsaved_at = now;
         } else if now >= self.unsaved_at + REPORT_LAG {
             self.size_bytes = 0;
@@ -73,9 +74,9 @@ impl Burst {
     }
 
     /// Call as the request is served.
-    pub fn note(&mut self, now: Time, ledger: &Ledger, op: &Op) {
+    pub fn note(&mut self, now: Time, shard_log: &ShardLog, op: &Op) {
         if let size_bytes @ 1.. = inputs_bytes(op) {
-            let end = Lsn(ledger.appended().0 + 1);
+            let end = Lsn(shard_log.appended().0 + 1);
             *self = Burst { size_bytes: self.size_bytes + size_bytes, unsaved_at: now, end };
         }
     }
@@ -84,21 +85,21 @@ impl Burst {
 /// Rules on the first request of the caller's backlog that is not ready yet.
 pub(super) fn rule(
     cx: &mut Context,
-    desk: &mut Desk,
+    handler: &mut RequestHandler,
     burst: &mut Burst,
     session: SessionId,
     caller: &mut Caller,
 ) -> Ruling {
     let request = &mut caller.backlog[caller.ready.len()];
     if let Op::Submit { spec, .. } = &request.op
-        && desk.reads.is_out_of_room(cx, desk.ledger, session)
+        && handler.reads.is_out_of_room(cx, handler.shard_log, session)
         && matches!(spec.kind, Kind::Task(_) | Kind::Call(_))
-        && desk.executor.attempt(session, request.within).is_none_or(|attempt| !attempt.replaying)
+        && handler.executor.attempt(session, request.within).is_none_or(|attempt| !attempt.replaying)
     {
         let free_mb = cx.disks.of(cx.me()).map_or(0, |space| space.free_bytes / 1_000_000);
         let failure = Failure::OutOfDisk { node: cx.me(), size_bytes: spec.args.len() as u64, free_mb };
         // A step is not told of a refusal, and its history would have each.
-        let may_abort = desk.executor.may_abort(desk.ledger, request.within);
+        let may_abort = handler.executor.may_abort(handler.shard_log, request.within);
         return if may_abort { Ruling::Abort(failure) } else { Ruling::Refuse(failure) };
     }
     let inputs_bytes = if let Op::MayRecord(size_bytes) = request.op {
@@ -106,80 +107,83 @@ pub(super) fn rule(
     } else {
         inputs_bytes(&request.op)
     };
-    let claim_bytes = if inputs_bytes > 0 { inputs_bytes + burst.claim_bytes(cx.now, desk.ledger) } else { 0 };
+    let claim_bytes = if inputs_bytes > 0 { inputs_bytes + burst.claim_bytes(cx.now, handler.shard_log) } else { 0 };
     if !cx.disks.may_lack(size_bytes(&request.op).max(claim_bytes)) {
         caller.short_since = None;
         return Ruling::Serve;
     }
-    let attempt = desk.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.replaying));
-    let (tables, is_replaying) = (desk.ledger.tables(), attempt.is_some_and(|(_, replaying)| replaying));
-    let is_open = attempt.is_none_or(|(step, _)| tables.job(step.job).is_some_and(|job| job.is_open(step.index)));
+    let attempt = handler.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.replaying));
+    let (tables, is_replaying) = (handler.shard_log.tables(), attempt.is_some_and(|(_, replaying)| replaying));
+    let is_open = attempt.is_none_or(|(step, _)| {
+        tables.work_item(step.work_item).is_some_and(|work_item| work_item.is_open(step.index))
+    });
     let step = attempt.and_then(|(step, _)| tables.step(step)).map(|step| &*step.spec);
     let asker =
-        step.map_or(Asker::default(), |it| Asker { is_step: true, is_declared: it.deterministic, is_replaying });
-    let actor = desk.executor.actor_on(session).and_then(|actor| tables.job(actor)).map(|job| job.spec());
+        step.map_or(Asker::default(), |it| Asker { is_step: true, is_deterministic: it.deterministic, is_replaying });
+    let actor =
+        handler.executor.actor_on(session).and_then(|actor| tables.work_item(actor)).map(|work_item| work_item.spec());
     let driver = step.or(actor).map(|spec| spec.driver).or(caller.driver.then_some(caller.id));
-    let saves_every_call = actor.and_then(|spec| spec.extras.as_ref()).is_some_and(|it| it.saves_every_call);
+    let saves_every_call = actor.and_then(|spec| spec.extra_options.as_ref()).is_some_and(|it| it.saves_every_call);
     let may_fail = saves_every_call && step.is_some_and(|it| matches!(it.kind, Kind::Call(_)) && !it.deterministic);
     let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
 
     if let Op::Cut(cut) = &request.op {
         if cut.is_optional {
-            let is_new = cut.state.blob().is_none_or(|blob| desk.keeper.progress(blob.id).is_none());
-            let shortage = cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes(&request.op), Need::Data);
+            let is_new = cut.state.blob().is_none_or(|blob| handler.blob_replicator.progress(blob.id).is_none());
+            let shortage = cx.disks.shortage(cx.view, handler.shard_log.shard, size_bytes(&request.op), Need::Data);
             return shortage.filter(|_| is_new).map_or(Ruling::Serve, Ruling::Refuse);
         }
-        let Some(failure) = shortage_for(cx, desk, &cut.state, Need::Upkeep) else {
+        let Some(failure) = shortage_for(cx, handler, &cut.state, Need::Upkeep) else {
             caller.short_since = None;
             return Ruling::Serve;
         };
         let text = format!("The outputs of a task or an actor wait for its cut, since {failure}.");
-        return make_room(cx, desk, caller, driver, Warning { key: "no room for a cut".into(), text }, failure);
+        return make_room(cx, handler, caller, driver, Warning { key: "no room for a cut".into(), text }, failure);
     }
 
     let is_logged = is_open && !actor.is_some_and(|spec| spec.keeps_no_history());
-    let lack = |size_bytes| cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, Need::Upkeep);
+    let lack = |size_bytes| cx.disks.shortage(cx.view, handler.shard_log.shard, size_bytes, Need::Upkeep);
     let lack_for_inputs = match &request.op {
-        Op::Put { value, kind: PutKind::Input, .. } => shortage_for(cx, desk, value, Need::Upkeep),
+        Op::Put { value, kind: PutKind::Input, .. } => shortage_for(cx, handler, value, Need::Upkeep),
         _ if inputs_bytes == 0 || !is_logged || lack(claim_bytes).is_none() => None,
         _ if lack(inputs_bytes).is_none() => return Ruling::Wait,
         _ => lack(inputs_bytes),
     };
     if let Some(failure) = lack_for_inputs {
         if !is_logged {
-            return refuse(desk, request, asker, failure);
+            return refuse(handler, request, asker, failure);
         }
         let is_question = matches!(request.op, Op::MayRecord(_));
-        let raises = is_question && !desk.executor.may_abort(desk.ledger, request.within);
+        let raises = is_question && !handler.executor.may_abort(handler.shard_log, request.within);
         let text = format!("A task or call waits to record what it has read, since {failure}.");
         let warning = Warning { key: "no room for inputs".into(), text };
-        return match make_room(cx, desk, caller, driver, warning, failure) {
+        return match make_room(cx, handler, caller, driver, warning, failure) {
             Ruling::Abort(failure) if raises => Ruling::Refuse(failure),
             ruling => ruling,
         };
     }
 
-    let refusal = shortage_for_data(cx, desk, &request.op, asker);
-    let skip = state_of(&mut request.op).and_then(|state| shortage_for(cx, desk, state.as_ref()?, Need::Upkeep));
+    let refusal = shortage_for_data(cx, handler, &request.op, asker);
+    let skip = state_of(&mut request.op).and_then(|state| shortage_for(cx, handler, state.as_ref()?, Need::Upkeep));
     if refusal.is_none() && skip.is_none() {
         caller.short_since = None;
         return Ruling::Serve;
     }
     if caller.short_since.is_none() {
-        desk.ledger.snapshots.want_room(cx.now);
+        handler.shard_log.snapshots.want_room(cx.now);
     }
-    desk.executor.give_up_fallbacks(cx, desk.ledger);
+    handler.executor.give_up_retained_logs(cx, handler.shard_log);
     // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
     let is_routine = matches!(request.op, Op::Checkpoint { .. });
     let is_passing = refusal.as_ref().or(skip.as_ref()).is_some_and(|failure| is_passing(cx, failure));
-    if !is_routine && (cx.now < *caller.short_since.get_or_insert(cx.now) + PATIENCE || is_passing) {
+    if !is_routine && (cx.now < *caller.short_since.get_or_insert(cx.now) + TIMEOUT || is_passing) {
         return Ruling::Wait;
     }
     let fails = skip.clone().filter(|_| !is_routine && may_fail);
     if let Some(failure) = skip.clone().filter(|_| !is_routine && fails.is_none()) {
         let text = format!("A reply of {class} waits for its checkpoint, since {failure}.");
         let warning = Warning { key: format!("waits for room:{class}"), text };
-        return wait_or_abort(cx, desk, caller, driver, warning, failure);
+        return wait_or_abort(cx, handler, caller, driver, warning, failure);
     }
 
     let mut warnings = Vec::new();
@@ -188,7 +192,7 @@ pub(super) fn rule(
         let text = format!("A checkpoint of {class} was skipped, since {failure}. {cost}.");
         warnings.push(Warning { key: format!("no room:{class}"), text });
         let blob = state_of(&mut request.op).and_then(Option::take).and_then(|state| state.blob().copied());
-        blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
+        blob.into_iter().for_each(|blob| handler.blob_replicator.let_go(handler.shard_log, blob.id));
     }
     // A driver that waits for the answer needs no warning, as its call raises.
     if let (Some(failure), Op::Put { kind: PutKind::File, .. }) = (&refusal, &request.op) {
@@ -200,47 +204,46 @@ pub(super) fn rule(
         warnings.push(Warning { key: "no room".into(), text });
     }
     for (driver, warning) in driver.into_iter().cycle().zip(warnings) {
-        desk.ledger.commit(cx, Record::Warn(driver, warning));
+        handler.shard_log.commit(cx, Record::Warn(driver, warning));
     }
     if let (Some(failure), Op::Finish(finish)) = (fails, &mut request.op) {
         let blobs = finish.results.drain(..).filter_map(|result| Some(result.blob()?.id));
-        blobs.for_each(|blob| desk.keeper.let_go(desk.ledger, blob));
+        blobs.for_each(|blob| handler.blob_replicator.let_go(handler.shard_log, blob));
         return Ruling::Refuse(failure);
     }
-    refusal.map_or(Ruling::Serve, |failure| refuse(desk, request, asker, failure))
+    refusal.map_or(Ruling::Serve, |failure| refuse(handler, request, asker, failure))
 }
 
 /// And waits for that, as [`wait_or_abort`] does.
 fn make_room(
     cx: &mut Context,
-    desk: &mut Desk,
+    handler: &mut RequestHandler,
     caller: &mut Caller,
     driver: Option<CallerId>,
     warning: Warning,
     failure: Failure,
 ) -> Ruling {
     if caller.short_since.is_none() {
-        desk.ledger.snapshots.want_room(cx.now);
+        handler.shard_log.snapshots.want_room(cx.now);
     }
-    desk.executor.give_up_fallbacks(cx, desk.ledger);
-    wait_or_abort(cx, desk, caller, driver, warning, failure)
+    handler.executor.give_up_retained_logs(cx, handler.shard_log);
+    wait_or_abort(cx, handler, caller, driver, warning, failure)
 }
 
 fn wait_or_abort(
     cx: &mut Context,
-    desk: &mut Desk,
+    handler: &mut RequestHandler,
     caller: &mut Caller,
     driver: Option<CallerId>,
     warning: Warning,
     failure: Failure,
 ) -> Ruling {
     let waited = cx.now - *caller.short_since.get_or_insert(cx.now);
-    if let Some(driver) =
-        driver.filter(|_| waited >= PATIENCE && !std::mem::replace(&mut caller.has_told_of_wait, true))
+    if let Some(driver) = driver.filter(|_| waited >= TIMEOUT && !std::mem::replace(&mut caller.has_told_of_wait, true))
     {
-        desk.ledger.commit(cx, Record::Warn(driver, warning));
+        handler.shard_log.commit(cx, Record::Warn(driver, warning));
     }
-    if waited < LONG_PATIENCE || is_passing(cx, &failure) { Ruling::Wait } else { Ruling::Abort(failure) }
+    if waited < LONG_TIMEOUT || is_passing(cx, &failure) { Ruling::Wait } else { Ruling::Abort(failure) }
 }
 
 fn is_passing(cx: &Context, shortage: &Failure) -> bool {
@@ -283,22 +286,22 @@ fn state_of(op: &mut Op) -> Option<&mut Option<Value>> {
     state.as_ref().is_some_and(|state| state.blob().is_some()).then_some(state)
 }
 
-/// A small result lets its job end. One that has only lineage is not written, and a declared one that is inline may
-/// have been shown already.
+/// A small result lets its work item end. One that has only lineage is not written, and a deterministic one that is
+/// inline may have been shown already.
 fn may_refuse(result: &Value, asker: Asker) -> bool {
     match &result.body {
         Body::Blob(blob) => blob.rebuild_us == 0,
-        Body::Inline(bytes) => bytes.len() as u64 > TRIFLE_BYTES && !asker.is_declared,
+        Body::Inline(bytes) => bytes.len() as u64 > TRIFLE_BYTES && !asker.is_deterministic,
         Body::Failure(_) => false,
     }
 }
 
-fn shortage_for(cx: &Context, desk: &Desk, value: &Value, need: Need) -> Option<Failure> {
-    let lack = |size_bytes, need| cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need);
+fn shortage_for(cx: &Context, handler: &RequestHandler, value: &Value, need: Need) -> Option<Failure> {
+    let lack = |size_bytes, need| cx.disks.shortage(cx.view, handler.shard_log.shard, size_bytes, need);
     match value.blob().map(|blob| blob.id) {
-        Some(blob) if desk.ledger.tables().objects().contains(blob.object()) => None,
+        Some(blob) if handler.shard_log.tables().objects().contains(blob.object()) => None,
         // It is counted already, but others may have taken the room that it was let in for.
-        Some(blob) if let Some(is_copied) = desk.keeper.progress(blob) => {
+        Some(blob) if let Some(is_copied) = handler.blob_replicator.progress(blob) => {
             lack(0, Need::Upkeep).filter(|_| !is_copied).and_then(|_| lack(bytes_of(value), Need::Upkeep))
         }
         None if need == Need::Data => lack(bytes_of(value), Need::Log),
@@ -306,21 +309,24 @@ fn shortage_for(cx: &Context, desk: &Desk, value: &Value, need: Need) -> Option<
     }
 }
 
-fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option<Failure> {
+fn shortage_for_data(cx: &Context, handler: &RequestHandler, op: &Op, asker: Asker) -> Option<Failure> {
     let need_of = |size_bytes| if size_bytes > TRIFLE_BYTES { Need::Data } else { Need::Control };
     let for_results = |results: &[Value]| {
-        results.iter().filter(|result| may_refuse(result, asker)).find_map(|it| shortage_for(cx, desk, it, Need::Data))
+        results
+            .iter()
+            .filter(|result| may_refuse(result, asker))
+            .find_map(|it| shortage_for(cx, handler, it, Need::Data))
     };
     match op {
         Op::Submit { spec, .. } if !asker.is_replaying => {
             let may_refuse = matches!(spec.kind, Kind::Task(_) | Kind::Call(_));
             let size_bytes = spec.args.len() as u64;
             let need = if size_bytes > TRIFLE_BYTES { Need::Log } else { Need::Control };
-            cx.disks.shortage(cx.view, desk.ledger.shard, size_bytes, need).filter(|_| may_refuse)
+            cx.disks.shortage(cx.view, handler.shard_log.shard, size_bytes, need).filter(|_| may_refuse)
         }
         Op::Put { kind: PutKind::Input, .. } => None,
         Op::Put { value, kind, .. } if *kind != PutKind::Code || value.blob().is_some() => {
-            shortage_for(cx, desk, value, need_of(bytes_of(value)))
+            shortage_for(cx, handler, value, need_of(bytes_of(value)))
         }
         Op::Yield(yielded) => for_results(yielded.item.as_slice()),
         Op::Finish(finish) => for_results(&finish.results),
@@ -328,10 +334,10 @@ fn shortage_for_data(cx: &Context, desk: &Desk, op: &Op, asker: Asker) -> Option
     }
 }
 
-fn refuse(desk: &mut Desk, request: &mut Request, asker: Asker, failure: Failure) -> Ruling {
+fn refuse(handler: &mut RequestHandler, request: &mut Request, asker: Asker, failure: Failure) -> Ruling {
     let mut replace = |value: &mut Value| {
         let blob = std::mem::replace(value, failure.clone().into()).blob().copied();
-        blob.into_iter().for_each(|blob| desk.keeper.let_go(desk.ledger, blob.id));
+        blob.into_iter().for_each(|blob| handler.blob_replicator.let_go(handler.shard_log, blob.id));
     };
     match &mut request.op {
         Op::Put { value, .. } => replace(value),

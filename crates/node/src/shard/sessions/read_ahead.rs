@@ -5,7 +5,7 @@
 
 use upwell_protocol::{CallerId, Map, ObjectId, TaskId};
 
-use crate::shard::log::{Ledger, Sight};
+use crate::shard::log::{ShardLog, Visibility};
 
 const MAX_AHEAD: u64 = 64;
 /// A caller may put a few things, or keep a few children, between the submissions that it reads.
@@ -19,16 +19,18 @@ pub(super) struct ReadAhead {
 }
 
 impl ReadAhead {
-    /// The results after `read` that any thread of the reader's process may be shown, if reads have been going that way.
-    pub fn after(&mut self, ledger: &Ledger, read: ObjectId, sight: Sight) -> Vec<ObjectId> {
-        let sight = if sight.is_ahead() { sight } else { Sight::Undeclared };
+    /// The results after `read` that any thread of the reader's process may be shown, if reads have been going that
+    /// way.
+    pub fn after(&mut self, shard_log: &ShardLog, read: ObjectId, visibility: Visibility) -> Vec<ObjectId> {
+        let visibility = if visibility.is_ahead() { visibility } else { Visibility::Undeclared };
         let TaskId { caller, position } = read.task;
         let is_in_order = |(first, last): &(u64, u64)| *first < position && position <= last.saturating_add(MAX_GAP);
         let ahead = if self.covered.get(&caller).is_some_and(is_in_order) { MAX_AHEAD } else { 0 };
-        let objects = ledger.tables().objects();
+        let objects = shard_log.tables().objects();
         let later = (1..=ahead).map(|nth| TaskId { caller, position: position.saturating_add(nth) }.result(0));
-        let is_safe =
-            |id: &ObjectId| !objects.is_error(*id) && ledger.is_saved(ledger.showable_at([*id].into_iter(), sight));
+        let is_safe = |id: &ObjectId| {
+            !objects.is_error(*id) && shard_log.is_saved(shard_log.showable_at([*id].into_iter(), visibility))
+        };
         let ready: Vec<_> = later.take_while(|id| objects.value(*id).is_some()).filter(is_safe).collect();
         if self.covered.len() >= MAX_CALLERS {
             self.covered.clear();

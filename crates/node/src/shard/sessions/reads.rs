@@ -9,14 +9,14 @@ use upwell_protocol::{
 use upwell_store::tables::{Answer, By, Objects, Record, Slot, StepId};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::dormancy::{Dormancy, LEAST_DORMANCY};
 use super::errors::ErrorWatch;
+use super::eviction::{Eviction, LEAST_EVICTION};
 use super::long_history::warn_if_long;
 use super::prefetch::Prefetch;
 use super::read_ahead::ReadAhead;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Question, Verdict, end_if_replay_is_lost};
-use crate::shard::log::{Deferred, Lack, Ledger, Sight, Waiter};
+use crate::shard::log::{Deferred, Lack, ShardLog, Visibility, Waiter};
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,7 +44,7 @@ pub(crate) struct Reads {
     excess: Map<SessionId, (TaskId, CallerId)>,
     /// Those that have waited in vain for it to finish.
     overdue: BTreeSet<SessionId>,
-    dormancy: Dormancy,
+    eviction: Eviction,
     errors: ErrorWatch,
     read_ahead: ReadAhead,
     prefetch: Prefetch,
@@ -63,7 +63,7 @@ struct Read {
 #[derive(Clone, Copy)]
 pub(crate) struct Reader {
     pub task: Option<TaskId>,
-    pub sight: Sight,
+    pub visibility: Visibility,
 }
 
 enum Kind {
@@ -102,7 +102,7 @@ impl Read {
             // One of this length is part of a longer get, whose reader will soon ask for more.
             Kind::Get { sealed } => sealed < self.objects.len() && self.objects.len() != VALUES_PER_REPLY,
             Kind::Wait { lacking, timeout_at, .. } => {
-                lacking > 0 && timeout_at.is_none_or(|at| at > now + LEAST_DORMANCY)
+                lacking > 0 && timeout_at.is_none_or(|at| at > now + LEAST_EVICTION)
             }
             Kind::Room { .. } => false,
         };
@@ -122,22 +122,22 @@ impl Reads {
     pub fn get(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        shard_log: &mut ShardLog,
         executor: &mut Executor,
         id: ReadId,
         reader: Reader,
         objects: Vec<ObjectId>,
     ) {
-        self.prefetch.handle_get(ledger, &objects);
-        ledger.ask_for(cx, objects.iter().copied());
+        self.prefetch.handle_get(shard_log, &objects);
+        shard_log.ask_for(cx, objects.iter().copied());
         self.open.insert(id, Read { objects, reader, blocked: false, waiter: None, kind: Kind::Get { sealed: 0 } });
-        self.advance(cx, ledger, executor, id);
+        self.advance(cx, shard_log, executor, id);
     }
 
     pub fn wait(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        shard_log: &mut ShardLog,
         executor: &mut Executor,
         id: ReadId,
         reader: Reader,
@@ -149,10 +149,10 @@ impl Reads {
         let attempt = executor.attempt(id.session, reader.task).filter(|_| is_choice);
         let question = attempt.as_ref().map(|attempt| {
             let digest = digest_of_wait(&objects, count, until_error);
-            Question { branch: attempt.branch, digest, site: None, asks: Asks::Wait }
+            Question { input_stream: attempt.input_stream, digest, site: None, asks: Asks::Wait }
         });
-        let recalled = attempt.zip(question).and_then(|(attempt, Question { branch, digest, .. })| {
-            attempt.recall(ledger.tables().step(attempt.step)?, branch, digest)
+        let recalled = attempt.zip(question).and_then(|(attempt, Question { input_stream, digest, .. })| {
+            attempt.recall(shard_log.tables().step(attempt.step)?, input_stream, digest)
         });
         let mut outcome =
             if until_error { Outcome::AllOrError { question } } else { Outcome::First { count, question } };
@@ -160,15 +160,16 @@ impl Reads {
             objects = indices.iter().map(|index| objects[*index as usize]).collect();
             (count, timeout, outcome) = (objects.len(), None, Outcome::Replayed(indices));
         }
-        ledger.ask_for(cx, objects.iter().copied());
-        let pending: Vec<_> = objects.iter().copied().filter(|id| ledger.tables().objects().is_pending(*id)).collect();
+        shard_log.ask_for(cx, objects.iter().copied());
+        let pending: Vec<_> =
+            objects.iter().copied().filter(|id| shard_log.tables().objects().is_pending(*id)).collect();
         // Such a wait follows a get that has met an error, and has had its grace.
         let has_failed = matches!(outcome, Outcome::AllOrError { .. })
             && timeout.is_none()
-            && objects.iter().any(|id| ledger.tables().objects().is_error(*id));
+            && objects.iter().any(|id| shard_log.tables().objects().is_error(*id));
         let lacking = if has_failed { 0 } else { count.saturating_sub(objects.len() - pending.len()) };
         if lacking > 0 && timeout != Some(Duration::ZERO) {
-            pending.into_iter().for_each(|object| ledger.park(object, Waiter::Read(id)));
+            pending.into_iter().for_each(|object| shard_log.park(object, Waiter::Read(id)));
         }
         let timeout_at = timeout.map(|timeout| cx.now + timeout);
         let fetch_until = timeout_at.filter(|_| fetches).map(|at| at.max(cx.now + FETCH_ALLOWANCE));
@@ -183,18 +184,18 @@ impl Reads {
                 kind: Kind::Wait { lacking, timeout_at, fetch_until, outcome },
             },
         );
-        self.advance(cx, ledger, executor, id);
+        self.advance(cx, shard_log, executor, id);
     }
 
-    pub fn handle_submission(&mut self, cx: &Context, ledger: &Ledger, session: SessionId, spec: &Spec) {
-        if ledger.tables().unfinished() >= cx.longest_backlog() {
+    pub fn handle_submission(&mut self, cx: &Context, shard_log: &ShardLog, session: SessionId, spec: &Spec) {
+        if shard_log.tables().unfinished() >= cx.longest_backlog() {
             self.excess.insert(session, (spec.id, spec.driver));
         }
     }
 
     /// Whether the session has waited in vain for room in the backlog, and there is still none.
-    pub fn is_out_of_room(&mut self, cx: &Context, ledger: &Ledger, session: SessionId) -> bool {
-        if !self.overdue.is_empty() && ledger.tables().unfinished() < cx.longest_backlog() {
+    pub fn is_out_of_room(&mut self, cx: &Context, shard_log: &ShardLog, session: SessionId) -> bool {
+        if !self.overdue.is_empty() && shard_log.tables().unfinished() < cx.longest_backlog() {
             self.overdue.clear();
         }
         self.overdue.contains(&session)
@@ -203,7 +204,7 @@ impl Reads {
     pub fn await_room(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        shard_log: &mut ShardLog,
         executor: &mut Executor,
         id: ReadId,
         reader: Reader,
@@ -214,49 +215,50 @@ impl Reads {
         self.crowded.insert((below, id));
         let kind = Kind::Room { below, timeout_at, excess: self.excess.remove(&id.session), timeouts: 0 };
         self.open.insert(id, Read { objects: Vec::new(), reader, blocked: false, waiter: None, kind });
-        self.advance(cx, ledger, executor, id);
+        self.advance(cx, shard_log, executor, id);
     }
 
-    pub fn handle_sealed(&mut self, cx: &mut Context, ledger: &mut Ledger, object: ObjectId) {
-        self.prefetch.handle_sealed(cx, ledger, object);
+    pub fn handle_sealed(&mut self, cx: &mut Context, shard_log: &mut ShardLog, object: ObjectId) {
+        self.prefetch.handle_sealed(cx, shard_log, object);
     }
 
     /// One thing that the read was parked on has come.
-    pub fn retry(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+    pub fn retry(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId) {
         if let Some(Read { kind: Kind::Wait { lacking, .. }, .. }) = self.open.get_mut(&id) {
             *lacking = lacking.saturating_sub(1);
         }
-        self.advance(cx, ledger, executor, id);
+        self.advance(cx, shard_log, executor, id);
     }
 
-    fn advance(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+    fn advance(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId) {
         let Some(read) = self.open.get_mut(&id) else { return };
-        if let Some(task) = self.dormancy.task_of(id) {
-            return if is_over_for_dormant(cx, ledger, id, read, task) {
-                self.close(ledger, executor, id)
+        if let Some(task) = self.eviction.task_of(id) {
+            return if is_over_for_evicted(cx, shard_log, id, read, task) {
+                self.close(shard_log, executor, id)
             };
         }
         match &mut read.kind {
             Kind::Get { sealed } => {
                 let (waiter, shown) = (Waiter::Read(id), &read.objects[..read.objects.len().min(VALUES_PER_REPLY)]);
-                let all_sealed = ledger.await_seals(waiter, &read.objects, *sealed);
-                match all_sealed.and_then(|()| ledger.gather(cx, waiter, shown, shown.len(), read.reader.sight)) {
+                let all_sealed = shard_log.await_seals(waiter, &read.objects, *sealed);
+                match all_sealed.and_then(|()| shard_log.gather(cx, waiter, shown, shown.len(), read.reader.visibility))
+                {
                     Ok(values) => {
-                        if read.reader.sight.is_declared() {
-                            shown.iter().for_each(|object| ledger.private.note_read(object.task));
+                        if read.reader.visibility.is_deterministic() {
+                            shown.iter().for_each(|object| shard_log.private.note_read(object.task));
                         }
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
-                        if !step.is_some_and(|step| end_if_replay_is_lost(cx, ledger, step, &values)) {
+                        if !step.is_some_and(|step| end_if_replay_is_lost(cx, shard_log, step, &values)) {
                             if let [object] = read.objects[..] {
-                                let following = self.read_ahead.after(ledger, object, read.reader.sight);
-                                let previews = previews_of(ledger, following.into_iter());
+                                let following = self.read_ahead.after(shard_log, object, read.reader.visibility);
+                                let previews = previews_of(shard_log, following.into_iter());
                                 if !previews.is_empty() {
                                     cx.reply(id.session, Reply::Previews(previews));
                                 }
                             }
                             cx.reply(id.session, Reply::Values { number: id.number, values });
                         }
-                        return self.close(ledger, executor, id);
+                        return self.close(shard_log, executor, id);
                     }
                     Err(Lack::Value(index)) => *sealed = index,
                     Err(Lack::Blob) => *sealed = read.objects.len(),
@@ -265,35 +267,35 @@ impl Reads {
                 }
             }
             Kind::Wait { lacking: 0, timeout_at, fetch_until: Some(until), outcome }
-                if !are_blobs_here(cx, ledger, id, &read.objects) =>
+                if !are_blobs_here(cx, shard_log, id, &read.objects) =>
             {
                 if *until <= cx.now {
                     outcome.give_up();
-                    answer_wait(cx, ledger, executor, id, read);
-                    return self.close(ledger, executor, id);
+                    answer_wait(cx, shard_log, executor, id, read);
+                    return self.close(shard_log, executor, id);
                 }
                 timeout_at.replace(*until).into_iter().for_each(|at| _ = self.timeouts.remove(&(at, id)));
                 self.timeouts.insert((*until, id));
             }
             Kind::Wait { lacking, timeout_at, .. } if *lacking == 0 || timeout_at.is_some_and(|at| at <= cx.now) => {
                 let is_vain = *lacking > 0;
-                answer_wait(cx, ledger, executor, id, read);
-                self.close(ledger, executor, id);
+                answer_wait(cx, shard_log, executor, id, read);
+                self.close(shard_log, executor, id);
                 if is_vain {
-                    executor.handle_vain_wait(cx.now, ledger, id.session);
+                    executor.handle_vain_wait(cx.now, shard_log, id.session);
                 }
                 return;
             }
             Kind::Room { timeout_at, excess: Some((task, driver)), timeouts, .. }
                 if *timeout_at <= cx.now
-                    && ledger.tables().unfinished() >= cx.longest_backlog()
-                    && ledger.tables().is_under_way(*task) =>
+                    && shard_log.tables().unfinished() >= cx.longest_backlog()
+                    && shard_log.tables().is_under_way(*task) =>
             {
                 *timeouts += 1;
                 if *timeouts >= MAX_ROOM_TIMEOUTS {
                     self.overdue.insert(id.session);
                     cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() });
-                    return self.close(ledger, executor, id);
+                    return self.close(shard_log, executor, id);
                 }
                 self.timeouts.remove(&(*timeout_at, id));
                 *timeout_at = cx.now + ROOM_TIMEOUT;
@@ -303,14 +305,16 @@ impl Reads {
                         "remote() waits, since node {} has {} unfinished tasks and calls, and memory for no more. If \
                          they need something that has yet to be submitted, submit that first",
                         cx.me(),
-                        ledger.tables().unfinished()
+                        shard_log.tables().unfinished()
                     );
-                    ledger.commit(cx, Record::Warn(*driver, Warning { key: "no memory for backlog".into(), text }));
+                    shard_log.commit(cx, Record::Warn(*driver, Warning { key: "no memory for backlog".into(), text }));
                 }
             }
-            Kind::Room { below, timeout_at, .. } if ledger.tables().unfinished() < *below || *timeout_at <= cx.now => {
+            Kind::Room { below, timeout_at, .. }
+                if shard_log.tables().unfinished() < *below || *timeout_at <= cx.now =>
+            {
                 cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() });
-                return self.close(ledger, executor, id);
+                return self.close(shard_log, executor, id);
             }
             Kind::Wait { .. } | Kind::Room { .. } => {}
         }
@@ -325,72 +329,72 @@ impl Reads {
             executor.block(id.session, task);
         }
         let Some(attempt) = executor.attempt(id.session, read.reader.task) else { return };
-        attempt.has_blocked |= read.objects.iter().any(|id| ledger.tables().objects().is_pending(*id));
-        if read.may_last(cx.now, ledger.tables().objects()) && self.dormancy.allows(ledger, attempt) {
-            self.dormancy.add_candidate(cx.now, id, attempt);
+        attempt.has_blocked |= read.objects.iter().any(|id| shard_log.tables().objects().is_pending(*id));
+        if read.may_last(cx.now, shard_log.tables().objects()) && self.eviction.allows(shard_log, attempt) {
+            self.eviction.add_candidate(cx.now, id, attempt);
         }
     }
 
-    /// The read's worker has accepted an offer. Returns whether its task is now dormant, so that it must be ended.
-    pub fn make_dormant(&mut self, now: Time, ledger: &Ledger, executor: &mut Executor, id: ReadId) -> bool {
+    /// The read's worker has accepted an offer. Returns whether its task is now evicted, so that it must be ended.
+    pub fn make_evicted(&mut self, now: Time, shard_log: &ShardLog, executor: &mut Executor, id: ReadId) -> bool {
         let is_only_read = self.of_session(id.session) == [id];
         let Some(read) =
-            self.open.get(&id).filter(|read| is_only_read && read.may_last(now, ledger.tables().objects()))
+            self.open.get(&id).filter(|read| is_only_read && read.may_last(now, shard_log.tables().objects()))
         else {
             return false;
         };
         let attempt = executor.attempt(id.session, read.reader.task);
-        let Some(attempt) = attempt.filter(|attempt| self.dormancy.allows(ledger, attempt)) else { return false };
-        let task = attempt.step.job;
-        executor.make_dormant(task);
-        self.dormancy.remove(id);
-        self.dormancy.begin(id, task);
+        let Some(attempt) = attempt.filter(|attempt| self.eviction.allows(shard_log, attempt)) else { return false };
+        let task = attempt.step.work_item;
+        executor.make_evicted(task);
+        self.eviction.remove(id);
+        self.eviction.begin(id, task);
         true
     }
 
-    /// The read that a dormant task waits in.
-    pub fn dormant_in(&self, task: TaskId) -> Option<ReadId> {
-        self.dormancy.read_of(task)
+    /// The read that an evicted task waits in.
+    pub fn evicted_in(&self, task: TaskId) -> Option<ReadId> {
+        self.eviction.read_of(task)
     }
 
-    /// Has a task queued again, if it is dormant.
-    pub fn wake(&mut self, ledger: &mut Ledger, executor: &mut Executor, task: TaskId) {
-        self.dormant_in(task).into_iter().for_each(|read| self.close(ledger, executor, read));
+    /// Has a task queued again, if it is evicted.
+    pub fn wake(&mut self, shard_log: &mut ShardLog, executor: &mut Executor, task: TaskId) {
+        self.evicted_in(task).into_iter().for_each(|read| self.close(shard_log, executor, read));
     }
 
     /// The session is over.
-    pub fn close_all(&mut self, ledger: &mut Ledger, executor: &mut Executor, session: SessionId) {
+    pub fn close_all(&mut self, shard_log: &mut ShardLog, executor: &mut Executor, session: SessionId) {
         self.excess.remove(&session);
         self.overdue.remove(&session);
         for read in self.of_session(session) {
-            if self.dormancy.task_of(read).is_none() {
-                self.close(ledger, executor, read);
+            if self.eviction.task_of(read).is_none() {
+                self.close(shard_log, executor, read);
             }
         }
     }
 
     /// Call once all else has acted.
-    pub fn offer_dormancy(&mut self, cx: &mut Context) {
-        while let Some(read) = self.dormancy.poll(cx.now, cx.copies.limits().blocked_tasks) {
-            cx.reply(read.session, Reply::OfferDormancy(read.number));
+    pub fn offer_eviction(&mut self, cx: &mut Context) {
+        while let Some(read) = self.eviction.poll(cx.now, cx.copies.limits().blocked_tasks) {
+            cx.reply(read.session, Reply::OfferEviction(read.number));
         }
     }
 
     /// One of the read's objects is an error.
-    fn cut_short(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+    fn cut_short(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId) {
         let read = &self.open[&id];
         match read.kind {
-            _ if self.dormancy.task_of(id).is_some() => {}
+            _ if self.eviction.task_of(id).is_some() => {}
             // It lacks no more than a blob or a save.
             Kind::Get { sealed } if sealed == read.objects.len() => return,
             Kind::Wait { lacking: 0, .. } => return,
             Kind::Get { .. } => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
-            Kind::Wait { .. } | Kind::Room { .. } => answer_wait(cx, ledger, executor, id, read),
+            Kind::Wait { .. } | Kind::Room { .. } => answer_wait(cx, shard_log, executor, id, read),
         }
-        self.close(ledger, executor, id);
+        self.close(shard_log, executor, id);
     }
 
-    pub fn close(&mut self, ledger: &mut Ledger, executor: &mut Executor, id: ReadId) {
+    pub fn close(&mut self, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId) {
         let Some(read) = self.open.remove(&id) else { return };
         self.errors.remove(id);
         let parked_on = match read.kind {
@@ -407,29 +411,29 @@ impl Reads {
                 &[]
             }
         };
-        parked_on.iter().for_each(|object| ledger.unpark(*object, Waiter::Read(id)));
+        parked_on.iter().for_each(|object| shard_log.unpark(*object, Waiter::Read(id)));
         if let Some(task) = read.waiter {
             executor.unblock(id.session, task);
         }
-        if let Some(task) = self.dormancy.remove(id) {
-            ledger.retry(Waiter::Job(task));
+        if let Some(task) = self.eviction.remove(id) {
+            shard_log.retry(Waiter::WorkItem(task));
         }
     }
 
     /// A value that the task is waiting for, if there is one.
-    pub fn awaited_by(&self, ledger: &Ledger, session: SessionId, task: TaskId) -> Option<ObjectId> {
+    pub fn awaited_by(&self, shard_log: &ShardLog, session: SessionId, task: TaskId) -> Option<ObjectId> {
         let reads = self.open.range(ReadId { session, number: 0 }..=ReadId { session, number: u64::MAX });
         let objects = reads.filter(|(_, read)| read.reader.task == Some(task)).flat_map(|(_, read)| match read.kind {
             Kind::Get { sealed } => &read.objects[sealed..],
             Kind::Wait { .. } | Kind::Room { .. } => &read.objects,
         });
-        objects.copied().take(MAX_OBJECTS_INSPECTED).find(|id| ledger.tables().objects().is_pending(*id))
+        objects.copied().take(MAX_OBJECTS_INSPECTED).find(|id| shard_log.tables().objects().is_pending(*id))
     }
 
     /// Pending values of which the read cannot end without at least one. `None` if it will end in any case.
-    pub fn indispensable(&self, ledger: &Ledger, id: ReadId) -> Option<Vec<ObjectId>> {
+    pub fn indispensable(&self, shard_log: &ShardLog, id: ReadId) -> Option<Vec<ObjectId>> {
         let read = self.open.get(&id)?;
-        let mut pending = read.objects.iter().copied().filter(|id| ledger.tables().objects().is_pending(*id));
+        let mut pending = read.objects.iter().copied().filter(|id| shard_log.tables().objects().is_pending(*id));
         match read.kind {
             Kind::Get { .. } => pending.next().map(|first| vec![first]),
             Kind::Wait { lacking: lacking @ 1.., timeout_at: None, .. } => {
@@ -452,26 +456,26 @@ impl Reads {
         self.open.range(ids).map(|(id, _)| *id).collect()
     }
 
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor) {
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor) {
         while let Some(&(_, id)) = self.timeouts.first().filter(|(at, _)| *at <= cx.now) {
             self.timeouts.pop_first();
-            self.advance(cx, ledger, executor, id);
+            self.advance(cx, shard_log, executor, id);
         }
-        while let Some(&(_, id)) = self.crowded.last().filter(|(below, _)| ledger.tables().unfinished() < *below) {
-            self.advance(cx, ledger, executor, id);
+        while let Some(&(_, id)) = self.crowded.last().filter(|(below, _)| shard_log.tables().unfinished() < *below) {
+            self.advance(cx, shard_log, executor, id);
         }
-        for id in self.errors.poll(cx.now, ledger.tables().objects(), |id| &self.open[&id].objects) {
-            self.cut_short(cx, ledger, executor, id);
+        for id in self.errors.poll(cx.now, shard_log.tables().objects(), |id| &self.open[&id].objects) {
+            self.cut_short(cx, shard_log, executor, id);
         }
     }
 
     /// Call once all else has acted.
-    pub fn arm(&mut self, now: Time, ledger: &Ledger) {
-        self.errors.arm(now, ledger.tables().objects());
+    pub fn arm(&mut self, now: Time, shard_log: &ShardLog) {
+        self.errors.arm(now, shard_log.tables().objects());
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.timeouts.first().map(|(at, _)| *at), self.errors.deadline(), self.dormancy.deadline()])
+        earliest([self.timeouts.first().map(|(at, _)| *at), self.errors.deadline(), self.eviction.deadline()])
     }
 }
 
@@ -488,8 +492,8 @@ pub(crate) fn digest_of_wait(objects: &[ObjectId], count: usize, until_error: bo
     Digest(xxh3_128(&codec::encode(&(objects, count, until_error))).to_le_bytes())
 }
 
-fn previews_of(ledger: &Ledger, ready: impl Iterator<Item = ObjectId>) -> Vec<(ObjectId, Value)> {
-    let values = ready.filter_map(|id| Some((id, ledger.tables().objects().value(id)?.0)));
+fn previews_of(shard_log: &ShardLog, ready: impl Iterator<Item = ObjectId>) -> Vec<(ObjectId, Value)> {
+    let values = ready.filter_map(|id| Some((id, shard_log.tables().objects().value(id)?.0)));
     let small =
         values.filter(|(_, value)| (1..=MAX_PREVIEW_BYTES).contains(&value.inline_bytes()) && value.refs.is_empty());
     let within_limit = small.scan(ALL_PREVIEWS_BYTES, |room, (id, value)| {
@@ -500,10 +504,10 @@ fn previews_of(ledger: &Ledger, ready: impl Iterator<Item = ObjectId>) -> Vec<(O
 }
 
 /// If not, they are fetched, and the read is retried.
-fn are_blobs_here(cx: &mut Context, ledger: &mut Ledger, id: ReadId, objects: &[ObjectId]) -> bool {
-    let values = objects.iter().filter_map(|object| Some(ledger.tables().objects().value(*object)?.0));
+fn are_blobs_here(cx: &mut Context, shard_log: &mut ShardLog, id: ReadId, objects: &[ObjectId]) -> bool {
+    let values = objects.iter().filter_map(|object| Some(shard_log.tables().objects().value(*object)?.0));
     let large = values.filter(|value| value.blob().is_some()).cloned().collect();
-    ledger.fetch(cx, Waiter::Read(id), large).is_ok()
+    shard_log.fetch(cx, Waiter::Read(id), large).is_ok()
 }
 
 fn all_or_error(table: &Objects, objects: &[ObjectId]) -> Vec<u32> {
@@ -515,11 +519,11 @@ fn all_or_error(table: &Objects, objects: &[ObjectId]) -> Vec<u32> {
 }
 
 /// A timeout enters the task's history, or else its re-run would wait all over again.
-fn is_over_for_dormant(cx: &mut Context, ledger: &mut Ledger, id: ReadId, read: &mut Read, task: TaskId) -> bool {
-    let (table, step) = (ledger.tables().objects(), StepId { job: task, index: 0 });
+fn is_over_for_evicted(cx: &mut Context, shard_log: &mut ShardLog, id: ReadId, read: &mut Read, task: TaskId) -> bool {
+    let (table, step) = (shard_log.tables().objects(), StepId { work_item: task, index: 0 });
     let (ready, question) = match &mut read.kind {
         Kind::Get { sealed } => {
-            let Err(Lack::Value(index)) = ledger.await_seals(Waiter::Read(id), &read.objects, *sealed) else {
+            let Err(Lack::Value(index)) = shard_log.await_seals(Waiter::Read(id), &read.objects, *sealed) else {
                 return true;
             };
             *sealed = index;
@@ -535,14 +539,16 @@ fn is_over_for_dormant(cx: &mut Context, ledger: &mut Ledger, id: ReadId, read: 
         }
         Kind::Wait { .. } | Kind::Room { .. } => return true,
     };
-    if let Some(Question { branch, digest, site, .. }) = question.filter(|_| ledger.tables().step(step).is_some()) {
-        let by = By::Step { step, slot: Some(Slot { branch, question: digest, site }) };
-        ledger.commit(cx, Record::Choose { by, ready });
+    if let Some(Question { input_stream, digest, site, .. }) =
+        question.filter(|_| shard_log.tables().step(step).is_some())
+    {
+        let by = By::Step { step, slot: Some(Slot { input_stream, question: digest, site }) };
+        shard_log.commit(cx, Record::Choose { by, ready });
     }
     true
 }
 
-fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, id: ReadId, read: &Read) {
+fn answer_wait(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId, read: &Read) {
     let Kind::Wait { outcome, .. } = &read.kind else { unreachable!("only a wait is answered so") };
     let attempt = executor.attempt(id.session, read.reader.task);
     let mut lsn = attempt.as_ref().filter(|attempt| attempt.replaying).map(|attempt| attempt.began).unwrap_or_default();
@@ -550,48 +556,49 @@ fn answer_wait(cx: &mut Context, ledger: &mut Ledger, executor: &mut Executor, i
         Outcome::Replayed(indices) => (indices.clone(), None),
         Outcome::Late { question } => (Vec::new(), *question),
         Outcome::AllOrError { question } => {
-            let indices = all_or_error(ledger.tables().objects(), &read.objects);
+            let indices = all_or_error(shard_log.tables().objects(), &read.objects);
             let chosen = indices.iter().map(|index| read.objects[*index as usize]);
-            lsn = lsn.max(ledger.showable_at(chosen, read.reader.sight));
+            lsn = lsn.max(shard_log.showable_at(chosen, read.reader.visibility));
             (indices, *question)
         }
         Outcome::First { count, question } => {
-            let mut ready = (0..).zip(&read.objects).filter(|(_, id)| !ledger.tables().objects().is_pending(**id));
+            let mut ready = (0..).zip(&read.objects).filter(|(_, id)| !shard_log.tables().objects().is_pending(**id));
             let (mut indices, objects): (Vec<u32>, Vec<ObjectId>) =
                 ready.by_ref().take(*count).map(|(index, id)| (index, *id)).unzip();
-            lsn = lsn.max(ledger.showable_at(objects.into_iter(), read.reader.sight));
+            lsn = lsn.max(shard_log.showable_at(objects.into_iter(), read.reader.visibility));
             if read.reader.task.is_none() {
-                let showable_at = |id: &ObjectId| ledger.showable_at([*id].into_iter(), read.reader.sight);
-                let is_free = |at: Lsn| at <= lsn || ledger.is_saved(at);
+                let showable_at = |id: &ObjectId| shard_log.showable_at([*id].into_iter(), read.reader.visibility);
+                let is_free = |at: Lsn| at <= lsn || shard_log.is_saved(at);
                 indices.extend(ready.filter(|(_, id)| is_free(showable_at(id))).map(|(index, _)| index));
             }
             (indices, *question)
         }
     };
     let replay = executor.replay(id.session, read.reader.task);
-    let verdict = replay.zip(question).and_then(|(mut replay, question)| replay.consult(cx, ledger, question));
+    let verdict = replay.zip(question).and_then(|(mut replay, question)| replay.consult(cx, shard_log, question));
     if let Some(Verdict::New(by)) = verdict {
-        warn_if_long(cx, ledger, by);
-        ledger.commit(cx, Record::Choose { by, ready: indices.clone() });
-        // What declared code does next is implied only if this choice is saved.
-        lsn = if read.reader.sight.is_declared() { ledger.appended() } else { lsn };
+        warn_if_long(cx, shard_log, by);
+        shard_log.commit(cx, Record::Choose { by, ready: indices.clone() });
+        // What deterministic code does next is derivable only if this choice is saved.
+        lsn = if read.reader.visibility.is_deterministic() { shard_log.appended() } else { lsn };
     }
     let attempt = executor.attempt(id.session, read.reader.task);
-    if let Some(news) = attempt.and_then(|attempt| attempt.news_of_catching_up(ledger.tables().step(attempt.step)?)) {
+    if let Some(news) = attempt.and_then(|attempt| attempt.news_of_catching_up(shard_log.tables().step(attempt.step)?))
+    {
         cx.reply(id.session, news);
     }
     if read.reader.task.is_none() {
-        let previews = previews_of(ledger, indices.iter().map(|index| read.objects[*index as usize]));
+        let previews = previews_of(shard_log, indices.iter().map(|index| read.objects[*index as usize]));
         if !previews.is_empty() {
-            ledger.wait_for(
-                read.reader.sight.mark(),
+            shard_log.wait_for(
+                read.reader.visibility.mark(),
                 lsn,
                 Deferred::Reply(id.session, Reply::Previews(previews).into()),
             );
         }
     }
-    ledger.wait_for(
-        read.reader.sight.mark(),
+    shard_log.wait_for(
+        read.reader.visibility.mark(),
         lsn,
         Deferred::Reply(id.session, Reply::Ready { number: id.number, indices }.into()),
     );

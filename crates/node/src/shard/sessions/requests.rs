@@ -8,20 +8,20 @@ use upwell_protocol::{
     Body, CallerId, Demand, Digest, Durability, Duration, Failure, Kind, Lsn, ObjectId, Placement, SessionId, Spec,
     TaskId,
 };
-use upwell_store::tables::{Answer, By, Job, Record, StepId, Tables, is_news};
+use upwell_store::tables::{Answer, By, Record, StepId, Tables, WorkItem, is_news};
 
 use super::background;
+use super::flush_predictor::FlushPredictor;
 use super::long_history::warn_if_long;
-use super::pairing::Pairing;
 use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::context::Context;
 use crate::shard::execution::{
     Asks, Executor, Interruptions, Question, Verdict, captures, cuts, judge_background, unwinding,
 };
-use crate::shard::log::{AT_ONCE, Deferred, Ledger, Mark, Sight, borrow_route, name_route};
+use crate::shard::log::{AT_ONCE, Deferred, Mark, ShardLog, Visibility, borrow_route, name_route};
 use crate::shard::placement::Surveys;
-use crate::shard::upkeep::Keeper;
+use crate::shard::upkeep::BlobReplicator;
 use crate::{Output, Recording};
 
 /// A backlog is long from this small a part of what slows its caller, since a log holds it some three times over.
@@ -30,12 +30,12 @@ const CROWDED_RATIO: u64 = 4;
 const YOUNG_TASK: Duration = Duration::from_millis(250);
 
 /// The parts of a shard that serve requests.
-pub(crate) struct Desk<'a> {
-    pub ledger: &'a mut Ledger,
+pub(crate) struct RequestHandler<'a> {
+    pub shard_log: &'a mut ShardLog,
     pub executor: &'a mut Executor,
     pub interruptions: &'a mut Interruptions,
-    pub keeper: &'a mut Keeper,
-    pub pairing: &'a mut Pairing,
+    pub blob_replicator: &'a mut BlobReplicator,
+    pub flush_predictor: &'a mut FlushPredictor,
     pub reads: &'a mut Reads,
     pub surveys: &'a mut Surveys,
     pub throttle: &'a mut Throttle,
@@ -55,7 +55,7 @@ pub(super) fn is_repeat(tables: &Tables, driver: CallerId, request: &Request) ->
     request.op.is_logged() && tables.leases().get(driver).is_some_and(|lease| request.number <= lease.applied)
 }
 
-impl Desk<'_> {
+impl RequestHandler<'_> {
     /// Every blob in the request is safe to name by now. With a `refusal`, it is a submission that must not run,
     /// or a reply that must not be given.
     pub fn serve(
@@ -70,35 +70,38 @@ impl Desk<'_> {
         if self.interruptions.is_silenced(session) {
             return;
         }
-        let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);
+        let is_repeat = driver && is_repeat(self.shard_log.tables(), caller, &request);
         let Request { number, within, confirm, op } = request;
-        let (id, tables) = (ReadId { session, number }, self.ledger.tables());
+        let (id, tables) = (ReadId { session, number }, self.shard_log.tables());
         let followed = matches!(op, Op::Submit { .. }).then(|| self.executor.followed.remove(&session)).flatten();
         // A thread that C has started follows nothing, and takes its place in the task that its process is running.
-        let job = self.executor.actor_on(session).or_else(|| self.executor.waiter(session, followed));
-        let lease = By::Lease { caller, number, driver, job };
+        let work_item = self.executor.actor_on(session).or_else(|| self.executor.waiter(session, followed));
+        let lease = By::Lease { caller, number, driver, work_item };
         let step = self.executor.attempt(session, within).map(|attempt| attempt.step);
-        let step = step.and_then(|step| Some((step, Sight::of_step(tables, step)?)));
-        // The job has just ended, say for what its replay did. Made on the lease, these could be made a second time.
+        let step = step.and_then(|step| Some((step, Visibility::of_step(tables, step)?)));
+        // The work item has just ended, say for what its replay did. Made on the lease, these could be made a second
+        // time.
         if step.is_none() && matches!(op, Op::Submit { .. }) && self.executor.attempt(session, within).is_some() {
             return;
         }
         let asker = match step {
-            Some((step, sight)) => {
-                Asker { id, reader: Reader { task: within, sight }, by: By::Step { step, slot: None } }
+            Some((step, visibility)) => {
+                Asker { id, reader: Reader { task: within, visibility }, by: By::Step { step, slot: None } }
             }
             None => {
                 // A process that has been restored from a cut goes on naming it as its first session did.
                 let is_background = within.is_some_and(|id| id == id.caller.background());
-                let host = self.executor.host_on(session).filter(|_| is_background);
-                let living = host.map(|host| host.job).filter(|job| tables.job(*job).is_some_and(|job| !job.is_dead()));
-                let by = living.map_or(lease, |job| By::Step { step: StepId::background(job), slot: None });
-                let sight = if driver { Sight::Driver } else { Sight::Undeclared };
-                Asker { id, reader: Reader { task: None, sight }, by }
+                let instance = self.executor.host_on(session).filter(|_| is_background);
+                let living = instance
+                    .map(|instance| instance.work_item)
+                    .filter(|work_item| tables.work_item(*work_item).is_some_and(|work_item| !work_item.is_dead()));
+                let by = living.map_or(lease, |work_item| By::Step { step: StepId::background(work_item), slot: None });
+                let visibility = if driver { Visibility::Driver } else { Visibility::Undeclared };
+                Asker { id, reader: Reader { task: None, visibility }, by }
             }
         };
         let deadline = match &op {
-            Op::Submit { spec, .. } if confirm => self.pairing.handle_submission(cx.now, session, spec),
+            Op::Submit { spec, .. } if confirm => self.flush_predictor.handle_submission(cx.now, session, spec),
             _ => AT_ONCE,
         };
         if self.fails_trial(cx, asker, &op) {
@@ -106,13 +109,13 @@ impl Desk<'_> {
         }
         let is_pin = matches!(op, Op::Pin(_));
         if !is_repeat {
-            self.ledger.private.note_request(&op);
+            self.shard_log.private.note_request(&op);
             if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
                 attempt.outputs += u64::from(op.is_output());
             }
-            if let Some(host) = self.executor.host_on(session) {
-                host.outputs += u64::from(op.is_output() && !matches!(op, Op::Turns(_)));
-                host.submissions += u64::from(matches!(op, Op::Submit { .. }));
+            if let Some(instance) = self.executor.host_on(session) {
+                instance.outputs += u64::from(op.is_output() && !matches!(op, Op::Turns(_)));
+                instance.submissions += u64::from(matches!(op, Op::Submit { .. }));
             }
             match (op, refusal) {
                 (Op::Submit { spec, digest, site }, Some(failure)) => {
@@ -123,36 +126,36 @@ impl Desk<'_> {
                     self.tell_of_refusal(asker, spec.id, failure);
                 }
                 (Op::Finish(_), failure @ Some(_)) if let Some(task) = asker.reader.task => {
-                    self.executor.withdraw(cx, self.ledger, self.keeper, task, failure);
+                    self.executor.withdraw(cx, self.shard_log, self.blob_replicator, task, failure);
                 }
                 (Op::MayRecord(_), Some(failure)) => {
                     cx.reply(session, Reply::Stuck { number, reason: failure.to_string() });
                 }
                 (op, _) => self.carry_out(cx, asker, lease, op),
             }
-            if self.executor.host_on(session).is_some_and(|host| host.must_end) {
+            if self.executor.host_on(session).is_some_and(|instance| instance.must_end) {
                 self.interruptions.silence(session);
             }
         }
         if confirm && !self.interruptions.is_silenced(session) {
-            self.ledger.flush_by(Mark::Mirrored, self.ledger.appended(), deadline);
+            self.shard_log.flush_by(Mark::Replicated, self.shard_log.appended(), deadline);
             self.confirm(cx, id, driver, is_pin);
         }
     }
 
     fn confirm(&mut self, cx: &Context, ReadId { session, number }: ReadId, driver: bool, is_pin: bool) {
-        let (ledger, confirmation) = (&mut *self.ledger, |mark| Deferred::Confirm(session, (mark, number)));
-        let (lsn, has_two_marks) = (ledger.appended(), cx.view.charter.durability == Durability::Memory);
+        let (shard_log, confirmation) = (&mut *self.shard_log, |mark| Deferred::Confirm(session, (mark, number)));
+        let (lsn, has_two_marks) = (shard_log.appended(), cx.view.cluster_config.durability == Durability::Memory);
         if !has_two_marks {
-            return ledger.defer(Mark::Saved, lsn, confirmation(Mark::Saved));
+            return shard_log.defer(Mark::Saved, lsn, confirmation(Mark::Saved));
         }
         // An ID that is written down outlasts any power cut. So must a refusal, which no confirmation may overtake.
-        if is_pin || !ledger.is_saved(ledger.last_refusal) {
-            return ledger.wait_for(Mark::Saved, lsn, confirmation(Mark::Saved));
+        if is_pin || !shard_log.is_saved(shard_log.last_refusal) {
+            return shard_log.wait_for(Mark::Saved, lsn, confirmation(Mark::Saved));
         }
-        ledger.defer(Mark::Mirrored, lsn, confirmation(Mark::Mirrored));
+        shard_log.defer(Mark::Replicated, lsn, confirmation(Mark::Replicated));
         if driver {
-            ledger.defer(Mark::Saved, lsn, confirmation(Mark::Saved));
+            shard_log.defer(Mark::Saved, lsn, confirmation(Mark::Saved));
         }
     }
 
@@ -162,48 +165,50 @@ impl Desk<'_> {
             Op::Submit { spec, digest, site } => self.submit(cx, asker, spec, (digest, site)),
             Op::Put { id, value, kind: PutKind::Input | PutKind::File, .. } => {
                 if matches!(by, By::Step { .. }) {
-                    self.ledger.commit(cx, Record::Put { by, id, value, program: None, is_arguments: false });
+                    self.shard_log.commit(cx, Record::Put { by, id, value, program: None, is_arguments: false });
                 }
             }
             Op::Put { id, value, digest, kind } => {
                 let refusal = if let Body::Failure(failure) = &value.body { Some(failure.clone()) } else { None };
-                let program = match self.sight_ahead(asker).unwrap_or(reader.sight) {
-                    Sight::Ahead(program) => Some(program),
-                    Sight::Driver => Some(id.caller),
+                let program = match self.visibility_ahead(asker).unwrap_or(reader.visibility) {
+                    Visibility::Ahead(program) => Some(program),
+                    Visibility::Driver => Some(id.caller),
                     _ => None,
                 };
-                let is_arguments = kind == PutKind::Arguments && reader.sight == Sight::Driver && refusal.is_none();
+                let is_arguments =
+                    kind == PutKind::Arguments && reader.visibility == Visibility::Driver && refusal.is_none();
                 let put = |by, _| Record::Put { by, id, value, program, is_arguments };
                 self.make(cx, asker, id, (digest, None, Asks::Put), put);
                 refusal.into_iter().for_each(|failure| self.tell_of_refusal(asker, id, failure));
             }
-            Op::Hold(objects) => self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, objects)),
-            Op::Release(objects) => self.ledger.commit(cx, Record::Release { by: lease, objects }),
-            Op::Pin(object) => self.ledger.commit(cx, Record::Pin { by, object }),
-            Op::Cancel(cancel) => self.ledger.commit(cx, Record::Cancel { by, cancel }),
-            Op::Consume { task, count } => self.ledger.commit(cx, Record::Consume { by, task, count }),
-            Op::Unrepeatable | Op::AcceptDormancy(_) | Op::Will(_) => {}
+            Op::Hold(objects) => self.shard_log.commit(cx, borrow_route::hold(cx, self.shard_log, by, objects)),
+            Op::Release(objects) => self.shard_log.commit(cx, Record::Release { by: lease, objects }),
+            Op::Pin(object) => self.shard_log.commit(cx, Record::Pin { by, object }),
+            Op::Cancel(cancel) => self.shard_log.commit(cx, Record::Cancel { by, cancel }),
+            Op::Consume { task, count } => self.shard_log.commit(cx, Record::Consume { by, task, count }),
+            Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) => {}
             Op::Flush => {}
-            // One that is among another's requests. Its reception sees to any other.
+            // One that is among another's requests. Its session router sees to any other.
             Op::Cut(_) => cx.reply(id.session, Reply::Cut { is_kept: false }),
-            Op::Uncover => cuts::uncover(cx, self.ledger, self.executor, id.session),
+            Op::Uncover => cuts::uncover(cx, self.shard_log, self.executor, id.session),
 
             Op::Get(objects) => {
-                self.pairing.handle_get(cx.now, id.session, &objects);
+                self.flush_predictor.handle_get(cx.now, id.session, &objects);
                 self.hold_strays(cx, by, &objects);
-                let is_thread = reader.task.is_none() && reader.sight != Sight::Driver;
-                let sight = if is_thread { self.executor.sight_of(self.ledger, id.session) } else { reader.sight };
-                self.reads.get(cx, self.ledger, self.executor, id, Reader { sight, ..reader }, objects);
+                let is_thread = reader.task.is_none() && reader.visibility != Visibility::Driver;
+                let visibility =
+                    if is_thread { self.executor.visibility_of(self.shard_log, id.session) } else { reader.visibility };
+                self.reads.get(cx, self.shard_log, self.executor, id, Reader { visibility, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout, until_error, fetches } => {
                 self.hold_strays(cx, by, &objects);
-                let sight = self.sight_ahead(asker).unwrap_or(reader.sight);
+                let visibility = self.visibility_ahead(asker).unwrap_or(reader.visibility);
                 self.reads.wait(
                     cx,
-                    self.ledger,
+                    self.shard_log,
                     self.executor,
                     id,
-                    Reader { sight, ..reader },
+                    Reader { visibility, ..reader },
                     Wait { objects, count: count as usize, timeout, until_error, fetches },
                 );
             }
@@ -213,17 +218,17 @@ impl Desk<'_> {
                 }
                 let held = self.throttle.handle_request_for_room(id.session);
                 if let Some((_, after)) = held {
-                    cx.chronicle.totals.held_back += 1;
+                    cx.event_buffer.totals.held_back += 1;
                     cx.reply(id.session, Reply::SlowDown { after });
                 }
-                if self.ledger.tables().unfinished() >= below / CROWDED_RATIO {
+                if self.shard_log.tables().unfinished() >= below / CROWDED_RATIO {
                     cx.reply(id.session, Reply::Crowded);
                 }
                 let below = held.map_or(below, |(cap, _)| cap.min(below));
-                self.reads.await_room(cx, self.ledger, self.executor, id, reader, below)
+                self.reads.await_room(cx, self.shard_log, self.executor, id, reader, below)
             }
-            Op::Abandon(number) => self.reads.close(self.ledger, self.executor, ReadId { number, ..id }),
-            Op::Describe => self.surveys.start(cx, self.ledger.shard, Some(id), None, Vec::new()),
+            Op::Abandon(number) => self.reads.close(self.shard_log, self.executor, ReadId { number, ..id }),
+            Op::Describe => self.surveys.start(cx, self.shard_log.shard, Some(id), None, Vec::new()),
             Op::ListMembers => Surveys::describe(cx, id, &Default::default()),
             Op::KeepGpus(former) => {
                 let indices = self.executor.keep_gpus(id.session, &former);
@@ -231,40 +236,46 @@ impl Desk<'_> {
             }
             Op::MayRecord(_) => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
             Op::IsCall(task) => {
-                let indices = Vec::from_iter(self.ledger.tables().is_call(task).then_some(0));
+                let indices = Vec::from_iter(self.shard_log.tables().is_call(task).then_some(0));
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });
             }
 
             Op::Follow(task) => _ = self.executor.followed.insert(id.session, task),
-            Op::Branch(branch) => {
+            Op::InputStream(input_stream) => {
                 if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
-                    attempt.branch = branch;
+                    attempt.input_stream = input_stream;
                 }
             }
             Op::Inputs { piece, is_provisional, has_marker } => {
                 if let By::Step { step, .. } = by
-                    && self.ledger.tables().job(step.job).is_some_and(|job| job.is_open(step.index))
+                    && self
+                        .shard_log
+                        .tables()
+                        .work_item(step.work_item)
+                        .is_some_and(|work_item| work_item.is_open(step.index))
                 {
-                    self.ledger.commit(cx, Record::Inputs { step, piece, is_provisional, has_marker });
+                    self.shard_log.commit(cx, Record::Inputs { step, piece, is_provisional, has_marker });
                 }
             }
             Op::Finish(finish) => {
                 let has_failed = finish.results.iter().any(|result| result.is_error);
                 let must_end = self.executor.replay(id.session, reader.task).is_some_and(|mut replay| {
-                    (replay.ends_otherwise(self.ledger, finish.digest) && replay.turns_to_reserve(cx, self.ledger))
-                        || (has_failed && replay.doubts_error(self.ledger))
+                    (replay.ends_otherwise(self.shard_log, finish.digest)
+                        && replay.turns_to_reserve(cx, self.shard_log))
+                        || (has_failed && replay.doubts_error(self.shard_log))
                 });
-                let is_open =
-                    |step: &StepId| self.ledger.tables().job(step.job).is_some_and(|it| it.is_open(step.index));
+                let is_open = |step: &StepId| {
+                    self.shard_log.tables().work_item(step.work_item).is_some_and(|it| it.is_open(step.index))
+                };
                 let call = if let By::Step { step, .. } = by { Some(step).filter(|it| it.index > 0) } else { None };
                 if must_end
                     || call
                         .filter(is_open)
-                        .is_some_and(|call| cuts::outruns_replay(cx, self.ledger, self.executor, call))
+                        .is_some_and(|call| cuts::outruns_replay(cx, self.shard_log, self.executor, call))
                 {
                     self.end_process(asker);
                 } else if let Some(task) = reader.task {
-                    self.executor.finish(cx, self.ledger, self.keeper, task, finish);
+                    self.executor.finish(cx, self.shard_log, self.blob_replicator, task, finish);
                 }
             }
             Op::Yield(yielded) => {
@@ -272,48 +283,53 @@ impl Desk<'_> {
                     attempt.items = attempt.items.max(yielded.index.saturating_add(1));
                 }
                 if let (By::Step { step, .. }, Some(_)) = (by, reader.task)
-                    && let Some(job) =
-                        self.ledger.tables().job(step.job).filter(|job| is_news(job, step.index, &yielded))
+                    && let Some(work_item) = self
+                        .shard_log
+                        .tables()
+                        .work_item(step.work_item)
+                        .filter(|work_item| is_news(work_item, step.index, &yielded))
                 {
-                    let differs = yielded.index < job.yielded(step.index);
-                    if (differs && cuts::turn_to_reserve(cx, self.ledger, step.job))
-                        || cuts::outruns_replay(cx, self.ledger, self.executor, step)
+                    let differs = yielded.index < work_item.yielded(step.index);
+                    if (differs && cuts::turn_to_reserve(cx, self.shard_log, step.work_item))
+                        || cuts::outruns_replay(cx, self.shard_log, self.executor, step)
                     {
                         return self.end_process(asker);
                     }
                     let replay = self.executor.replay(id.session, reader.task).filter(|_| differs);
-                    if !replay.is_some_and(|mut replay| replay.pass_over_items(cx, self.ledger)) {
-                        self.ledger.commit(cx, Record::Yield { step, yielded });
+                    if !replay.is_some_and(|mut replay| replay.pass_over_items(cx, self.shard_log)) {
+                        self.shard_log.commit(cx, Record::Yield { step, yielded });
                     }
                 }
             }
             Op::Withdraw => {
                 if let Some(task) = reader.task {
-                    self.executor.withdraw(cx, self.ledger, self.keeper, task, None);
+                    self.executor.withdraw(cx, self.shard_log, self.blob_replicator, task, None);
                 }
             }
             Op::Turns(piece) => {
-                let Some(host) = self.executor.host_on(id.session).filter(|host| !host.keeps_no_history) else {
+                let Some(instance) = self.executor.host_on(id.session).filter(|instance| !instance.keeps_no_history)
+                else {
                     return;
                 };
-                let (job, had_new_turns) = (host.job, std::mem::replace(&mut host.has_new_turns, true));
+                let (work_item, had_new_turns) =
+                    (instance.work_item, std::mem::replace(&mut instance.has_new_turns, true));
                 if !had_new_turns {
-                    self.executor.alarms.insert((cx.now, job));
+                    self.executor.alarms.insert((cx.now, work_item));
                 }
-                if self.ledger.tables().job(job).is_some() {
-                    self.ledger.commit(cx, Record::Turns { job, piece });
+                if self.shard_log.tables().work_item(work_item).is_some() {
+                    self.shard_log.commit(cx, Record::Turns { work_item, piece });
                 }
             }
             Op::Begin => self.executor.handle_begin(id.session, reader.task),
             Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
             Op::Unsure if reader.task.is_some() => {
-                if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.ledger, step.job)) {
+                if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.shard_log, step.work_item)) {
                     self.end_process(asker);
                 }
             }
             Op::Unsure => {
-                if let Some(host) = self.executor.host_on(id.session) {
-                    host.is_unsure = true;
+                if let Some(instance) = self.executor.host_on(id.session) {
+                    instance.is_unsure = true;
                 }
             }
             Op::ReadAfresh => {
@@ -325,103 +341,121 @@ impl Desk<'_> {
             Op::Outdated => cx.outbox.push(Output::Dismiss(id.session)),
             Op::Decline => {
                 if let Some(task) = reader.task {
-                    self.executor.take_back(cx.now, self.ledger, task);
+                    self.executor.take_back(cx.now, self.shard_log, task);
                 }
             }
             Op::Checkpoint { state, took_us } => {
-                let host = self.executor.host_on(id.session).filter(|_| state.is_some());
-                if host.is_some_and(|host| !background::handle_checkpoint(cx, self.ledger, host)) {
+                let instance = self.executor.host_on(id.session).filter(|_| state.is_some());
+                if instance.is_some_and(|instance| !background::handle_checkpoint(cx, self.shard_log, instance)) {
                     return;
                 }
                 let took = Duration::from_micros(took_us.into());
-                self.executor.handle_checkpoint(cx, self.ledger, self.keeper, id.session, state, took)
+                self.executor.handle_checkpoint(cx, self.shard_log, self.blob_replicator, id.session, state, took)
             }
-            Op::LetGo(actors) => self.executor.let_go(cx, self.ledger, id.session, actors),
+            Op::LetGo(actors) => self.executor.let_go(cx, self.shard_log, id.session, actors),
             Op::Disown => {
-                if let Some(host) = self.executor.host_on(id.session) {
-                    host.disown(cx, self.ledger)
+                if let Some(instance) = self.executor.host_on(id.session) {
+                    instance.disown(cx, self.shard_log)
                 }
             }
             Op::BeginCheckpoint => {
-                let host = self.executor.host_on(id.session).filter(|_| reader.task.is_none());
-                if host.is_none_or(|host| background::handle_checkpoint(cx, self.ledger, host)) {
-                    captures::begin(cx, self.ledger, self.executor, id.session, reader.task)
+                let instance = self.executor.host_on(id.session).filter(|_| reader.task.is_none());
+                if instance.is_none_or(|instance| background::handle_checkpoint(cx, self.shard_log, instance)) {
+                    captures::begin(cx, self.shard_log, self.executor, id.session, reader.task)
                 }
             }
             Op::EndCheckpoint(capture) => {
                 self.executor.handle_image_written(cx.now, id.session);
-                self.executor.drafts.end(cx, self.ledger, self.keeper, (id.session, lease), capture.map(|it| *it));
-                captures::advance(cx, self.ledger, self.keeper, self.executor, id.session)
+                self.executor.pending_checkpoints.end(
+                    cx,
+                    self.shard_log,
+                    self.blob_replicator,
+                    (id.session, lease),
+                    capture.map(|it| *it),
+                );
+                captures::advance(cx, self.shard_log, self.blob_replicator, self.executor, id.session)
             }
             Op::FindReference { kind, proposed } => {
                 let (executor, number) = (&mut *self.executor, id.number);
                 let found = executor.references.find(
                     cx.now,
-                    (self.ledger.tables(), &executor.drafts),
+                    (self.shard_log.tables(), &executor.pending_checkpoints),
                     kind,
                     (proposed, id.session),
                 );
                 let identity = found.map(|id| Reply::Identity { number, id, replaying: false });
                 cx.reply(id.session, identity.unwrap_or(Reply::Ready { number, indices: Vec::new() }));
             }
-            Op::Restored => {
-                captures::handle_restored(cx, self.ledger, self.keeper, self.executor, self.interruptions, id.session)
-            }
-            Op::Unfit => captures::handle_unfit(cx, self.ledger, self.executor, id.session, reader.task),
-            Op::Exit { .. } if captures::handle_failure(cx, self.ledger, self.executor, id.session) => {}
+            Op::Restored => captures::handle_restored(
+                cx,
+                self.shard_log,
+                self.blob_replicator,
+                self.executor,
+                self.interruptions,
+                id.session,
+            ),
+            Op::Unfit => captures::handle_unfit(cx, self.shard_log, self.executor, id.session, reader.task),
+            Op::Exit { .. } if captures::handle_failure(cx, self.shard_log, self.executor, id.session) => {}
             Op::Exit { reason } => {
-                let task = self.executor.restoring.get(&id.session).and_then(|task| self.ledger.tables().job(*task));
-                if let Some(spec) = task.map(Job::spec) {
+                let task =
+                    self.executor.restoring.get(&id.session).and_then(|task| self.shard_log.tables().work_item(*task));
+                if let Some(spec) = task.map(WorkItem::spec) {
                     let failure = Failure::ReplayDiffered { function: spec.label.clone(), difference: reason };
-                    return self.ledger.commit(cx, Record::Fail { job: spec.id, failure });
+                    return self.shard_log.commit(cx, Record::Fail { work_item: spec.id, failure });
                 }
-                let job = self.executor.actor_on(id.session).and_then(|actor| self.ledger.tables().job(actor));
-                if let Some(actor) = job.and_then(|job| job.actor.as_ref()) {
-                    self.ledger.commit(cx, Record::Fail { job: actor.spec.id, failure: actor.died(reason) });
+                let work_item =
+                    self.executor.actor_on(id.session).and_then(|actor| self.shard_log.tables().work_item(actor));
+                if let Some(actor) = work_item.and_then(|work_item| work_item.actor.as_ref()) {
+                    self.shard_log.commit(cx, Record::Fail { work_item: actor.spec.id, failure: actor.died(reason) });
                 }
             }
             Op::Notify { notice: Notice::Stdout { text, .. } | Notice::Stderr { text, .. }, .. }
                 if !self.executor.is_new_output(id.session, &text) => {}
             Op::Notify { driver, notice } => cx.notify(driver, notice),
-            Op::Warn { driver, warning } => self.ledger.commit(cx, Record::Warn(driver, warning)),
+            Op::Warn { driver, warning } => self.shard_log.commit(cx, Record::Warn(driver, warning)),
             Op::Diverge { reason } => {
                 if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
-                    replay.report(cx, self.ledger, reason);
+                    replay.report(cx, self.shard_log, reason);
                     if replay.attempt.must_end {
                         self.end_process(asker);
                     }
-                } else if let Some(host) = self.executor.host_on(id.session) {
-                    judge_background(cx, self.ledger, host, &reason);
+                } else if let Some(instance) = self.executor.host_on(id.session) {
+                    judge_background(cx, self.shard_log, instance, &reason);
                 }
             }
             Op::KeepRecording { name } => {
                 if let (By::Step { step, .. }, Some(_)) = (by, reader.task) {
-                    let sent = self.executor.hosts.get(&step.job).and_then(|host| host.next);
-                    let recording = Recording::of(cx, self.ledger.tables(), step, sent, name);
+                    let sent = self.executor.instances.get(&step.work_item).and_then(|instance| instance.next);
+                    let recording = Recording::of(cx, self.shard_log.tables(), step, sent, name);
                     cx.outbox.outputs.extend(recording.map(|it| Output::Keep(it.into())));
                 }
             }
             Op::Remark(remark) => {
                 if let By::Lease { caller, .. } = lease {
-                    cx.chronicle.note_remark(cx.now, caller, *remark);
+                    cx.event_buffer.note_remark(cx.now, caller, *remark);
                 }
             }
         }
     }
 
     /// If the asker runs ahead. So it may if it is a worker's thread, or its lease, and no step.
-    fn sight_ahead(&self, Asker { id, reader, .. }: Asker) -> Option<Sight> {
-        let is_thread = reader.task.is_none() && reader.sight != Sight::Driver;
-        let sight = if is_thread { self.executor.sight_of(self.ledger, id.session) } else { reader.sight };
-        sight.is_ahead().then_some(sight)
+    fn visibility_ahead(&self, Asker { id, reader, .. }: Asker) -> Option<Visibility> {
+        let is_thread = reader.task.is_none() && reader.visibility != Visibility::Driver;
+        let visibility =
+            if is_thread { self.executor.visibility_of(self.shard_log, id.session) } else { reader.visibility };
+        visibility.is_ahead().then_some(visibility)
     }
 
     /// A step is not told, since its replay would not be.
     fn tell_of_refusal(&mut self, asker: Asker, id: TaskId, failure: Failure) {
         if matches!(asker.by, By::Lease { .. }) {
             let reply = Reply::Refused { id, failure };
-            self.ledger.last_refusal = self.ledger.appended();
-            self.ledger.wait_for(Mark::Saved, self.ledger.appended(), Deferred::Reply(asker.id.session, reply.into()));
+            self.shard_log.last_refusal = self.shard_log.appended();
+            self.shard_log.wait_for(
+                Mark::Saved,
+                self.shard_log.appended(),
+                Deferred::Reply(asker.id.session, reply.into()),
+            );
         }
     }
 
@@ -431,9 +465,9 @@ impl Desk<'_> {
             return;
         }
         let strays: Vec<_> =
-            objects.iter().copied().filter(|id| !self.ledger.tables().objects().contains(*id)).collect();
+            objects.iter().copied().filter(|id| !self.shard_log.tables().objects().contains(*id)).collect();
         if !strays.is_empty() {
-            self.ledger.commit(cx, borrow_route::hold(cx, self.ledger, by, strays));
+            self.shard_log.commit(cx, borrow_route::hold(cx, self.shard_log, by, strays));
         }
     }
 
@@ -443,12 +477,12 @@ impl Desk<'_> {
         let can_always_run = spec.group().is_none()
             && !matches!(spec.demand(), Some(Demand { placement: Placement::Node { soft: false, .. }, .. }));
         self.push_back_if_overloaded(cx, asker, &spec);
-        self.reads.handle_submission(cx, self.ledger, asker.id.session, &spec);
+        self.reads.handle_submission(cx, self.shard_log, asker.id.session, &spec);
         if callee.is_none() && self.is_replaying(asker) {
             self.executor.redone.insert(asker.id.session, proposed);
         }
         if matches!(spec.kind, Kind::Lookup(_)) {
-            name_route::review(cx, self.ledger);
+            name_route::review(cx, self.shard_log);
         }
         let asked = spec.clone();
         let question = (digest, site, Asks::Submission(&asked));
@@ -456,14 +490,14 @@ impl Desk<'_> {
             Some(failure) => Record::Refuse { by, spec, failure },
             None => Record::Submit { by, spec },
         });
-        if asked.is_declared_task()
+        if asked.is_deterministic_task()
             && can_always_run
             && id == proposed
             && let Some(parent) = self.executor.attempt(asker.id.session, asker.reader.task)
-            && self.ledger.tables().step(parent.step).is_some_and(|step| step.spec.is_declared_task())
+            && self.shard_log.tables().step(parent.step).is_some_and(|step| step.spec.is_deterministic_task())
         {
             parent.private.push(id);
-            self.ledger.private.add(id);
+            self.shard_log.private.add(id);
         }
     }
 
@@ -475,7 +509,7 @@ impl Desk<'_> {
     fn push_back_if_overloaded(&mut self, cx: &mut Context, asker: Asker, spec: &Spec) {
         let session = asker.id.session;
         if self.is_replaying(asker)
-            || !self.throttle.handle_submission(cx.now, self.ledger.tables().unfinished(), session, spec)
+            || !self.throttle.handle_submission(cx.now, self.shard_log.tables().unfinished(), session, spec)
         {
             return;
         }
@@ -486,7 +520,7 @@ impl Desk<'_> {
             return;
         }
         if !self.throttle.has_held_anyone() {
-            cx.chronicle.note(cx.now, Subject::Job(spec.id, spec.label.clone()), What::HeldBack);
+            cx.event_buffer.note(cx.now, Subject::WorkItem(spec.id, spec.label.clone()), What::HeldBack);
         }
         if self.throttle.hold(cx.now, session) {
             cx.reply(session, Reply::SlowDown { after: 1 });
@@ -500,17 +534,20 @@ impl Desk<'_> {
         else {
             return false;
         };
-        let is_new = |job: &Job| match op {
-            Op::Yield(yielded) => is_news(job, step.index, yielded),
-            _ => job.is_open(step.index),
+        let is_new = |work_item: &WorkItem| match op {
+            Op::Yield(yielded) => is_news(work_item, step.index, yielded),
+            _ => work_item.is_open(step.index),
         };
-        self.ledger.tables().job(step.job).is_some_and(|job| job.has_call_on_trial() && is_new(job))
-            && unwinding::fails_trial(cx, self.ledger, self.executor, step.job)
+        self.shard_log
+            .tables()
+            .work_item(step.work_item)
+            .is_some_and(|work_item| work_item.has_call_on_trial() && is_new(work_item))
+            && unwinding::fails_trial(cx, self.shard_log, self.executor, step.work_item)
     }
 
     /// Not only the attempt goes, since its process may have cached a wrong reply.
     fn end_process(&mut self, Asker { id, reader, .. }: Asker) {
-        reader.task.into_iter().for_each(|task| self.executor.keep_findings(self.ledger, task));
+        reader.task.into_iter().for_each(|task| self.executor.keep_findings(self.shard_log, task));
         self.interruptions.silence(id.session);
     }
 
@@ -525,31 +562,35 @@ impl Desk<'_> {
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
         let Some(mut replay) = self.executor.replay(session, asker.reader.task) else {
-            let host = self.executor.host_on(session).filter(|host| host.trial.is_some());
-            let past = host.filter(|host| host.has_background_caught_up());
-            if let (Some(actor), Asks::Submission(_)) = (past.map(|host| host.job), asks)
-                && unwinding::fails_trial(cx, self.ledger, self.executor, actor)
+            let instance = self.executor.host_on(session).filter(|instance| instance.trial.is_some());
+            let past = instance.filter(|instance| instance.has_background_caught_up());
+            if let (Some(actor), Asks::Submission(_)) = (past.map(|instance| instance.work_item), asks)
+                && unwinding::fails_trial(cx, self.shard_log, self.executor, actor)
             {
                 self.end_process(asker);
                 return proposed;
             }
-            let is_new = self.executor.host_on(session).is_some_and(|host| host.has_background_caught_up());
+            let is_new = self.executor.host_on(session).is_some_and(|instance| instance.has_background_caught_up());
             if let (true, By::Step { step, .. }, Asks::Submission(_)) = (is_new, asker.by, asks)
-                && cuts::outruns_replay(cx, self.ledger, self.executor, step)
+                && cuts::outruns_replay(cx, self.shard_log, self.executor, step)
             {
                 self.end_process(asker);
                 return proposed;
             }
-            if let Some(host) = self.executor.host_on(session).filter(|_| matches!(asker.by, By::Step { .. })) {
-                return background::make(cx, self.ledger, host, asker.id, (proposed, digest, site), |by| {
+            if let Some(instance) = self.executor.host_on(session).filter(|_| matches!(asker.by, By::Step { .. })) {
+                return background::make(cx, self.shard_log, instance, asker.id, (proposed, digest, site), |by| {
                     record(by, None)
                 });
             }
-            self.ledger.commit(cx, record(asker.by, None));
+            self.shard_log.commit(cx, record(asker.by, None));
             return proposed;
         };
         let step = replay.attempt.step;
-        let verdict = replay.consult(cx, self.ledger, Question { branch: replay.attempt.branch, digest, site, asks });
+        let verdict = replay.consult(
+            cx,
+            self.shard_log,
+            Question { input_stream: replay.attempt.input_stream, digest, site, asks },
+        );
         let Some(verdict) = verdict else {
             if replay.attempt.must_end {
                 self.end_process(asker);
@@ -557,42 +598,44 @@ impl Desk<'_> {
             return proposed;
         };
         if matches!((&verdict, asks), (Verdict::New(_), Asks::Submission(_)))
-            && (unwinding::fails_trial(cx, self.ledger, self.executor, step.job)
-                || cuts::outruns_replay(cx, self.ledger, self.executor, step)
-                || (asks.is_call() && unwinding::ends_stray_task(cx, self.ledger, self.executor, step)))
+            && (unwinding::fails_trial(cx, self.shard_log, self.executor, step.work_item)
+                || cuts::outruns_replay(cx, self.shard_log, self.executor, step)
+                || (asks.is_call() && unwinding::ends_stray_task(cx, self.shard_log, self.executor, step)))
         {
             self.end_process(asker);
             return proposed;
         }
         let attempt = self.executor.attempt(session, asker.reader.task).expect("it gave the verdict");
         if let Verdict::New(by) = verdict {
-            warn_if_long(cx, self.ledger, by);
+            warn_if_long(cx, self.shard_log, by);
         }
         let (id, record) = match verdict {
             Verdict::Known(Answer::Made(id)) => (id, None),
             Verdict::New(by) => (proposed, Some(record(by, None))),
             Verdict::Known(Answer::Ready(_)) | Verdict::Diverged => {
-                let function = self.ledger.tables().step(step).expect("it gave the verdict").spec.label.clone();
+                let function = self.shard_log.tables().step(step).expect("it gave the verdict").spec.label.clone();
                 (proposed, Some(record(asker.by, Some(Failure::Diverged { function }))))
             }
         };
-        let is_implied = record.is_none();
+        let is_derivable = record.is_none();
         if let Some(record) = record {
-            self.ledger.commit(cx, record);
+            self.shard_log.commit(cx, record);
         }
-        let saved_at = match asker.reader.sight {
-            Sight::Ahead(_) => Lsn(0),
-            _ if is_implied => attempt.began,
-            _ => self.ledger.appended(),
+        let saved_at = match asker.reader.visibility {
+            Visibility::Ahead(_) => Lsn(0),
+            _ if is_derivable => attempt.began,
+            _ => self.shard_log.appended(),
         };
         if attempt.replaying {
-            if let Some(news) = self.ledger.tables().step(attempt.step).and_then(|it| attempt.news_of_catching_up(it)) {
+            if let Some(news) =
+                self.shard_log.tables().step(attempt.step).and_then(|it| attempt.news_of_catching_up(it))
+            {
                 cx.reply(session, news);
             }
             attempt.replaying =
-                self.ledger.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
+                self.shard_log.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
             let identity = Reply::Identity { number, id, replaying: attempt.replaying };
-            self.ledger.wait_for(Mark::Mirrored, saved_at, Deferred::Reply(session, identity.into()));
+            self.shard_log.wait_for(Mark::Replicated, saved_at, Deferred::Reply(session, identity.into()));
         }
         id
     }

@@ -1,9 +1,9 @@
 //! Holds back those who go on submitting work that is backing up somewhere, to the pace at which it gets done.
 //!
 //! It caps the shard's unfinished submissions at about what they were when the work was found to be late. So the queues
-//! stay full, and no core idles for its sake. It never holds anyone for good: each wait has a time limit, and the cap is
-//! raised when too little is finishing, since the work may be waiting for what its caller has yet to submit. It is not
-//! lifted then, or a caller that is behind its timetable would submit all that it owes at once.
+//! stay full, and no core idles for its sake. It never holds anyone for good: each wait has a time limit, and the cap
+//! is raised when too little is finishing, since the work may be waiting for what its caller has yet to submit. It is
+//! not lifted then, or a caller that is behind its timetable would submit all that it owes at once.
 
 use std::collections::BTreeMap;
 
@@ -86,8 +86,8 @@ impl Throttle {
         self.asking.remove(&session);
     }
 
-    /// A session asks for room. If it is being held back, returns the backlog that it must see the shard fall below, and
-    /// after how many submissions it is to ask again.
+    /// A session asks for room. If it is being held back, returns the backlog that it must see the shard fall below,
+    /// and after how many submissions it is to ask again.
     pub fn handle_request_for_room(&mut self, session: SessionId) -> Option<(u64, u32)> {
         let (has_added, cap) = self.asking.remove(&session).zip(self.cap)?;
         has_added.then(|| {
@@ -158,8 +158,8 @@ mod tests {
 
     const DRIVER: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 
-    /// For twenty seconds, `function` is submitted each millisecond unless it is held back, and `slow` is reported late.
-    /// One submission finishes in every so many milliseconds. Returns how many are left unfinished.
+    /// For twenty seconds, `function` is submitted each millisecond unless it is held back, and `slow` is reported
+    /// late. One submission finishes in every so many milliseconds. Returns how many are left unfinished.
     fn backlog(function: &str, finishing_gap_ms: impl Fn(u64) -> u64) -> u64 {
         let (mut throttle, mut unfinished, mut held_since) = (Throttle::default(), 1000, None);
         for ms in 0..20_000 {

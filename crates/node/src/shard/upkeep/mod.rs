@@ -1,8 +1,8 @@
 //! Seeing to it that large values can be had again, from copies or from lineage.
 
-mod keeper;
+mod blob_replicator;
 mod pricing;
 mod reruns;
 
-pub(crate) use self::keeper::Keeper;
+pub(crate) use self::blob_replicator::BlobReplicator;
 pub(crate) use self::pricing::price;

@@ -3,12 +3,12 @@
 use upwell_protocol::session::Finish;
 use upwell_protocol::{Body, Duration, Spec, View};
 use upwell_scheduler::Mobility;
-use upwell_store::tables::{Job, Objects, StepId};
+use upwell_store::tables::{Objects, StepId, WorkItem};
 
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 use crate::shard::placement::mobility_of;
 
-/// A large declared result is copied, and its lineage cut, if recomputing it could take longer than this.
+/// A large deterministic result is copied, and its lineage cut, if recomputing it could take longer than this.
 pub(crate) const REBUILD_BUDGET: Duration = Duration::from_millis(250);
 /// What a re-run costs beyond its own work. It bounds the length of a chain of very short tasks.
 pub(crate) const REBUILD_OVERHEAD: Duration = Duration::from_millis(10);
@@ -20,18 +20,18 @@ pub(crate) fn cost_of_inputs(objects: &Objects, spec: &Spec) -> Duration {
 }
 
 /// Marks the large results that lineage can bring back cheaply enough, which are then not copied.
-pub(crate) fn price(view: &View, ledger: &Ledger, step: StepId, finish: &mut Finish) {
-    let tables = ledger.tables();
+pub(crate) fn price(view: &View, shard_log: &ShardLog, step: StepId, finish: &mut Finish) {
+    let tables = shard_log.tables();
     // A re-run can do without a core. Anything else that it needed might be gone, or taken for good, by then.
-    let is_free = |job: &Job| {
-        job.actor.is_none()
-            && job.spec().extras.is_none()
-            && job.demand().resources.other.is_empty()
-            && job.demand().terms.allow_any_node()
-            && mobility_of(job, ledger.shard) != Mobility::Pinned
+    let is_free = |work_item: &WorkItem| {
+        work_item.actor.is_none()
+            && work_item.spec().extra_options.is_none()
+            && work_item.demand().resources.other.is_empty()
+            && work_item.demand().constraints.allow_any_node()
+            && mobility_of(work_item, shard_log.shard) != Mobility::Pinned
     };
     let has_other_node = || view.working_nodes().filter(|node| node.takes_work()).nth(1).is_some();
-    let can_rerun = tables.job(step.job).is_some_and(is_free) && has_other_node();
+    let can_rerun = tables.work_item(step.work_item).is_some_and(is_free) && has_other_node();
     // Running a step that has a history again would need that history, which ends with the step.
     let step = tables.step(step).filter(|step| can_rerun && step.spec.deterministic && !step.has_run());
     let Some(step) = step else { return };

@@ -6,11 +6,11 @@ use upwell_protocol::{
     BlobId, CallerId, Duration, Kind, Map, PlacementMessage, Resources, ShardId, Spec, TaskId, Time,
 };
 use upwell_scheduler::{LaneLimits, RecoveryLane, Schedulers};
-use upwell_store::tables::{By, Custody, Record};
+use upwell_store::tables::{By, Record, RecoverySource};
 
 use super::pricing::{REBUILD_OVERHEAD, cost_of_inputs};
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 pub(crate) struct Reruns {
     /// By the task that first made the blobs. Its lost results share one re-run.
@@ -56,26 +56,28 @@ impl Reruns {
     }
 
     /// Submits the next re-run that the lane has room for. Returns the blobs that were waiting for it.
-    pub fn poll(&mut self, cx: &mut Context, ledger: &mut Ledger) -> Option<Vec<BlobId>> {
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<Vec<BlobId>> {
         let Some(maker) = self.lane.admit(cx.now) else {
             if self.lane.poll_gauge(cx.now)
                 && let Some(scheduler) = Schedulers::of(cx.view, cx.me()).nth(0)
             {
-                cx.send(scheduler, PlacementMessage::Gauge(ledger.shard));
+                cx.send(scheduler, PlacementMessage::Gauge(shard_log.shard));
             }
             return None;
         };
         let Some(rerun) = self.open.get_mut(&maker).filter(|rerun| rerun.spec.is_none()) else {
             return Some(Vec::new());
         };
-        let objects = ledger.tables().objects();
-        let lineage = rerun.blobs.iter().find_map(|id| match objects.custody(*id)? {
-            Custody::Lineage { recipe, blob, .. } => Some((recipe, Duration::from_micros(blob.rebuild_us.into()))),
+        let objects = shard_log.tables().objects();
+        let lineage = rerun.blobs.iter().find_map(|id| match objects.recovery_source(*id)? {
+            RecoverySource::Lineage { recipe, blob, .. } => {
+                Some((recipe, Duration::from_micros(blob.rebuild_us.into())))
+            }
             _ => None,
         });
         if let Some((recipe, whole_cost)) = lineage {
             let cost = whole_cost.saturating_sub(cost_of_inputs(objects, recipe)).max(REBUILD_OVERHEAD);
-            self.lane.charge(cx.now, cost, limits(cx, ledger.shard));
+            self.lane.charge(cx.now, cost, limits(cx, shard_log.shard));
             self.last_id.position += 1;
             let mut spec = Spec { id: self.last_id, ..(**recipe).clone() };
             // Actors may hold every core for good. It is brief, and the lane has rationed it already.
@@ -84,7 +86,7 @@ impl Reruns {
             }
             let spec = Arc::new(spec);
             rerun.spec = Some(spec.clone());
-            ledger.commit(cx, Record::Submit { by: by(self.last_id.caller), spec });
+            shard_log.commit(cx, Record::Submit { by: by(self.last_id.caller), spec });
         }
         Some(rerun.blobs.clone())
     }
@@ -94,14 +96,14 @@ impl Reruns {
     }
 
     /// The blob has no more use for its re-run. Returns whether it had one.
-    pub fn end(&mut self, cx: &mut Context, ledger: &mut Ledger, blob: BlobId) -> bool {
+    pub fn end(&mut self, cx: &mut Context, shard_log: &mut ShardLog, blob: BlobId) -> bool {
         let Some(maker) = self.makers.remove(&blob) else { return false };
         let rerun = self.open.get_mut(&maker).expect("a re-run stays open while a blob needs it");
         rerun.blobs.retain(|other| *other != blob);
         if rerun.blobs.is_empty()
             && let Some(spec) = self.open.remove(&maker).and_then(|rerun| rerun.spec)
         {
-            ledger.commit(cx, Record::Release { by: by(self.last_id.caller), objects: spec.results().collect() });
+            shard_log.commit(cx, Record::Release { by: by(self.last_id.caller), objects: spec.results().collect() });
         }
         true
     }
@@ -112,5 +114,5 @@ impl Reruns {
 }
 
 fn by(caller: CallerId) -> By {
-    By::Lease { caller, number: 0, driver: false, job: None }
+    By::Lease { caller, number: 0, driver: false, work_item: None }
 }

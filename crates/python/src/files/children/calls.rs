@@ -80,7 +80,7 @@ const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
     (SYS_utimensat, Kind::Repeatable, &[Folder, Name, TIMES]),
 ];
 
-/// The first holds only changes. The second holds all uses of paths, for a job whose files may be displaced.
+/// The first holds only changes. The second holds all uses of paths, for a work item whose files may be displaced.
 pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
     let changes = BY_PATH.iter().filter(|(_, kind, _)| *kind != Kind::Repeatable).map(|(number, _, arguments)| {
         let flags = arguments.iter().position(|it| *it == OpenFlags);

@@ -69,7 +69,7 @@ pub struct Sign {
     seen_at: SystemTime,
 }
 
-pub fn is_jobs(path: &Path) -> bool {
+pub fn is_work_items(path: &Path) -> bool {
     let is_memory = SHARED_MEMORY.iter().any(|start| path.as_os_str().as_bytes().starts_with(start.as_bytes()));
     crate::files::is_users(path) && !is_memory && !upwell_interpose::is_installed(&c_string(path))
 }
@@ -77,7 +77,7 @@ pub fn is_jobs(path: &Path) -> bool {
 impl Change {
     pub fn by_path(call: &HeldCall, asked: &PathCall) -> Option<Self> {
         let (first, last) = (asked.paths.first()?, asked.paths.last()?);
-        asked.paths.iter().any(|path| is_jobs(path)).then_some(())?;
+        asked.paths.iter().any(|path| is_work_items(path)).then_some(())?;
         let (path, has) = (if asked.kind == Kind::Make { last } else { first }, |flag| asked.open_flags & flag != 0);
         let deed = match (asked.kind, path.symlink_metadata().is_ok()) {
             (_, false) if !path.parent()?.is_dir() => Deed::Nothing,
@@ -96,7 +96,7 @@ impl Change {
 
     pub fn by_descriptor(call: &HeldCall, asked: &WriteCall) -> Option<Self> {
         fs::metadata(&asked.link).ok().filter(|it| it.is_file() && it.nlink() > 0)?;
-        let path = fs::read_link(&asked.link).ok().filter(|path| is_jobs(path))?;
+        let path = fs::read_link(&asked.link).ok().filter(|path| is_work_items(path))?;
         let deed = match asked.is_append.then(|| calls::written(call, MAX_SAMPLE_BYTES)) {
             Some((_, 0)) => return None,
             Some((sample, size_bytes)) => Deed::Append { sample, size_bytes },
@@ -152,7 +152,7 @@ impl Change {
         asked.perform()
     }
 
-    /// Tells the ledger of the job's own files.
+    /// Tells the owned files of the work item's own files.
     pub fn note(&self) {
         let (path, target) = (c_string(&self.path), self.target().map(|it| c_string(it)));
         let name = (libc::AT_FDCWD, path.as_c_str());

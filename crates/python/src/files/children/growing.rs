@@ -10,7 +10,7 @@ use rustix::fs::{XattrFlags, getxattr, setxattr};
 use super::calls::WriteCall;
 use crate::files::calls::c_string;
 
-/// How long the job's children may have made the file. If it is longer, another process has added to it.
+/// How long the work item's children may have made the file. If it is longer, another process has added to it.
 const MARK: &str = "user.upwell.extent";
 const CLOSED: u64 = u64::MAX;
 const MAX_FILES: usize = 1024;

@@ -1,5 +1,5 @@
-//! The changes that a job's descendants make to files are [covered](super::covered) as its own are: each waits for a
-//! cut, which holds the child in that very call. [`upwell_link::supervisor`] is how the calls are caught.
+//! The changes that a work item's descendants make to files are [covered](super::covered) as its own are: each waits
+//! for a cut, which holds the child in that very call. [`upwell_link::supervisor`] is how the calls are caught.
 
 mod calls;
 mod changes;
@@ -36,7 +36,7 @@ static LAUNCH: OnceLock<Vec<OsString>> = OnceLock::new();
 static SOCKET: AtomicI32 = AtomicI32::new(-1);
 /// The process in which that leads to a supervisor.
 static LINKED_IN: AtomicU64 = AtomicU64::new(0);
-/// From a restore until the job has its files again.
+/// From a restore until the work item has its files again.
 static IS_UNSETTLED: AtomicBool = AtomicBool::new(false);
 static THREAD: OnceLock<Thread> = OnceLock::new();
 /// It is told of a change, and whether an earlier attempt may have made it for all that is known here.
@@ -115,7 +115,7 @@ fn enrol(command: u64) {
     _ = socket().enrol(&calls::FILTERS[usize::from(holds_all)], command);
 }
 
-/// Where the job's file of this name is, or is to be.
+/// Where the work item's file of this name is, or is to be.
 fn place_of(path: &Path) -> PathBuf {
     let hidden = displaced::has_any().then(|| displaced::find_if(path, |_| true)).flatten();
     hidden.filter(|it| it.symlink_metadata().is_ok() || !super::is_own(path)).unwrap_or_else(|| path.into())
@@ -137,14 +137,14 @@ fn note_lack_of_cut() {
 
 /// It needs the interpreter, which a thread that is waiting for this very child may hold.
 fn tell_listener(may_be_repeat: bool) {
-    const PATIENCE: Duration = Duration::from_secs(2);
+    const TIMEOUT: Duration = Duration::from_secs(2);
     let (done, is_done) = mpsc::channel::<()>();
     _ = thread::Builder::new().name("upwell-children".into()).spawn(move || {
         upwell_interpose::adopt_thread();
         LISTENER.get().inspect(|listener| listener(may_be_repeat));
         drop(done);
     });
-    _ = is_done.recv_timeout(PATIENCE);
+    _ = is_done.recv_timeout(TIMEOUT);
 }
 
 pub fn listen_for_change() {
@@ -203,7 +203,7 @@ impl upwell_snapshot::Supervisor for Hooks {
     }
 }
 
-/// For the template.
+/// For the fork server.
 pub fn install(launch: Vec<OsString>, listener: impl Fn(bool) + Send + Sync + 'static) {
     LISTENER.get_or_init(|| Box::new(listener));
     LAUNCH.get_or_init(|| launch);
@@ -252,7 +252,7 @@ pub fn has_changes() -> bool {
     HAS_CHANGES.load(SeqCst)
 }
 
-/// Of the command that is about to be the job's only child. None once that has ended.
+/// Of the command that is about to be the work item's only child. None once that has ended.
 pub fn set_scratch_token(token: Option<u64>) {
     let set = |state: &mut serving::State| match token {
         Some(token) => state.scratch.begin_command(token),

@@ -18,9 +18,9 @@ use super::changes::{Change, Deed};
 pub struct Scratch {
     /// Each entry is the number of pauses so far, a path and a NUL.
     list: Option<PathBuf>,
-    /// The job would go on from a cut that knows of the list.
+    /// The work item would go on from a cut that knows of the list.
     is_covered: bool,
-    /// The list is a command's, and the job's history knows of it too.
+    /// The list is a command's, and the work item's history knows of it too.
     is_commands: bool,
     pauses: u64,
     made: BTreeSet<PathBuf>,
@@ -47,7 +47,7 @@ impl Scratch {
         }
     }
 
-    /// For a job's only child, whose token is in the log. It may have been begun before.
+    /// For a work item's only child, whose token is in the log. It may have been begun before.
     pub fn begin_command(&mut self, token: u64) {
         self.note_cut(false);
         (self.list, self.is_covered, self.is_commands) = (list_named(token), true, true);

@@ -18,14 +18,14 @@ use upwell_link::supervisor::{Answer, HeldCall, Link};
 use upwell_snapshot::incarnation;
 
 use super::calls::{self, Kind, PathCall, WriteCall};
-use super::changes::{Change, Deed, Sign, is_jobs};
+use super::changes::{Change, Deed, Sign, is_work_items};
 use super::growing::Growing;
 use super::scratch::Scratch;
 use crate::files::cutting::{self, Outcome};
 use crate::files::held;
 
-/// Changes wait so long for the pause that follows a copy of the job's files. None follows for a pickle.
-const PAUSE_PATIENCE: Duration = Duration::from_millis(250);
+/// Changes wait so long for the pause that follows a copy of the work item's files. None follows for a pickle.
+const PAUSE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What a command has done to a path.
 #[derive(Clone, Copy)]
@@ -47,7 +47,7 @@ pub struct State {
     growing: Growing,
     pub scratch: Scratch,
     is_superseded: bool,
-    /// What has been changed since the last pause, each as it was when the job's files were last copied.
+    /// What has been changed since the last pause, each as it was when the work item's files were last copied.
     recent: BTreeMap<PathBuf, Stamp>,
     copied_at: Option<Instant>,
     has_paused: bool,
@@ -93,7 +93,7 @@ fn stamp_of(path: &Path) -> Stamp {
         .map(|it| if it.is_dir() { (it.ino(), 0, 0) } else { (it.ino(), it.len(), it.mtime_nsec()) })
 }
 
-/// Ahead of a copy of the job's files, which a cut or an image will hold. The children run on until its pause.
+/// Ahead of a copy of the work item's files, which a cut or an image will hold. The children run on until its pause.
 pub fn note_copy() {
     with_state(|state| {
         state.forget_past();
@@ -129,7 +129,7 @@ pub fn serve() {
             if !std::mem::replace(&mut has_asked, true) {
                 link.ask_for_call(std::mem::take(&mut preferred))?;
             }
-            if state.copied_at.is_some_and(|it| it.elapsed() < PAUSE_PATIENCE) || !write_lease::is_held() {
+            if state.copied_at.is_some_and(|it| it.elapsed() < PAUSE_TIMEOUT) || !write_lease::is_held() {
                 return Ok(Step::Later);
             }
             let call = link.take_call()?;
@@ -147,7 +147,8 @@ pub fn serve() {
                 cover();
             }
             Ok(Step::Signals(call, signal)) => {
-                // Restored from a cut, it would only do so again. One that is started anew may find a marker that it has left.
+                // Restored from a cut, it would only do so again. One that is started anew may find a marker that it
+                // has left.
                 super::signals::expect(&call, signal, || _ = super::has_changes().then(leave_to_history));
                 _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
             }
@@ -158,7 +159,7 @@ pub fn serve() {
                 _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => await_call(link),
-            // Somebody has killed the supervisor, so the children can write no more. The job is recovered.
+            // Somebody has killed the supervisor, so the children can write no more. The work item is recovered.
             Err(_) => _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL),
         }
     }
@@ -221,7 +222,7 @@ impl State {
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
             return Ok(Step::NeedsCut(call.thread));
         }
-        if calls::mapped_file(call).is_some_and(|it| is_jobs(&it)) {
+        if calls::mapped_file(call).is_some_and(|it| is_work_items(&it)) {
             return Ok(Step::Maps(*call));
         }
         calls::translate_group(call);

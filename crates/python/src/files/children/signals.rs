@@ -1,4 +1,5 @@
-//! A signal that a descendant sends to its worker is the job's own doing. Once it has been sent, nothing could tell that.
+//! A signal that a descendant sends to its worker is the work item's own doing. Once it has been sent, nothing could
+//! tell that.
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 

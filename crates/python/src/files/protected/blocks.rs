@@ -11,7 +11,7 @@ use upwell_interpose::read_memory;
 
 use super::spans::{self, WRITABLE, allow, overlap};
 use super::views::View;
-use crate::files::tape::Tape;
+use crate::files::input_log::InputLog;
 
 pub const PAGE_BYTES: usize = 4 << 10;
 const BLOCK_BYTES: usize = 16 << 10;
@@ -38,9 +38,9 @@ pub struct Map {
 pub enum Originals {
     #[default]
     Unsaved,
-    Copied(Tape),
-    Taped {
-        tape: Tape,
+    Copied(InputLog),
+    Logged {
+        input_log: InputLog,
         site: Site,
         is_enough: bool,
     },
@@ -76,9 +76,9 @@ pub struct MappedFile {
 }
 
 impl Originals {
-    pub fn tape(self) -> Option<Tape> {
+    pub fn input_log(self) -> Option<InputLog> {
         match self {
-            Originals::Copied(tape) | Originals::Taped { tape, .. } => Some(tape),
+            Originals::Copied(input_log) | Originals::Logged { input_log, .. } => Some(input_log),
             Originals::Unsaved => None,
         }
     }
@@ -197,7 +197,7 @@ impl MappedFile {
         }
     }
 
-    /// A run that is on the tape. Of two that overlap, the earlier has what the stretch began with.
+    /// A run that is in the input log. Of two that overlap, the earlier has what the stretch began with.
     pub fn add_past(&mut self, place: usize, bytes: &[u8], has_view: bool) {
         let end = (place + bytes.len()).next_multiple_of(PAGE_BYTES);
         while let Some(run) = self.gap_in(place..end).and_then(|gap| self.add_run(gap)) {

@@ -14,7 +14,7 @@ use upwell_interpose::{Effect, Syscall, read_memory};
 use super::blocks::{Identity, Map, MappedFile, Originals, PAGE_BYTES};
 use super::{IS_OPEN, STATE, State, admit, faults, lock, segments, spans, this_thread, with_state};
 use crate::files::calls::{self, ByDescriptor};
-use crate::files::tape::fill;
+use crate::files::input_log::fill;
 use crate::files::{cutting, held, native, opened};
 
 const MAX_PIECES: usize = 1024;
@@ -85,7 +85,7 @@ fn begin_store(address: usize) -> i64 {
     }
     HAS_STORED.store(true, SeqCst);
     // Another thread may have closed the blocks again, and it then faults once more.
-    let is_past = with_state(|state| state.file_at(address)?.originals.tape()).is_some_and(|it| it.is_replaying());
+    let is_past = with_state(|state| state.file_at(address)?.originals.input_log()).is_some_and(|it| it.is_replaying());
     let let_store =
         |state: &mut State| state.file_at(address).filter(|_| IS_OPEN.load(SeqCst))?.let_store(address, is_past);
     if with_state(let_store) != Some(true) {
@@ -128,11 +128,11 @@ fn pass_descriptor(call: &Syscall) -> Option<()> {
     matches!(kind, ByDescriptor::Read | ByDescriptor::Write).then_some(())?;
     let status = rustix::fs::fstat(opened::borrow((call.arguments[0] as c_int).max(0))).ok()?;
     let identity = spans::has_inode(status.st_ino).then_some((status.st_dev, status.st_ino))?;
-    let (address, has_tape) = with_state(|state| {
+    let (address, has_input_log) = with_state(|state| {
         let file = state.files.get(&identity)?;
-        Some((file.maps.first()?.span.start, file.originals.tape().is_some()))
+        Some((file.maps.first()?.span.start, file.originals.input_log().is_some()))
     })?;
-    if kind == ByDescriptor::Write && !has_tape {
+    if kind == ByDescriptor::Write && !has_input_log {
         super::close();
         admit(span(address, 1));
     }
@@ -195,8 +195,8 @@ fn prepare_fork() {
 }
 
 fn end_views_of(identity: Identity) {
-    let tape = with_state(|state| state.files.get(&identity).filter(|it| it.has_views())?.originals.tape());
-    let is_news = !tape.is_some_and(|it| it.is_replaying());
+    let input_log = with_state(|state| state.files.get(&identity).filter(|it| it.has_views())?.originals.input_log());
+    let is_news = !input_log.is_some_and(|it| it.is_replaying());
     with_state(|state| state.files.get_mut(&identity).map(|it| it.end_views(is_news)));
 }
 
@@ -222,7 +222,8 @@ pub fn makes_map(call: &Syscall) -> bool {
         return false;
     }
     let is_wanted = |path: PathBuf| {
-        let is_programs = !call.is_claimed && native::is_for_tape(&path) && path.is_file() && !is_beside_lock(&path);
+        let is_programs =
+            !call.is_claimed && native::is_for_input_log(&path) && path.is_file() && !is_beside_lock(&path);
         with_state(|state| state.watched.contains(&path)) || is_programs
     };
     match protection {

@@ -1,8 +1,9 @@
 //! Stores to writable maps, which no system call shows: see `journal/stores-to-maps.md`.
 //!
-//! Such a map is *closed*, which is to say read-only, whenever its process has learned anything that is not saved. The next
-//! store faults, and waits for a save that has what its blocks hold: a cut, or else the step's tape. Only then are those
-//! blocks opened. So a recovery makes again every store that the lost attempt may have made, and does so in [`views`].
+//! Such a map is *closed*, which is to say read-only, whenever its process has learned anything that is not saved. The
+//! next store faults, and waits for a save that has what its blocks hold: a cut, or else the step's input log. Only
+//! then are those blocks opened. So a recovery makes again every store that the lost attempt may have made, and does so
+//! in [`views`].
 
 mod blocks;
 mod calls;
@@ -30,14 +31,14 @@ pub use self::calls::{makes_map, note_map};
 pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
 use super::held;
-use super::tape::{Tape, fill};
+use super::input_log::{InputLog, fill};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Blocks stay open for so long after a cut, or for so many times as long as that took.
 const LEAST_OPENING: Duration = Duration::from_millis(250);
 const OPENING_RATIO: u32 = 4;
 /// A restored process has made the lost attempt's stores once it has run so many times as long as that could.
-const PATIENCE_RATIO: u32 = 8;
+const TIMEOUT_RATIO: u32 = 8;
 
 #[derive(Default)]
 struct State {
@@ -51,7 +52,7 @@ struct State {
     /// In a restored process: those that have yet to get as far as the lost attempt may have.
     behind: Vec<pthread_t>,
     has_restored_views: bool,
-    /// The job's own files have been read for a checkpoint, and whether a block has been opened since.
+    /// The work item's own files have been read for a checkpoint, and whether a block has been opened since.
     has_opened_since_copy: Option<bool>,
     opening: Duration,
     open_for: Duration,
@@ -163,7 +164,7 @@ pub fn close() {
     }
 }
 
-/// The job's own files are about to be read for a checkpoint, which must find the maps as those are.
+/// The work item's own files are about to be read for a checkpoint, which must find the maps as those are.
 pub fn close_for_copy() {
     if spans::has_any() {
         with_state(|state| {
@@ -201,17 +202,21 @@ fn save_and_open(wanted: &Range<usize>) {
         let files = state.files.values_mut().filter(|it| it.places_of(wanted.clone()).next().is_some());
         files.map(|file| (file.originals, file.add_runs(wanted, has_cuts))).collect()
     });
-    let is_taped = |(originals, runs): &(Originals, Vec<_>)| match *originals {
+    let is_logged = |(originals, runs): &(Originals, Vec<_>)| match *originals {
         Originals::Copied(_) => true,
-        Originals::Taped { tape, site, is_enough } => runs.iter().all(|it| record(tape, site, it)) && is_enough,
+        Originals::Logged { input_log, site, is_enough } => {
+            runs.iter().all(|it| record(input_log, site, it)) && is_enough
+        }
         Originals::Unsaved => false,
     };
-    let needs_cut = added.iter().filter(|it| !is_taped(it)).count() > 0;
-    let tapes = || added.iter().filter_map(|(originals, _)| originals.tape());
+    let needs_cut = added.iter().filter(|it| !is_logged(it)).count() > 0;
+    let input_logs = || added.iter().filter_map(|(originals, _)| originals.input_log());
     let began = Instant::now();
-    let is_past = !needs_cut && added.iter().all(|it| it.1.is_empty()) && tapes().all(Tape::is_replaying);
+    let is_past = !needs_cut && added.iter().all(|it| it.1.is_empty()) && input_logs().all(InputLog::is_replaying);
     let is_cut = !is_past && (has_cuts || needs_cut) && cutting::is_possible() && {
-        tapes().for_each(|tape| _ = tape.as_branch(tape.branch.id, || tape.save_by_next_change()));
+        input_logs().for_each(|input_log| {
+            _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save_by_next_change())
+        });
         needs_cut.then(held::note_changes);
         segments::await_makers();
         let outcome = cutting::without_interpreter(cutting::take);
@@ -219,7 +224,8 @@ fn save_and_open(wanted: &Range<usize>) {
         matches!(outcome, Taken)
     };
     if !is_cut && !is_past {
-        tapes().for_each(|tape| _ = tape.as_branch(tape.branch.id, || tape.save()));
+        input_logs()
+            .for_each(|input_log| _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save()));
     }
     let starts_ticking = with_state(|state| {
         state.open();
@@ -236,28 +242,29 @@ fn save_and_open(wanted: &Range<usize>) {
     }
 }
 
-/// Puts a run's bytes on the tape, given its place in the file and its span. False if the step has no room for them.
-fn record(tape: Tape, site: Site, (place, span): &(usize, Range<usize>)) -> bool {
+/// Puts a run's bytes in the input log, given its place in the file and its span. False if the step has no room for
+/// them.
+fn record(input_log: InputLog, site: Site, (place, span): &(usize, Range<usize>)) -> bool {
     let mut bytes = super::calls::copy_from(span.start, span.len());
     let request = (libc::SYS_mmap, [*place, bytes.len(), 0].map(|it| it as u64));
     bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
     let record = || {
-        let output = tape.output_of(bytes, true)?;
-        tape.record(site, &Entry::Done(request, Outcome { output, ..Outcome::default() }));
+        let output = input_log.output_of(bytes, true)?;
+        input_log.record(site, &Entry::Done(request, Outcome { output, ..Outcome::default() }));
         Some(())
     };
-    tape.as_branch(tape.branch.id, record).flatten().is_some()
+    input_log.as_input_stream(input_log.input_stream.id, record).flatten().is_some()
 }
 
 /// What earlier attempts found in the runs that they stored to, each with its place in the file.
-fn recall(tape: Tape, site: Site) -> Vec<(usize, Vec<u8>)> {
+fn recall(input_log: InputLog, site: Site) -> Vec<(usize, Vec<u8>)> {
     let fetch = |entry| {
         let Entry::Done((_, [place, length, _]), outcome) = entry else { return None };
-        let mut bytes = tape.fetch(&outcome.output)?;
+        let mut bytes = input_log.fetch(&outcome.output)?;
         bytes.resize(length as usize, 0);
         Some((place as usize, bytes))
     };
-    std::iter::from_fn(|| tape.recall(site)).filter_map(fetch).collect()
+    std::iter::from_fn(|| input_log.recall(site)).filter_map(fetch).collect()
 }
 
 fn begin_thread() {
@@ -281,7 +288,7 @@ fn tick() {
             let pages = state.files.values().flat_map(MappedFile::pages_in_doubt).count();
             let is_stalled = pages == mem::replace(&mut in_doubt, pages);
             in_doubt_for = if is_stalled { in_doubt_for + TICK * state.waiting.is_empty().into() } else { TICK };
-            if pages == 0 || in_doubt_for > opening * PATIENCE_RATIO {
+            if pages == 0 || in_doubt_for > opening * TIMEOUT_RATIO {
                 state.end_restored_views();
             }
         } else if state.open_for > opening {
@@ -358,12 +365,13 @@ fn await_other_threads() {
     }
 }
 
-/// The step's tape has a copy of the whole map. A replay is `shown` that, and may know that the stretch `was_completed`.
+/// The step's input log has a copy of the whole map. A replay is `shown` that, and may know that the stretch
+/// `was_completed`.
 pub fn begin_copied(address: usize, shown: Option<&[u8]>, was_completed: bool) {
-    let Some(tape) = Tape::of_this_thread().filter(|_| spans::has_any()) else { return };
+    let Some(input_log) = InputLog::of_this_thread().filter(|_| spans::has_any()) else { return };
     with_state(|state| {
         let file = state.file_at(address)?;
-        file.originals = Originals::Copied(tape);
+        file.originals = Originals::Copied(input_log);
         let (shown, place) = (shown?, file.places_of(address..address + 1).next()?.1.start);
         file.forget_runs();
         file.add_past(place, shown, true);
@@ -373,10 +381,10 @@ pub fn begin_copied(address: usize, shown: Option<&[u8]>, was_completed: bool) {
 }
 
 /// For a stretch that no attempt has completed. Unless it `has_views`, the file lacks what earlier attempts stored.
-/// The tape `is_enough` if no earlier stretch would be replayed with this one's stores in the file.
-pub fn begin_taped(address: usize, site: Site, has_views: bool, is_enough: bool) {
-    let Some(tape) = Tape::of_this_thread().filter(|_| spans::has_any()) else { return };
-    let past = recall(tape, site);
+/// The input log `is_enough` if no earlier stretch would be replayed with this one's stores in the file.
+pub fn begin_logged(address: usize, site: Site, has_views: bool, is_enough: bool) {
+    let Some(input_log) = InputLog::of_this_thread().filter(|_| spans::has_any()) else { return };
+    let past = recall(input_log, site);
     if past.is_empty() && cutting::gate().is_some_and(|it| it.is_covered()) {
         return;
     }
@@ -384,7 +392,7 @@ pub fn begin_taped(address: usize, site: Site, has_views: bool, is_enough: bool)
         state.close();
         let file = state.file_at(address)?;
         file.forget_runs();
-        file.originals = Originals::Taped { tape, site, is_enough };
+        file.originals = Originals::Logged { input_log, site, is_enough };
         past.into_iter().for_each(|(place, bytes)| file.add_past(place, &bytes, has_views));
         Some(())
     });
@@ -395,7 +403,7 @@ pub fn begin_taped(address: usize, site: Site, has_views: bool, is_enough: bool)
 /// # Safety
 /// The span must be a private writable mapping.
 pub unsafe fn show_originals(span: Range<usize>, offset: usize, site: Site) {
-    let past = Tape::of_this_thread().map(|tape| recall(tape, site)).unwrap_or_default();
+    let past = InputLog::of_this_thread().map(|input_log| recall(input_log, site)).unwrap_or_default();
     for (place, bytes) in past.iter().rev().filter(|(at, it)| offset <= *at && at + it.len() <= offset + span.len()) {
         // SAFETY: the caller's promise.
         unsafe { fill(span.start + place - offset, bytes) };

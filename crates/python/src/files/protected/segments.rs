@@ -1,5 +1,5 @@
-//! A segment of shared memory goes with its machine, and only its maker's checkpoints carry it. So another job that has
-//! stored there shows nothing until the maker has taken a cut.
+//! A segment of shared memory goes with its machine, and only its maker's checkpoints carry it. So another work item
+//! that has stored there shows nothing until the maker has taken a cut.
 //!
 //! They speak by attributes of the segment, each of which is a time. An image need hold nothing for that.
 
@@ -24,7 +24,7 @@ const BUSY_GAP: Duration = Duration::from_millis(1);
 const IDLE_GAP: Duration = Duration::from_millis(20);
 const BUSY_NS: i64 = 1_000_000_000;
 /// A maker that has not looked for so long has ended.
-const PATIENCE_NS: i64 = 20_000_000_000;
+const TIMEOUT_NS: i64 = 20_000_000_000;
 
 static CARRIED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 static UNSAVED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
@@ -44,7 +44,7 @@ fn write(path: &Path, name: &str, time_ns: i64) {
     _ = setxattr(path, name, &time_ns.to_le_bytes(), XattrFlags::empty());
 }
 
-/// The job has made this one.
+/// The work item has made this one.
 pub fn carry(path: PathBuf) {
     if upwell_interpose::is_up() && !spans::is_in_fork() && cutting::gate().is_some() {
         write(&path, LOOKED, Clock::Wall.real_ns());
@@ -94,7 +94,7 @@ pub fn await_makers() {
         let (_turn, asked_ns) = (lock(&TURN), Clock::Wall.real_ns());
         let paths = mem::take(&mut *lock(&UNSAVED));
         for path in &paths {
-            while read(path, SAVED) < asked_ns && Clock::Wall.real_ns() - read(path, LOOKED) < PATIENCE_NS {
+            while read(path, SAVED) < asked_ns && Clock::Wall.real_ns() - read(path, LOOKED) < TIMEOUT_NS {
                 (read(path, ASKED) < asked_ns).then(|| write(path, ASKED, asked_ns));
                 thread::sleep(BUSY_GAP);
             }

@@ -11,7 +11,7 @@ pub fn release(_: usize) {}
 pub fn carry(_: PathBuf) {}
 pub fn close() {}
 pub fn begin_copied(_: usize, _shown: Option<&[u8]>, _was_completed: bool) {}
-pub fn begin_taped(_: usize, _: Site, _has_views: bool, _is_enough: bool) {}
+pub fn begin_logged(_: usize, _: Site, _has_views: bool, _is_enough: bool) {}
 pub unsafe fn show_originals(_: Range<usize>, _: usize, _: Site) {}
 pub fn end(_is_news: bool) {}
 

@@ -1,8 +1,8 @@
 //! A *view* is private memory in the place of a run, which shows a recovered process that run as it was saved.
 //!
 //! A byte that is otherwise in the file is *in doubt*: it is the lost attempt's, or another process's. It is the former
-//! if this process stores to it too, and only such bytes are *published*. A store may leave no trace, as when a flag is set
-//! and then cleared. So each instruction that stores to a page in doubt is run alone, and its effect is noted.
+//! if this process stores to it too, and only such bytes are *published*. A store may leave no trace, as when a flag is
+//! set and then cleared. So each instruction that stores to a page in doubt is run alone, and its effect is noted.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use upwell_interpose::read_memory;
 use super::blocks::{Map, MappedFile, PAGE_BYTES, Run, page_at};
 use super::spans::{self, WRITABLE};
 use crate::files::calls::copy_from;
-use crate::files::tape::fill;
+use crate::files::input_log::fill;
 
 /// A step takes some twenty microseconds. After so many, a word is taken to be stored to if it has changed.
 const MAX_STEPS: u32 = 20_000;

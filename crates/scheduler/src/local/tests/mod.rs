@@ -1,6 +1,6 @@
 mod turns;
 
-use upwell_protocol::{Epoch, NodeId, Parcel, ShardId};
+use upwell_protocol::{Epoch, NodeId, ShardId, SpillBatch};
 
 use super::order::MAX_UNSTAFFED;
 use super::queue::STALL;
@@ -9,52 +9,52 @@ use crate::OVERDUE;
 
 const PROGRAM: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 
-fn arrival(job: TaskId, shape: Shape, depth: u16, takes: Duration) -> Arrival {
-    Arrival { job, program: PROGRAM, shape, function: Function::default(), depth, run_time: takes.into() }
+fn arrival(work_item: TaskId, shape: Shape, depth: u16, takes: Duration) -> Arrival {
+    Arrival { work_item, program: PROGRAM, shape, function: Function::default(), depth, run_time: takes.into() }
 }
 
-fn job(position: u64) -> TaskId {
+fn work_item(position: u64) -> TaskId {
     TaskId { caller: PROGRAM, position }
 }
 
 fn want(shape: &Shape, may_queue: bool) -> Want {
-    Want { shape: shape.clone(), count: 1, may_queue, parcel: None }
+    Want { shape: shape.clone(), count: 1, may_queue, spill_batch: None }
 }
 
 fn one_cpu(class: Class) -> Shape {
-    Shape { class, terms: Default::default(), resources: Resources::cpus(1) }
+    Shape { class, constraints: Default::default(), resources: Resources::cpus(1) }
 }
 
 #[test]
-fn the_deepest_job_runs_here_and_the_shallowest_is_passed_on() {
+fn the_deepest_work_item_runs_here_and_the_shallowest_is_passed_on() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     for depth in [1, 0, 2] {
-        local.push(Time(0), arrival(job(depth.into()), shape.clone(), depth, LEAST_MOVE_TIME), Mobility::Free);
+        local.push(Time(0), arrival(work_item(depth.into()), shape.clone(), depth, LEAST_MOVE_TIME), Mobility::Free);
     }
-    assert_eq!(local.start(Time(0)).unwrap(), job(2));
+    assert_eq!(local.start(Time(0)).unwrap(), work_item(2));
     assert_eq!(local.start(Time(0)), None);
     assert_eq!(local.surplus(Time(0)).count(), 0);
     assert_eq!(local.surplus(Time(0) + LEAST_MOVE_TIME).next().unwrap().want.count, 2);
-    assert_eq!(local.surrender(Time(0), &want(&shape, true), PROGRAM), Some(job(0)));
+    assert_eq!(local.surrender(Time(0), &want(&shape, true), PROGRAM), Some(work_item(0)));
 }
 
 #[test]
-fn a_task_that_needs_no_cpu_waits_while_many_jobs_lack_a_worker() {
+fn a_task_that_needs_no_cpu_waits_while_many_work_items_lack_a_worker() {
     let mut local = Local::new(Resources::cpus(1));
     let shape = Shape { resources: Resources::cpus(0), ..one_cpu(Class::Task) };
-    local.push(Time(0), arrival(job(0), shape, 0, LEAST_MOVE_TIME), Mobility::Free);
+    local.push(Time(0), arrival(work_item(0), shape, 0, LEAST_MOVE_TIME), Mobility::Free);
     local.set_unstaffed(MAX_UNSTAFFED);
     assert_eq!(local.start(Time(0)), None);
     local.set_unstaffed(MAX_UNSTAFFED - 1);
-    assert_eq!(local.start(Time(0)).unwrap(), job(0));
+    assert_eq!(local.start(Time(0)).unwrap(), work_item(0));
 }
 
 #[test]
-fn a_shallow_job_is_not_starved_by_deep_ones() {
+fn a_shallow_work_item_is_not_starved_by_deep_ones() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    local.push(Time(0), arrival(job(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Free);
-    local.push(Time(0) + OVERDUE, arrival(job(1), shape, 1, LEAST_MOVE_TIME), Mobility::Pinned);
-    assert_eq!(local.start(Time(0) + OVERDUE).unwrap(), job(0));
+    local.push(Time(0), arrival(work_item(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Free);
+    local.push(Time(0) + OVERDUE, arrival(work_item(1), shape, 1, LEAST_MOVE_TIME), Mobility::Pinned);
+    assert_eq!(local.start(Time(0) + OVERDUE).unwrap(), work_item(0));
 }
 
 #[test]
@@ -63,27 +63,27 @@ fn displaced_actors_start_on_a_full_node_and_leave_tasks_a_core() {
     for position in 0..3 {
         local.push(
             Time(0),
-            arrival(job(position), one_cpu(Class::DisplacedActor), 0, LEAST_MOVE_TIME),
+            arrival(work_item(position), one_cpu(Class::DisplacedActor), 0, LEAST_MOVE_TIME),
             Mobility::Settled,
         );
     }
-    local.push(Time(0), arrival(job(3), one_cpu(Class::Task), 0, LEAST_MOVE_TIME), Mobility::Free);
+    local.push(Time(0), arrival(work_item(3), one_cpu(Class::Task), 0, LEAST_MOVE_TIME), Mobility::Free);
     assert_eq!(std::iter::from_fn(|| local.start(Time(0))).count(), 4);
 }
 
 #[test]
-fn a_reluctant_job_leaves_only_after_a_long_wait() {
+fn a_reluctant_work_item_leaves_only_after_a_long_wait() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    local.push(Time(0), arrival(job(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Reluctant);
+    local.push(Time(0), arrival(work_item(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Reluctant);
     assert_eq!(local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, false), PROGRAM), None);
     assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, true), PROGRAM), None);
-    assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, false), PROGRAM), Some(job(0)));
+    assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, false), PROGRAM), Some(work_item(0)));
 }
 
 #[test]
-fn another_nodes_overflow_goes_on_only_to_an_idle_core() {
+fn another_nodes_spillback_goes_on_only_to_an_idle_core() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    local.push_visitor(Time(0), arrival(job(0), shape.clone(), 0, LEAST_MOVE_TIME));
+    local.push_forwarded_task(Time(0), arrival(work_item(0), shape.clone(), 0, LEAST_MOVE_TIME));
     assert!(!local.surplus(Time(0) + LEAST_MOVE_TIME).next().unwrap().want.may_queue);
     assert_eq!(local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, true), PROGRAM), None);
 }
@@ -92,17 +92,19 @@ fn another_nodes_overflow_goes_on_only_to_an_idle_core() {
 fn trifles_leave_only_if_their_queue_stalls() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     (0..2).for_each(|position| {
-        local.push(Time(0), arrival(job(position), shape.clone(), 0, BULK_MOVE_WORK / 10), Mobility::Free)
+        local.push(Time(0), arrival(work_item(position), shape.clone(), 0, BULK_MOVE_WORK / 10), Mobility::Free)
     });
     local.start(Time(0) + 2 * LEAST_MOVE_TIME);
     assert_eq!(local.surplus_at(), Some(Time(0) + 2 * LEAST_MOVE_TIME + STALL));
 }
 
 #[test]
-fn where_saves_are_slow_only_the_brief_jobs_that_would_wait_longer_than_a_move_leave() {
+fn where_saves_are_slow_only_the_brief_work_items_that_would_wait_longer_than_a_move_leave() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     local.set_save_time(4 * LEAST_MOVE_TIME);
-    (0..20).for_each(|at| local.push(Time(0), arrival(job(at), shape.clone(), 0, LEAST_MOVE_TIME / 2), Mobility::Free));
+    (0..20).for_each(|at| {
+        local.push(Time(0), arrival(work_item(at), shape.clone(), 0, LEAST_MOVE_TIME / 2), Mobility::Free)
+    });
     assert_eq!(
         std::iter::from_fn(|| local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, true), PROGRAM)).count(),
         9
@@ -111,31 +113,31 @@ fn where_saves_are_slow_only_the_brief_jobs_that_would_wait_longer_than_a_move_l
 }
 
 #[test]
-fn a_job_of_milliseconds_waits_for_a_core_here_if_a_move_would_take_longer() {
+fn a_work_item_of_milliseconds_waits_for_a_core_here_if_a_move_would_take_longer() {
     let leaves_after = |save_ms| {
         let mut local = Local::new(Resources::cpus(1));
         local.set_save_time(Duration::from_millis(save_ms));
-        local.push(Time(0), arrival(job(0), one_cpu(Class::Task), 0, Duration::from_millis(2)), Mobility::Free);
+        local.push(Time(0), arrival(work_item(0), one_cpu(Class::Task), 0, Duration::from_millis(2)), Mobility::Free);
         local.surplus_at().unwrap() - Time(0)
     };
     assert_eq!([1, 3].map(leaves_after), [LEAST_MOVE_TIME, Duration::from_millis(9)]);
 }
 
 #[test]
-fn a_settled_job_leaves_only_if_actors_hold_its_cores() {
+fn a_settled_work_item_leaves_only_if_actors_hold_its_cores() {
     let mut local = Local::new(Resources::cpus(1));
-    local.push(Time(0), arrival(job(0), one_cpu(Class::Task), 0, LEAST_MOVE_TIME), Mobility::Settled);
+    local.push(Time(0), arrival(work_item(0), one_cpu(Class::Task), 0, LEAST_MOVE_TIME), Mobility::Settled);
     assert_eq!(local.surplus_at(), None);
-    local.push(Time(0), arrival(job(1), one_cpu(Class::Actor), 0, LEAST_MOVE_TIME), Mobility::Settled);
-    assert_eq!(local.start(Time(0)).unwrap(), job(1));
+    local.push(Time(0), arrival(work_item(1), one_cpu(Class::Actor), 0, LEAST_MOVE_TIME), Mobility::Settled);
+    assert_eq!(local.start(Time(0)).unwrap(), work_item(1));
     assert_eq!(local.surplus_at(), Some(Time(0)));
 }
 
 const HERE: ShardId = ShardId(1);
-const HELPER: NodeId = NodeId(2);
+const SPILL_TARGET: NodeId = NodeId(2);
 const BRIEF_TASK: Duration = Duration::from_micros(500);
 
-/// A node of one core, which is taken, where a move takes 6 ms and so a parcel is twelve tasks.
+/// A node of one core, which is taken, where a move takes 6 ms and so a spill batch is twelve tasks.
 struct Hot {
     local: Local,
     now: Time,
@@ -143,19 +145,19 @@ struct Hot {
 }
 
 impl Hot {
-    /// It has spent credit for a parcel at [`HELPER`] every 10 ms for so long, and has had every result.
+    /// It has spent credit for a spill batch at [`SPILL_TARGET`] every 10 ms for so long, and has had every result.
     fn after_overflowing_for(length: Duration) -> Self {
         let mut hot = Hot { local: Local::new(Resources::cpus(1)), now: Time(0), made: 0 };
         hot.local.set_save_time(Duration::from_millis(2));
         hot.make(1);
         hot.local.start(hot.now);
-        let parcel = Some(Parcel { jobs: 12, takes: Duration::from_millis(6) });
-        let want = Want { parcel, ..want(&one_cpu(Class::Task), true) };
+        let spill_batch = Some(SpillBatch { work_items: 12, takes: Duration::from_millis(6) });
+        let want = Want { spill_batch, ..want(&one_cpu(Class::Task), true) };
         while hot.now < Time(0) + length {
             hot.make(12);
             hot.wait(Duration::from_millis(10));
             while let Some(task) = hot.local.surrender(hot.now + RELUCTANCE, &want, PROGRAM) {
-                hot.local.note_credit_spent(hot.now, task, HELPER, UNIT, &want);
+                hot.local.note_credit_spent(hot.now, task, SPILL_TARGET, UNIT, &want);
                 hot.local.handle_result(hot.now, task);
             }
         }
@@ -168,7 +170,11 @@ impl Hot {
 
     fn make(&mut self, count: u64) {
         for position in self.made..self.made + count {
-            self.local.push(self.now, arrival(job(position), one_cpu(Class::Task), 0, BRIEF_TASK), Mobility::Free);
+            self.local.push(
+                self.now,
+                arrival(work_item(position), one_cpu(Class::Task), 0, BRIEF_TASK),
+                Mobility::Free,
+            );
         }
         self.made += count;
     }
@@ -178,55 +184,57 @@ impl Hot {
         self.local.poll_flow(self.now, |_| true);
     }
 
-    /// Makes more tasks than the helper can take, and returns those that leave unasked.
-    fn overflow(&mut self) -> Vec<TaskId> {
+    /// Makes more tasks than the spill target can take, and returns those that leave unasked.
+    fn spillback(&mut self) -> Vec<TaskId> {
         self.make(24);
         self.wait(Duration::from_millis(3));
-        std::iter::from_fn(|| self.local.surrender_to_helper(self.now, HERE)).flat_map(|(_, tasks)| tasks).collect()
+        std::iter::from_fn(|| self.local.surrender_to_spill_target(self.now, HERE))
+            .flat_map(|(_, tasks)| tasks)
+            .collect()
     }
 }
 
 #[test]
-fn a_helper_that_passes_on_more_than_its_window_in_one_turn_is_left_with_none() {
+fn a_spill_target_that_passes_on_more_than_its_window_in_one_turn_is_left_with_none() {
     let (mut hot, want) = (Hot::flowing(), want(&one_cpu(Class::Task), true));
-    let tasks = [1_000, 1_001, 1_002].map(job);
-    tasks.into_iter().for_each(|task| hot.local.note_credit_spent(hot.now, task, HELPER, UNIT, &want));
+    let tasks = [1_000, 1_001, 1_002].map(work_item);
+    tasks.into_iter().for_each(|task| hot.local.note_credit_spent(hot.now, task, SPILL_TARGET, UNIT, &want));
     hot.make(24);
     tasks.into_iter().for_each(|task| hot.local.handle_passed_on(task));
     assert_eq!(hot.local.surplus(hot.now + RELUCTANCE).next().unwrap().want.count, 24);
 }
 
 #[test]
-fn credit_stands_only_while_overflow_lasts() {
-    assert_eq!(Hot::after_overflowing_for(Duration::from_millis(150)).overflow(), []);
+fn credit_stands_only_while_spillback_lasts() {
+    assert_eq!(Hot::after_overflowing_for(Duration::from_millis(150)).spillback(), []);
     let mut hot = Hot::flowing();
     hot.wait(Duration::from_secs(1));
-    assert_eq!(hot.overflow(), []);
-    assert_ne!(Hot::flowing().overflow(), []);
+    assert_eq!(hot.spillback(), []);
+    assert_ne!(Hot::flowing().spillback(), []);
 }
 
 #[test]
-fn a_helper_is_sent_no_more_until_results_come_back() {
+fn a_spill_target_is_sent_no_more_until_results_come_back() {
     let mut hot = Hot::flowing();
-    let sent = hot.overflow();
+    let sent = hot.spillback();
     assert!((12..24).contains(&sent.len()), "{sent:?}");
-    assert_eq!(hot.overflow(), []);
+    assert_eq!(hot.spillback(), []);
     sent.into_iter().for_each(|task| hot.local.handle_result(hot.now, task));
-    assert_ne!(hot.overflow(), []);
+    assert_ne!(hot.spillback(), []);
 }
 
 #[test]
-fn a_helper_that_passes_tasks_on_or_is_out_of_reach_loses_its_credit() {
+fn a_spill_target_that_passes_tasks_on_or_is_out_of_reach_loses_its_credit() {
     let mut hot = Hot::flowing();
-    hot.overflow().into_iter().for_each(|task| hot.local.handle_passed_on(task));
-    assert_eq!(hot.overflow(), []);
+    hot.spillback().into_iter().for_each(|task| hot.local.handle_passed_on(task));
+    assert_eq!(hot.spillback(), []);
     let mut hot = Hot::flowing();
     hot.local.poll_flow(hot.now, |_| false);
-    assert_eq!(hot.overflow(), []);
+    assert_eq!(hot.spillback(), []);
 }
 
 #[test]
-fn a_node_that_has_helpers_asks_for_one_more_at_a_time_unless_it_is_flooded() {
+fn a_node_that_has_spill_targets_asks_for_one_more_at_a_time_unless_it_is_flooded() {
     let asked_for = |tasks| {
         let mut hot = Hot::flowing();
         hot.make(tasks);
@@ -237,37 +245,38 @@ fn a_node_that_has_helpers_asks_for_one_more_at_a_time_unless_it_is_flooded() {
 }
 
 #[test]
-fn visitors_do_not_hold_up_the_flow_and_give_way_only_for_a_moment() {
+fn forwarded_tasks_do_not_hold_up_the_flow_and_give_way_only_for_a_moment() {
     let mut hot = Hot::flowing();
-    let visitor = TaskId { caller: CallerId { shard: ShardId(7), ..job(0).caller }, position: 0 };
-    hot.local.push_visitor(hot.now, arrival(visitor, one_cpu(Class::Task), 0, BRIEF_TASK));
-    assert_ne!(hot.overflow(), []);
-    hot.local.stop(job(0));
-    assert_eq!(hot.local.start(hot.now).unwrap(), visitor);
+    let forwarded_task = TaskId { caller: CallerId { shard: ShardId(7), ..work_item(0).caller }, position: 0 };
+    hot.local.push_forwarded_task(hot.now, arrival(forwarded_task, one_cpu(Class::Task), 0, BRIEF_TASK));
+    assert_ne!(hot.spillback(), []);
+    hot.local.stop(work_item(0));
+    assert_eq!(hot.local.start(hot.now).unwrap(), forwarded_task);
 }
 
 #[test]
-fn a_nodes_own_brief_tasks_go_ahead_of_a_parcel() {
+fn a_nodes_own_brief_tasks_go_ahead_of_a_spill_batch() {
     let mut local = Local::new(Resources::cpus(1));
     local.set_save_time(Duration::from_millis(2));
-    local.push_visitor(Time(0), arrival(job(0), one_cpu(Class::Task), 0, BRIEF_TASK));
-    local.push(Time(0), arrival(job(1), one_cpu(Class::Task), 0, BRIEF_TASK), Mobility::Free);
-    assert_eq!(local.start(Time(0)).unwrap(), job(1));
+    local.push_forwarded_task(Time(0), arrival(work_item(0), one_cpu(Class::Task), 0, BRIEF_TASK));
+    local.push(Time(0), arrival(work_item(1), one_cpu(Class::Task), 0, BRIEF_TASK), Mobility::Free);
+    assert_eq!(local.start(Time(0)).unwrap(), work_item(1));
 }
 
 /// Starts all that can start, and has each block at once.
 fn start_and_block(local: &mut Local, now: Time, depth: u16) -> usize {
-    std::iter::from_fn(|| local.start(now).map(|job| local.block(job, depth))).count()
+    std::iter::from_fn(|| local.start(now).map(|work_item| local.block(work_item, depth))).count()
 }
 
 #[test]
 fn a_crowd_of_blocked_tasks_holds_back_its_like_but_not_its_children() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..10_000)
-        .for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
+    (0..10_000).for_each(|it| {
+        local.push(Time(0), arrival(work_item(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned)
+    });
     assert!((2..100).contains(&start_and_block(&mut local, Time(0), 0)));
-    local.push(Time(0), arrival(job(10_000), shape, 1, LEAST_MOVE_TIME), Mobility::Pinned);
-    assert_eq!(local.start(Time(0)).unwrap(), job(10_000));
+    local.push(Time(0), arrival(work_item(10_000), shape, 1, LEAST_MOVE_TIME), Mobility::Pinned);
+    assert_eq!(local.start(Time(0)).unwrap(), work_item(10_000));
 }
 
 #[test]
@@ -275,12 +284,15 @@ fn nested_tasks_that_need_no_cpu_start_a_few_at_a_time() {
     let mut local = Local::new(Resources::cpus(1));
     let shape = Shape { resources: Resources::default(), ..one_cpu(Class::Task) };
     let count_starts = |local: &mut Local, now| std::iter::from_fn(|| local.start(now)).count();
-    (0..100).for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
+    (0..100).for_each(|it| {
+        local.push(Time(0), arrival(work_item(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned)
+    });
     assert_eq!(count_starts(&mut local, Time(0)), 100);
-    (100..200)
-        .for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 2, LEAST_MOVE_TIME), Mobility::Pinned));
+    (100..200).for_each(|it| {
+        local.push(Time(0), arrival(work_item(it), shape.clone(), 2, LEAST_MOVE_TIME), Mobility::Pinned)
+    });
     assert_eq!(count_starts(&mut local, Time(0)), 3);
-    local.block(job(100), 2);
+    local.block(work_item(100), 2);
     assert_eq!(count_starts(&mut local, Time(0)), 1);
     let later = local.deadline().unwrap();
     assert_eq!(count_starts(&mut local, later), 3, "those that run may be waiting for the rest");
@@ -289,7 +301,9 @@ fn nested_tasks_that_need_no_cpu_start_a_few_at_a_time() {
 #[test]
 fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..1000).for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
+    (0..1000).for_each(|it| {
+        local.push(Time(0), arrival(work_item(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned)
+    });
     let (mut started, mut now) = (start_and_block(&mut local, Time(0), 0), Time(0));
     while let Some(at) = local.deadline() {
         now = at;
@@ -302,16 +316,17 @@ fn tasks_that_all_wait_for_each_other_all_start_in_the_end() {
 #[test]
 fn a_crowd_of_long_tasks_whose_calls_are_being_answered_grows_slowly() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..10_000)
-        .for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
+    (0..10_000).for_each(|it| {
+        local.push(Time(0), arrival(work_item(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned)
+    });
     let mut callers = std::collections::VecDeque::new();
     for now in (0..6000).map(|call| Time(0) + Duration::from_millis(10) * call) {
-        while let Some(job) = local.start(now) {
-            callers.push_back((job, local.block(job, 0)));
+        while let Some(work_item) = local.start(now) {
+            callers.push_back((work_item, local.block(work_item, 0)));
         }
-        let (job, spell) = callers.pop_front().unwrap();
-        local.unblock(job, spell);
-        callers.push_back((job, local.block(job, 0)));
+        let (work_item, spell) = callers.pop_front().unwrap();
+        local.unblock(work_item, spell);
+        callers.push_back((work_item, local.block(work_item, 0)));
     }
     assert!((100..300).contains(&callers.len()), "{} after a minute", callers.len());
 }
@@ -319,10 +334,12 @@ fn a_crowd_of_long_tasks_whose_calls_are_being_answered_grows_slowly() {
 #[test]
 fn a_polling_task_lets_its_child_start_on_an_overcommitted_node_but_not_its_like() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
-    (0..3).for_each(|it| local.push(Time(0), arrival(job(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned));
+    (0..3).for_each(|it| {
+        local.push(Time(0), arrival(work_item(it), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Pinned)
+    });
     assert!(local.start(Time(0)).is_some());
-    assert_eq!(local.start_on_loan(Time(0), job(0), 0).unwrap(), job(1));
-    assert_eq!(local.start_on_loan(Time(0), job(0), 0), None);
-    local.push(Time(0), arrival(job(3), shape.clone(), 1, LEAST_MOVE_TIME), Mobility::Pinned);
-    assert_eq!(local.start_on_loan(Time(0), job(0), 0).unwrap(), job(3));
+    assert_eq!(local.start_on_loan(Time(0), work_item(0), 0).unwrap(), work_item(1));
+    assert_eq!(local.start_on_loan(Time(0), work_item(0), 0), None);
+    local.push(Time(0), arrival(work_item(3), shape.clone(), 1, LEAST_MOVE_TIME), Mobility::Pinned);
+    assert_eq!(local.start_on_loan(Time(0), work_item(0), 0).unwrap(), work_item(3));
 }

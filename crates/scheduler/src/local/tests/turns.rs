@@ -32,7 +32,7 @@ impl Work {
     }
 
     fn of_function(self, number: u64, is_consumer: bool) -> Work {
-        Work { function: Function { code: Some(job(number).actor().object()), is_consumer }, ..self }
+        Work { function: Function { code: Some(work_item(number).actor().object()), is_consumer }, ..self }
     }
 }
 
@@ -41,12 +41,12 @@ struct Bench {
     local: Local,
     now: Time,
     kinds: Vec<Work>,
-    /// The kind of each job.
+    /// The kind of each work item.
     made: Vec<usize>,
     running: BTreeMap<TaskId, Time>,
-    /// The kinds of the jobs that have started.
+    /// The kinds of the work items that have started.
     started: Vec<usize>,
-    /// What is submitted whenever a job of some kind ends.
+    /// What is submitted whenever a work item of some kind ends.
     successors: BTreeMap<usize, Vec<usize>>,
     settled: Vec<GroupId>,
 }
@@ -64,10 +64,10 @@ impl Bench {
 
     fn submit(&mut self, kind: usize, count: usize) {
         for _ in 0..count {
-            let (Work { program, shape, function, takes }, job) =
-                (self.kinds[kind].clone(), job(self.made.len() as u64));
+            let (Work { program, shape, function, takes }, work_item) =
+                (self.kinds[kind].clone(), work_item(self.made.len() as u64));
             self.made.push(kind);
-            let arrival = Arrival { job, program, shape, function, depth: 0, run_time: takes.into() };
+            let arrival = Arrival { work_item, program, shape, function, depth: 0, run_time: takes.into() };
             self.local.push(self.now, arrival, Mobility::Free);
         }
     }
@@ -79,16 +79,16 @@ impl Bench {
         self.run(3 * self.kinds[kind].takes);
     }
 
-    /// Jobs take up to half as long again as their kind does, so they fall out of step.
+    /// Work items take up to half as long again as their kind does, so they fall out of step.
     fn run(&mut self, length: Duration) {
         let end = self.now + length;
         assert!(end < Time(0) + 10_000 * SECOND, "what is awaited never happens");
         while self.now < end {
             self.now = self.now + TICK;
-            for (job, _) in Vec::from_iter(self.running.extract_if(.., |_, until| *until <= self.now)) {
-                self.local.note_finished(self.now, job);
-                self.local.stop(job);
-                let next = self.successors.get(&self.made[job.position as usize]).cloned().unwrap_or_default();
+            for (work_item, _) in Vec::from_iter(self.running.extract_if(.., |_, until| *until <= self.now)) {
+                self.local.note_finished(self.now, work_item);
+                self.local.stop(work_item);
+                let next = self.successors.get(&self.made[work_item.position as usize]).cloned().unwrap_or_default();
                 next.into_iter().for_each(|kind| self.submit(kind, 1));
                 self.start_all();
             }
@@ -99,10 +99,11 @@ impl Bench {
     fn start_all(&mut self) {
         self.settled.extend(self.local.poll_claims(self.now, |_| false));
         while self.settled.is_empty()
-            && let Some(job) = self.local.start(self.now)
+            && let Some(work_item) = self.local.start(self.now)
         {
-            let kind = self.made[job.position as usize];
-            self.running.insert(job, self.now + self.kinds[kind].takes * (26 + job.position as u32 * 5 % 13) / 26);
+            let kind = self.made[work_item.position as usize];
+            self.running
+                .insert(work_item, self.now + self.kinds[kind].takes * (26 + work_item.position as u32 * 5 % 13) / 26);
             self.started.push(kind);
         }
     }
@@ -112,7 +113,7 @@ impl Bench {
     }
 
     fn count_running(&self, kind: usize) -> usize {
-        self.running.keys().filter(|job| self.made[job.position as usize] == kind).count()
+        self.running.keys().filter(|work_item| self.made[work_item.position as usize] == kind).count()
     }
 
     fn starts_within(&mut self, kind: usize, length: Duration) -> bool {
@@ -185,7 +186,7 @@ fn backlogs_of_wide_and_of_narrow_tasks_keep_a_node_mostly_busy() {
 
 #[test]
 fn a_node_saves_up_for_a_group_only_if_it_is_told_to() {
-    let (mut bench, group) = (Bench::of_cores(4, &[tasks(1, SECOND / 2)]), job(0).group());
+    let (mut bench, group) = (Bench::of_cores(4, &[tasks(1, SECOND / 2)]), work_item(0).group());
     bench.flood(0, 100);
     assert!(!bench.local.save_for_group(group, [Resources::cpus(4)].iter()));
     bench.local.expect_group(bench.now, group, 2 * SECOND);

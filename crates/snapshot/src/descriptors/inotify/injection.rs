@@ -1,6 +1,8 @@
-//! Nothing can be written to an instance. So its events are acted out on *props*, in a scratch folder, which have the watches' numbers meanwhile.
+//! Nothing can be written to an instance. So its events are acted out on *props*, in a scratch folder, which have the
+//! watches' numbers meanwhile.
 //!
-//! The end of each of those watches would be an event too. So the queue is filled up beforehand, and room is made for just the wanted ones.
+//! The end of each of those watches would be an event too. So the queue is filled up beforehand, and room is made for
+//! just the wanted ones.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;

@@ -1,6 +1,8 @@
-//! An `inotify` instance comes back with its watches, with the events that it had queued, and with more for what has changed since.
+//! An `inotify` instance comes back with its watches, with the events that it had queued, and with more for what has
+//! changed since.
 //!
-//! The kernel shows neither a watch's path nor what is queued. So `paths` notes the one, and a *twin* with the same watches is read for the other.
+//! The kernel shows neither a watch's path nor what is queued. So `paths` notes the one, and a *twin* with the same
+//! watches is read for the other.
 
 mod injection;
 mod listing;

@@ -1,4 +1,5 @@
-//! A twin is told all that its instance is, but only a capture reads it. What the instance has queued is the end of that.
+//! A twin is told all that its instance is, but only a capture reads it. What the instance has queued is the end of
+//! that.
 
 use std::os::fd::{IntoRawFd, RawFd};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -71,7 +72,8 @@ pub fn renew(is_wanted: impl Fn(RawFd) -> bool) -> io::Result<()> {
     Ok(())
 }
 
-/// It fails if anything has come or gone since the twins were renewed, or if the queue reaches further back than the twin does.
+/// It fails if anything has come or gone since the twins were renewed, or if the queue reaches further back than the
+/// twin does.
 pub(super) fn copy_queued(instance: RawFd, room: &mut [u8]) -> io::Result<usize> {
     let mut twins = twins();
     let twin = twins.iter_mut().find(|it| it.instance == instance).ok_or(Errno::BADF)?;

@@ -6,7 +6,7 @@
 //! | 8 | xxh3 of all that follows, seeded with the frame's address, so that it is valid nowhere else |
 //! | 4 | The length of the payload |
 //! | 4 | The format's version |
-//! | 4 | [`Header::life`] |
+//! | 4 | [`Header::incarnation`] |
 //! | 8 | [`Header::synced`] |
 //! | 1 | [`Header::ends_segment`] |
 //!
@@ -25,8 +25,9 @@ pub const CHECKSUM: std::ops::Range<usize> = 4..12;
 #[derive(Clone, Copy)]
 pub struct Header {
     /// The first segment that the writer wrote after it started.
-    pub life: u32,
-    /// All that this life wrote before this address had been synced. So a flaw there is damage, not a torn write.
+    pub incarnation: u32,
+    /// All that this incarnation wrote before this address had been synced. So a flaw there is damage, not a torn
+    /// write.
     pub synced: Address,
     pub ends_segment: bool,
 }
@@ -43,7 +44,7 @@ pub fn finish(frame: &mut [u8], at: Address, header: Header) {
     let mut fields = &mut frame[CHECKSUM.end..HEADER_BYTES];
     fields.put_u32_le(payload_bytes);
     fields.put_u32_le(FORMAT_VERSION);
-    fields.put_u32_le(header.life);
+    fields.put_u32_le(header.incarnation);
     fields.put_u64_le(header.synced.to_bits());
     fields.put_u8(header.ends_segment.into());
     seal(frame, at);
@@ -75,7 +76,7 @@ pub fn read(bytes: &[u8], at: Address) -> Option<Frame<'_>> {
     let frame = bytes.get(..HEADER_BYTES + fields.get_u32_le() as usize)?;
     let version = fields.get_u32_le();
     let header = Header {
-        life: fields.get_u32_le(),
+        incarnation: fields.get_u32_le(),
         synced: Address::from_bits(fields.get_u64_le()),
         ends_segment: fields.get_u8() != 0,
     };

@@ -8,7 +8,7 @@
 mod frame;
 mod recovery;
 mod repair;
-mod scribe;
+mod segment_writer;
 mod splice;
 mod wal;
 
@@ -22,7 +22,7 @@ use upwell_protocol::{Files, ShardId};
 
 pub use self::recovery::{Found, Recovered, has_damage};
 pub use self::splice::{DamagedPiece, stretch_of_chunk, stretch_of_entry};
-pub use self::{scribe::Scribe, wal::Wal};
+pub use self::{segment_writer::SegmentWriter, wal::Wal};
 
 /// A place in the write-ahead log. Addresses only rise, so they serve as the tickets of syncs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,7 +93,8 @@ pub fn format_of(name: &str, bytes: &[u8]) -> Option<u32> {
 
 /// The segment with this version in its first frame, if the first release began it.
 ///
-/// That release looks at only one segment. If it were its own, it would take all that is written from now on for damage.
+/// That release looks at only one segment. If it were its own, it would take all that is written from now on for
+/// damage.
 pub fn closed_to_first_release(name: &str, bytes: &[u8]) -> Option<Bytes> {
     let at = Address::start_of(segment_number(name)?);
     let first = frame::read(bytes, at).filter(|frame| frame.version == FIRST_FORMAT_VERSION)?;

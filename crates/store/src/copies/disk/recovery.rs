@@ -1,8 +1,9 @@
 //! Reads the copies back at start-up.
 //!
-//! Where a sound frame is wanting there is a *hole*. If a later frame of the same life says that the place was synced,
-//! the hole is damage: it may have held any shard's last entries. But the last frame says how far each copy reached, so
-//! none is passed off as a shorter log. Otherwise it is a torn write, and that life acknowledged nothing from there on.
+//! Where a sound frame is wanting there is a *hole*. If a later frame of the same incarnation says that the place was
+//! synced, the hole is damage: it may have held any shard's last entries. But the last frame says how far each copy
+//! reached, so none is passed off as a shorter log. Otherwise it is a torn write, and that incarnation acknowledged
+//! nothing from there on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,9 +33,9 @@ pub enum Found {
 
 pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<ShardId, Position>) {
     let (frames, holes) = scan(segments);
-    let synced_by_life = synced_by_life(&frames);
+    let synced_by_incarnation = synced_by_incarnation(&frames);
     let (damage, tears): (Vec<_>, Vec<_>) =
-        holes.into_iter().partition(|&hole| hole < synced_in(&synced_by_life, hole));
+        holes.into_iter().partition(|&hole| hole < synced_in(&synced_by_incarnation, hole));
     let bytes_of = |hole: Address| {
         let next =
             frames.get(frames.partition_point(|(at, _)| *at < hole)).filter(|(at, _)| at.segment == hole.segment);
@@ -47,7 +48,7 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
     let mut last_damage = damage.last().copied();
     let (mut shards, mut tips) = (BTreeMap::new(), None);
     for (at, frame) in frames {
-        let torn_off = tears.iter().any(|tear| (Address::start_of(frame.header.life)..at).contains(tear));
+        let torn_off = tears.iter().any(|tear| (Address::start_of(frame.header.incarnation)..at).contains(tear));
         let mut sort = || sort(at, frame.payload, &mut shards, &mut tips);
         if !torn_off && (!codec::READABLE_VERSIONS.contains(&frame.version) || sort().is_none()) {
             (last_damage, tips) = (last_damage.max(Some(at)), None);
@@ -64,8 +65,8 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
             && let Some(log) = pieces.assemble(start).filter(|log| Some(log.tip()) >= tip)
         {
             tips.insert(shard, log.tip());
-            // A removal beyond what its life says is synced would look like a tear.
-            copies.insert(shard, Found::Intact(log, start.min(synced_in(&synced_by_life, start))));
+            // A removal beyond what its incarnation says is synced would look like a tear.
+            copies.insert(shard, Found::Intact(log, start.min(synced_in(&synced_by_incarnation, start))));
         } else if let Some(tip) = tip {
             copies.insert(shard, Found::Damaged(pieces.into_remains(tip)));
         }
@@ -82,17 +83,17 @@ pub(super) fn recover(segments: &BTreeMap<u32, Bytes>) -> (Recovered, BTreeMap<S
 pub fn has_damage(files: Files) -> bool {
     let segments = super::segments(files);
     let (frames, holes) = scan(&segments);
-    let synced_by_life = synced_by_life(&frames);
-    holes.into_iter().any(|hole| hole < synced_in(&synced_by_life, hole))
+    let synced_by_incarnation = synced_by_incarnation(&frames);
+    holes.into_iter().any(|hole| hole < synced_in(&synced_by_incarnation, hole))
 }
 
-fn synced_by_life(frames: &[(Address, Frame)]) -> BTreeMap<u32, Address> {
-    frames.iter().map(|(_, frame)| (frame.header.life, frame.header.synced)).collect()
+fn synced_by_incarnation(frames: &[(Address, Frame)]) -> BTreeMap<u32, Address> {
+    frames.iter().map(|(_, frame)| (frame.header.incarnation, frame.header.synced)).collect()
 }
 
-/// How far the life that wrote at this address says that it was synced.
-fn synced_in(synced_by_life: &BTreeMap<u32, Address>, at: Address) -> Address {
-    synced_by_life.range(..=at.segment).next_back().map_or(Address::default(), |(_, synced)| *synced)
+/// How far the incarnation that wrote at this address says that it was synced.
+fn synced_in(synced_by_incarnation: &BTreeMap<u32, Address>, at: Address) -> Address {
+    synced_by_incarnation.range(..=at.segment).next_back().map_or(Address::default(), |(_, synced)| *synced)
 }
 
 /// Every sound frame, and the start of every hole, both in order.
@@ -100,7 +101,7 @@ fn scan(segments: &BTreeMap<u32, Bytes>) -> (Vec<(Address, Frame<'_>)>, Vec<Addr
     let (mut frames, mut holes) = (Vec::new(), Vec::new());
     let mut expected = segments.keys().next().map(|&first| Address::start_of(first));
     for (&segment, bytes) in segments {
-        // A life begins in a new segment, so a flaw in its first frame is a hole of its own.
+        // An incarnation begins in a new segment, so a flaw in its first frame is a hole of its own.
         let start = Address::start_of(segment);
         holes.extend(expected.replace(start).filter(|&expected| expected != start));
         let mut offset = 0;

@@ -82,7 +82,7 @@ mod tests {
         let mut sound = Vec::new();
         for payload_bytes in SUMS_BYTES + 1..SUMS_BYTES + 9 {
             let mut frame: Vec<_> = (0..HEADER_BYTES + payload_bytes).map(|at| (at * 97) as u8).collect();
-            let header = frame::Header { life: 1, synced: Address::start_of(1), ends_segment: false };
+            let header = frame::Header { incarnation: 1, synced: Address::start_of(1), ends_segment: false };
             frame::finish(&mut frame, Address { segment: 1, offset: sound.len() as u32 }, header);
             sound.extend(frame);
         }
@@ -102,7 +102,7 @@ mod tests {
     #[test]
     fn a_frame_that_is_torn_or_spoilt_twice_comes_back_as_it_was_written_or_not_at_all() {
         let mut sound: Vec<_> = (0..HEADER_BYTES + SUMS_BYTES + 30).map(|at| (at * 97) as u8).collect();
-        let header = frame::Header { life: 1, synced: Address::start_of(1), ends_segment: false };
+        let header = frame::Header { incarnation: 1, synced: Address::start_of(1), ends_segment: false };
         frame::finish(&mut sound, Address::start_of(1), header);
         for (from, to) in (0..sound.len()).flat_map(|from| (from..sound.len()).map(move |to| (from, to))) {
             let (mut torn, mut spoilt, mut mimicking) = (sound.clone(), sound.clone(), sound.clone());

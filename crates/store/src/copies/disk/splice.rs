@@ -1,8 +1,8 @@
 //! Saves what can be saved of damaged frames.
 //!
 //! No two disks have the same frames, but each entry and chunk has a checksum of its own. Those that it confirms are
-//! sound, whatever has struck their neighbours. For the rest, wherever another node's version differs, one of the two is
-//! wrong. Those differences are tried, until a checksum agrees: an entry's is the same on every disk.
+//! sound, whatever has struck their neighbours. For the rest, wherever another node's version differs, one of the two
+//! is wrong. Those differences are tried, until a checksum agrees: an entry's is the same on every disk.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

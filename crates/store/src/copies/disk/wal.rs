@@ -19,11 +19,11 @@ const SLACK_SEGMENTS: usize = 2;
 
 pub struct Wal {
     limits: Limits,
-    /// The segments that earlier lives left.
+    /// The segments that earlier incarnations left.
     found: Vec<u32>,
     spare_found: bool,
-    /// The first segment of this life, and the first that it has not removed.
-    life: u32,
+    /// The first segment of this incarnation, and the first that it has not removed.
+    incarnation: u32,
     oldest: u32,
     /// Where the open frame will go.
     end: Address,
@@ -56,14 +56,14 @@ impl Wal {
             }
         }
         let (recovered, tips) = recovery::recover(&segments);
-        let life = segments.keys().next_back().map_or(1, |last| last + 1);
-        let start = Address::start_of(life);
+        let incarnation = segments.keys().next_back().map_or(1, |last| last + 1);
+        let start = Address::start_of(incarnation);
         let wal = Self {
             limits,
             found: segments.keys().copied().collect(),
             spare_found: false,
-            life,
-            oldest: life,
+            incarnation,
+            oldest: incarnation,
             end: start,
             open: vec![0; HEADER_BYTES],
             closed: Vec::new(),
@@ -172,7 +172,11 @@ impl Wal {
         let Address { segment, offset } = self.end;
         let size = offset as usize + self.open.len();
         let ends_segment = must_end_segment || size >= self.limits.segment_bytes;
-        frame::finish(&mut self.open, self.end, Header { life: self.life, synced: self.synced, ends_segment });
+        frame::finish(
+            &mut self.open,
+            self.end,
+            Header { incarnation: self.incarnation, synced: self.synced, ends_segment },
+        );
         let bytes = Bytes::copy_from_slice(&self.open);
         self.open.truncate(HEADER_BYTES);
         self.open.shrink_to(self.limits.window_bytes);

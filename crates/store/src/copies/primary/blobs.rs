@@ -3,7 +3,7 @@
 use upwell_protocol::{BlobId, Duration, Map, Peer, Set, ShardConfig, Time};
 
 use super::attachments::Attachments;
-use crate::copies::limits::{RETURN_PATIENCE, SEARCH_INTERVAL};
+use crate::copies::limits::{RETURN_TIMEOUT, SEARCH_INTERVAL};
 use crate::copies::log::Log;
 use crate::copies::{Event, holdings::Holdings};
 
@@ -18,7 +18,7 @@ pub struct Blobs {
     to_check: Vec<BlobId>,
     stage: Stage,
     /// Held at promotion, and not in the inherited tables. Until those are saved, a backup with a longer log that names
-    /// these may yet be promoted. So they count as needed, and no learner is proven without them.
+    /// these may yet be promoted. So they count as needed, and no learner is in sync without them.
     leftovers: Set<BlobId>,
     /// Blobs that this node lacks, as its disk has lost them,
     /// each with the copies that have said that they lack it too.
@@ -76,7 +76,7 @@ impl Blobs {
     /// goes. If the last have all gone they are waited for, but nothing can tell whether they will be back.
     pub fn are_sought(&self, config: &ShardConfig) -> bool {
         let backups = config.backups.iter().map(|backup| backup.node);
-        let mut keepers = backups.chain(config.last_backups().filter(|_| self.sought_alone < RETURN_PATIENCE));
+        let mut keepers = backups.chain(config.last_backups().filter(|_| self.sought_alone < RETURN_TIMEOUT));
         keepers.any(|keeper| self.missing.values().any(|lacking| lacking.iter().all(|copy| copy.node != keeper)))
     }
 

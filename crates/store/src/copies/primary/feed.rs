@@ -93,13 +93,13 @@ impl Feed {
     pub fn poll(
         &mut self,
         now: Time,
-        proven: bool,
+        in_sync: bool,
         context: &Context,
         channel: Channel,
         events: &mut Vec<Event>,
     ) -> bool {
         self.send_entries(context, channel, events);
-        let waiting = self.progress.durable < context.log.tip() || (!proven && self.version < context.config.version);
+        let waiting = self.progress.durable < context.log.tip() || (!in_sync && self.version < context.config.version);
         let is_unasked = self.take_sync_request(context) && self.progress.durable.index < context.sync_through;
         let is_overdue = self.entries.should_ask(now, waiting);
         if is_overdue || is_unasked {

@@ -28,7 +28,7 @@ const OUTLIER_RATIO: u32 = 4;
 /// One entry's way to the copies. Its times count from when it `began`.
 pub struct Sample {
     pub index: u64,
-    /// If not, it need only be mirrored.
+    /// If not, it need only be replicated.
     pub is_synced: bool,
     pub began: Time,
     pub has_attachments: bool,

@@ -1,5 +1,5 @@
 //! A primary's dealings with one follower: greeting it, bringing it up to date,
-//! and asking to have it proven or evicted.
+//! and asking to have it counted as in sync or evicted.
 
 use std::net::SocketAddr;
 
@@ -9,16 +9,16 @@ use upwell_protocol::{BlobId, Duration, Peer, ShardChange, Time, earliest};
 
 use super::{Context, blobs::Blobs, feed::Feed, orders::Orders, proposal::Proposal, silences::Silences};
 use crate::copies::event::{Channel, Event};
-use crate::copies::limits::{COMMON_STALL_RATIO, LEARNER_PATIENCE_RATIO, OLD_ORDERS_IN_FLIGHT};
+use crate::copies::limits::{COMMON_STALL_RATIO, LEARNER_TIMEOUT_RATIO, OLD_ORDERS_IN_FLIGHT};
 use crate::copies::{log::Log, log::Progress, timer::Timer};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
     /// Saves go on without it.
     Learning,
-    /// A learner that is nearly there. Saves wait for it, so it closes the gap under any load and is then proven.
+    /// A learner that is nearly there. Saves wait for it, so it closes the gap under any load and is then in-sync.
     Closing,
-    Proven,
+    InSync,
 }
 
 /// What a follower has been sent since its hello.
@@ -36,7 +36,7 @@ pub struct Link {
     invited: bool,
     invite_timer: Timer,
     streams: Option<Streams>,
-    /// The attestations to ask for, behind the entries that they concern.
+    /// The follower acks to ask for, behind the entries that they concern.
     readers: Vec<(Position, SocketAddr)>,
     proposal: Proposal,
     /// It was a backup until just now, so it has little to catch up with.
@@ -44,10 +44,10 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(peer: Peer, proven: bool, was_demoted: bool) -> Self {
+    pub fn new(peer: Peer, in_sync: bool, was_demoted: bool) -> Self {
         Self {
             peer,
-            standing: if proven { Standing::Proven } else { Standing::Learning },
+            standing: if in_sync { Standing::InSync } else { Standing::Learning },
             invited: false,
             invite_timer: Timer::default(),
             streams: None,
@@ -61,16 +61,16 @@ impl Link {
     /// follower that may have been evicted and taken on again, in views that were skipped, starts afresh.
     pub fn survives(&mut self, is_backup: bool, is_learner: bool) -> bool {
         if is_backup {
-            self.standing = Standing::Proven;
+            self.standing = Standing::InSync;
             return true;
         }
         is_learner
-            && self.standing != Standing::Proven
+            && self.standing != Standing::InSync
             && !matches!(self.proposal.change, Some(ShardChange::Evict { .. }))
     }
 
-    pub fn is_proven(&self) -> bool {
-        self.standing == Standing::Proven
+    pub fn is_in_sync(&self) -> bool {
+        self.standing == Standing::InSync
     }
 
     /// The index of the last entry that it is known to have.
@@ -120,9 +120,9 @@ impl Link {
         };
         match message {
             ToPrimary::Hello { .. } => {}
-            ToPrimary::Entries { receipt, mirrored, durable, version, steps } => {
+            ToPrimary::Entries { receipt, replicated, durable, version, steps } => {
                 feed.handle_steps(steps);
-                feed.handle_entries_receipt(receipt, Progress { mirrored, durable }, version, log);
+                feed.handle_entries_receipt(receipt, Progress { replicated, durable }, version, log);
             }
             ToPrimary::Chunks { at, receipt } => feed.handle_chunks_receipt(at, receipt),
             ToPrimary::Orders { stream, receipt, fetching, progress } => {
@@ -151,7 +151,7 @@ impl Link {
         if let Some(streams) = &mut self.streams {
             streams.orders.poll(now, context, channel, events);
             streams.is_fed = streams.is_fed || streams.may_be_fed(self.peer, context);
-            if streams.is_fed && streams.feed.poll(now, self.standing == Standing::Proven, context, channel, events) {
+            if streams.is_fed && streams.feed.poll(now, self.standing == Standing::InSync, context, channel, events) {
                 silences.note_asked(now, self.peer);
             }
             if self.standing == Standing::Learning && streams.are_close(context) {
@@ -164,9 +164,9 @@ impl Link {
         if let Some(&ShardChange::Evict { shard, copy, .. }) =
             self.proposal.poll(now, self.wanted_change(context), events)
         {
-            let patience = self.patience(context);
-            let owes = self.owed_for(patience).expect("only a copy that has stalled is evicted");
-            events.push(Event::Log(Box::new(LogEvent::CopyStalled { shard, copy: copy.node, owes, patience })));
+            let max_wait = self.max_wait(context);
+            let owes = self.owed_for(max_wait).expect("only a copy that has stalled is evicted");
+            events.push(Event::Log(Box::new(LogEvent::CopyStalled { shard, copy: copy.node, owes, max_wait })));
         }
     }
 
@@ -200,10 +200,10 @@ impl Link {
         }
     }
 
-    fn patience(&self, context: &Context) -> Duration {
+    fn max_wait(&self, context: &Context) -> Duration {
         let ratio = match self.standing {
             Standing::Learning if self.was_demoted && self.streams.is_none() => 1,
-            Standing::Learning => LEARNER_PATIENCE_RATIO,
+            Standing::Learning => LEARNER_TIMEOUT_RATIO,
             _ if context.are_all_stalled => COMMON_STALL_RATIO,
             _ => 1,
         };
@@ -212,7 +212,7 @@ impl Link {
 
     fn wanted_change(&self, context: &Context) -> Option<ShardChange> {
         let (shard, version) = (context.shard, context.config.version);
-        if self.has_stalled_for(self.patience(context)) {
+        if self.has_stalled_for(self.max_wait(context)) {
             return Some(ShardChange::Evict { shard, version, copy: self.peer });
         }
         let complete = self.standing == Standing::Closing && self.streams.as_ref()?.are_complete(context);
@@ -221,10 +221,10 @@ impl Link {
 }
 
 impl Streams {
-    /// If the primary dies, the nodes in `last_proven` are judged by their logs alone. So one that has come back with
+    /// If the primary dies, the nodes in `last_in_sync` are judged by their logs alone. So one that has come back with
     /// an old or empty disk gets its blobs first.
     fn may_be_fed(&self, peer: Peer, context: &Context) -> bool {
-        !context.config.last_proven.contains_key(&peer.node)
+        !context.config.last_in_sync.contains_key(&peer.node)
             || (context.blobs.are_known() && self.lacking_named_blobs(context).next().is_none())
     }
 
@@ -240,7 +240,7 @@ impl Streams {
         self.feed.version == context.config.version
             && context.promised.is_none_or(|promised| self.feed.progress.least(promised) == promised)
             && self.lacking_named_blobs(context).next().is_none()
-            // Once it is proven, a backup that is leaving may delete what it has.
+            // Once it is in sync, a backup that is leaving may delete what it has.
             && !context.blobs.are_sought(context.config)
     }
 

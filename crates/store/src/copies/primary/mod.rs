@@ -17,7 +17,7 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::replication::{Entry, Position, SaveCondition, ToPrimary};
-use upwell_protocol::{BlobId, Charter, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, earliest};
+use upwell_protocol::{BlobId, ClusterConfig, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, earliest};
 
 use self::{batch::Batch, blobs::Blobs, link::Link, monitor::Monitor};
 use super::log::{Log, Progress, Snapshot};
@@ -30,7 +30,7 @@ const GROWTH_FOR_LEARNERS: usize = 8;
 
 pub struct Primary {
     shard: ShardId,
-    charter: Charter,
+    cluster_config: ClusterConfig,
     config: Arc<ShardConfig>,
     limits: Limits,
     /// The empty entry that opens this epoch.
@@ -62,7 +62,7 @@ struct Context<'a> {
     limits: Limits,
     log: &'a Log,
     opening: Position,
-    /// All that anyone may have taken for saved, or for mirrored.
+    /// All that anyone may have taken for saved, or for replicated.
     promised: Option<Progress>,
     sync_through: u64,
     /// How far the primary's own copy is durable.
@@ -76,7 +76,7 @@ struct Context<'a> {
 impl Primary {
     pub fn new(
         shard: ShardId,
-        charter: Charter,
+        cluster_config: ClusterConfig,
         config: &Arc<ShardConfig>,
         limits: Limits,
         log: &mut Log,
@@ -87,7 +87,7 @@ impl Primary {
         log.put(Entry { at: opening, records: Bytes::new(), attachments: Vec::new(), saved_index });
         let mut primary = Self {
             shard,
-            charter,
+            cluster_config,
             config: config.clone(),
             limits,
             opening,
@@ -152,7 +152,7 @@ impl Primary {
     }
 
     pub fn append<R: Serialize>(&mut self, record: &R) -> Lsn {
-        self.batch.append(record, self.charter.durability != Durability::None)
+        self.batch.append(record, self.cluster_config.durability != Durability::None)
     }
 
     pub fn set_in_transaction(&mut self, is_in_transaction: bool) {
@@ -176,7 +176,7 @@ impl Primary {
 
     /// Has every copy sync all that is flushed without delay, as it would anyway with `disk` durability.
     pub fn hasten_sync(&mut self, log: &Log) -> bool {
-        let is_new = self.charter.durability == Durability::Memory && self.sync_through < log.tip().index;
+        let is_new = self.cluster_config.durability == Durability::Memory && self.sync_through < log.tip().index;
         if is_new {
             (self.sync_through, self.is_sync_wanted) = (log.tip().index, true);
         }
@@ -188,7 +188,7 @@ impl Primary {
     }
 
     pub fn wants_snapshot(&self, log: &Log) -> bool {
-        self.charter.durability != Durability::None
+        self.cluster_config.durability != Durability::None
             && self.announced
             && self.snapshot.is_none()
             && log.bytes_after(0) > self.usual_log_bytes(log)
@@ -198,7 +198,7 @@ impl Primary {
     pub fn snapshot(&mut self, log: &mut Log, at: Option<Position>, tables: Bytes) {
         self.flush(log);
         let at = at.unwrap_or(log.tip());
-        if log.contains(at) && at != log.base().at && self.charter.durability != Durability::None {
+        if log.contains(at) && at != log.base().at && self.cluster_config.durability != Durability::None {
             self.snapshot = Some(Snapshot { at, tables });
         }
     }
@@ -231,7 +231,7 @@ impl Primary {
         may_attach
     }
 
-    /// Not while there are learners: one that had to catch up with each new attachment might never be proven.
+    /// Not while there are learners: one that had to catch up with each new attachment might never be in sync.
     fn could_attach(&mut self, blob: BlobId) -> bool {
         let is_steady = self.saved.is_some() && !self.links.is_empty() && self.config.learners.is_empty();
         is_steady && !self.links.iter_mut().any(|link| link.orders().is_none_or(|orders| orders.may_drop(blob)))
@@ -307,7 +307,7 @@ impl Primary {
         };
         self.links.iter_mut().for_each(|link| link.poll(now, &context, &mut self.monitor.silences, out));
         if !self.links.is_empty() {
-            self.monitor.poll(now, self.charter.durability, &self.links, &context, out);
+            self.monitor.poll(now, self.cluster_config.durability, &self.links, &context, out);
         }
     }
 
@@ -333,18 +333,18 @@ impl Primary {
     }
 
     fn link_followers(&mut self) {
-        if self.charter.durability == Durability::None {
+        if self.cluster_config.durability == Durability::None {
             return;
         }
         let ShardConfig { backups, learners, .. } = &*self.config;
-        let proven: Vec<_> = self.links.iter().filter(|link| link.is_proven()).map(|link| link.peer).collect();
+        let in_sync: Vec<_> = self.links.iter().filter(|link| link.is_in_sync()).map(|link| link.peer).collect();
         self.links.retain_mut(|link| link.survives(backups.contains(&link.peer), learners.contains(&link.peer)));
         for &peer in self.config.followers() {
             if self.links.iter().all(|link| link.peer != peer) {
                 self.links.push(Link::new(
                     peer,
                     backups.contains(&peer),
-                    proven.contains(&peer) && !backups.is_empty(),
+                    in_sync.contains(&peer) && !backups.is_empty(),
                 ));
             }
         }
@@ -356,19 +356,25 @@ impl Primary {
 
     /// What only one machine has would not survive that machine.
     fn may_acknowledge(&self) -> bool {
-        self.charter.copies == 1 || self.charter.durability == Durability::None || !self.config.backups.is_empty()
+        self.cluster_config.copies == 1
+            || self.cluster_config.durability == Durability::None
+            || !self.config.backups.is_empty()
     }
 
     fn save(&mut self, own: Progress, events: &mut Vec<Event>) {
         let everywhere = self.links.iter().filter_map(Link::holds_up_saves_at).fold(own, Progress::least);
         let saved = everywhere.most(self.saved.unwrap_or(Progress::NONE));
         if everywhere.durable >= self.opening && self.saved.replace(saved) != Some(saved) {
-            events.push(Event::Saved { shard: self.shard, through: saved.durable.lsn, mirrored: saved.mirrored.lsn });
+            events.push(Event::Saved {
+                shard: self.shard,
+                through: saved.durable.lsn,
+                replicated: saved.replicated.lsn,
+            });
         }
     }
 
     fn cut(&mut self, log: &mut Log) {
-        if self.charter.durability == Durability::None {
+        if self.cluster_config.durability == Durability::None {
             log.rebase(Snapshot { at: log.tip(), tables: Bytes::new() });
         }
         let Some(at) = self.snapshot.as_ref().map(|snapshot| snapshot.at) else { return };

@@ -67,9 +67,9 @@ impl Monitor {
         reach(&mut sample.own, context.durable.index);
         for arrival in &mut sample.backups {
             // One that saves no longer wait for has held them up until now.
-            let link = links.iter().find(|link| link.peer == arrival.peer && link.is_proven());
+            let link = links.iter().find(|link| link.peer == arrival.peer && link.is_in_sync());
             let progress = link.and_then(Link::holds_up_saves_at);
-            let stored = progress.map(|it| if sample.is_synced { it.durable } else { it.mirrored });
+            let stored = progress.map(|it| if sample.is_synced { it.durable } else { it.replicated });
             if let Some(asked) = arrival.asked.filter(|_| arrival.stored.is_none()) {
                 let since = if arrival.has_answered {
                     self.silences.asked_at(arrival.peer)
@@ -118,7 +118,7 @@ impl Monitor {
 
 /// `None` until the primary has saved anything.
 fn begin_sample(now: Time, index: u64, is_synced: bool, context: &Context) -> Option<Sample> {
-    let has_attachments = context.blobs.attachments.after(context.promised?.mirrored.index).next().is_some();
+    let has_attachments = context.blobs.attachments.after(context.promised?.replicated.index).next().is_some();
     let backups = context.config.backups.iter().copied().map(Arrival::awaited).collect();
     Some(Sample { index, is_synced, began: now, has_attachments, own: (!is_synced).then_some(Duration::ZERO), backups })
 }

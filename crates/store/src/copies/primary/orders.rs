@@ -7,7 +7,7 @@ use upwell_protocol::{BlobId, Duration, Map, Time};
 
 use super::{Context, blobs::Blobs, cursor::Cursor};
 use crate::copies::event::{Channel, Event};
-use crate::copies::limits::{FETCH_PATIENCE, OLD_ORDERS_IN_FLIGHT, ORDERS_IN_FLIGHT};
+use crate::copies::limits::{FETCH_TIMEOUT, OLD_ORDERS_IN_FLIGHT, ORDERS_IN_FLIGHT};
 
 pub struct Orders {
     stream: u64,
@@ -78,9 +78,9 @@ impl Orders {
     }
 
     /// Whether the oldest unfinished order has taken too long. A follower that is fetching is given longer.
-    pub fn is_overdue(&self, patience: Duration) -> bool {
+    pub fn is_overdue(&self, max_wait: Duration) -> bool {
         let fetching = self.unfinished.front().is_some_and(|&(number, _)| number <= self.cursor.received);
-        self.cursor.timer.waited() >= if fetching { FETCH_PATIENCE } else { patience }
+        self.cursor.timer.waited() >= if fetching { FETCH_TIMEOUT } else { max_wait }
     }
 
     /// Returns whether more has come of a blob that the follower is fetching.

@@ -2,17 +2,19 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use upwell_protocol::{Charter, Epoch, Lsn, Member, NodeId, NodeInfo, Peer, ShardChange, ShardConfig, ShardId, View};
+use upwell_protocol::{
+    ClusterConfig, Epoch, Lsn, Member, NodeId, NodeInfo, Peer, ShardChange, ShardConfig, ShardId, View,
+};
 
 struct Shard {
     config: ShardConfig,
-    /// The proven copies when a save was last possible.
+    /// The in-sync copies when a save was last possible.
     witnesses: Vec<Peer>,
-    offers: BTreeMap<Peer, Option<(Epoch, Lsn)>>,
+    replica_reports: BTreeMap<Peer, Option<(Epoch, Lsn)>>,
 }
 
 pub struct Coordinator {
-    pub charter: Charter,
+    pub cluster_config: ClusterConfig,
     pub living: Vec<Peer>,
     pub version: u64,
     pub evictions: Vec<Peer>,
@@ -20,13 +22,13 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(charter: Charter, living: Vec<Peer>, shards: usize) -> Self {
+    pub fn new(cluster_config: ClusterConfig, living: Vec<Peer>, shards: usize) -> Self {
         let found = |&home: &Peer| {
             let config = ShardConfig { epoch: Epoch(1), version: 1, primary: Some(home), ..ShardConfig::default() };
-            (home.node.shard(), Shard { config, witnesses: vec![home], offers: BTreeMap::new() })
+            (home.node.shard(), Shard { config, witnesses: vec![home], replica_reports: BTreeMap::new() })
         };
         let shards = living.iter().take(shards).map(found).collect();
-        let mut coordinator = Self { charter, living, version: 1, evictions: Vec::new(), shards };
+        let mut coordinator = Self { cluster_config, living, version: 1, evictions: Vec::new(), shards };
         coordinator.change_all(|_| {});
         coordinator
     }
@@ -53,7 +55,7 @@ impl Coordinator {
         };
         Arc::new(View {
             version: self.version,
-            charter: self.charter,
+            cluster_config: self.cluster_config,
             registry: ShardId(0),
             members: self.living.iter().map(member).collect(),
             shards: self.shards.iter().map(|(&id, shard)| (id, Arc::new(shard.config.clone()))).collect(),
@@ -66,8 +68,8 @@ impl Coordinator {
         &self.shards[&shard].config
     }
 
-    pub fn offers(&self, shard: ShardId) -> Vec<Option<(Epoch, Lsn)>> {
-        self.shards[&shard].offers.values().copied().collect()
+    pub fn replica_reports(&self, shard: ShardId) -> Vec<Option<(Epoch, Lsn)>> {
+        self.shards[&shard].replica_reports.values().copied().collect()
     }
 
     pub fn is_at_full_strength(&self) -> bool {
@@ -87,7 +89,7 @@ impl Coordinator {
             let config = &mut shard.config;
             config.backups.retain(|peer| peer.node != node);
             config.learners.retain(|peer| peer.node != node);
-            shard.offers.retain(|peer, _| peer.node != node);
+            shard.replica_reports.retain(|peer, _| peer.node != node);
             if config.primary.take_if(|peer| peer.node == node).is_some() {
                 config.epoch.0 += 1;
                 config.primary = config.backups.pop();
@@ -109,7 +111,7 @@ impl Coordinator {
         let (ShardChange::Prove { shard, version, .. }
         | ShardChange::Evict { shard, version, .. }
         | ShardChange::Demote { shard, version, .. }
-        | ShardChange::Offer { shard, version, .. }) = change
+        | ShardChange::ReplicaReport { shard, version, .. }) = change
         else {
             panic!("no copy proposes {change:?}")
         };
@@ -120,10 +122,10 @@ impl Coordinator {
             self.evictions.push(copy);
             self.living.sort_by_key(|&peer| peer == copy);
         }
-        if matches!(change, ShardChange::Offer { from, .. } if !self.living.contains(&from)) {
+        if matches!(change, ShardChange::ReplicaReport { from, .. } if !self.living.contains(&from)) {
             return;
         }
-        self.change(shard, |Shard { config, offers, .. }| match change {
+        self.change(shard, |Shard { config, replica_reports, .. }| match change {
             ShardChange::Prove { learner, .. } => {
                 config.learners.retain(|&peer| peer != learner);
                 config.backups.push(learner);
@@ -136,20 +138,20 @@ impl Coordinator {
                 config.learners.extend(config.backups.extract_if(.., |peer| *peer == copy));
             }
             ShardChange::Abandon { .. } | ShardChange::Restart { .. } => {}
-            ShardChange::Offer { from, reach, .. } => {
-                offers.insert(from, reach);
-                let furthest = offers.iter().filter_map(|(&peer, &reach)| Some((reach?, peer))).max();
-                if let Some((_, peer)) = furthest.filter(|_| offers.len() == config.last_proven.len()) {
+            ShardChange::ReplicaReport { from, reach, .. } => {
+                replica_reports.insert(from, reach);
+                let furthest = replica_reports.iter().filter_map(|(&peer, &reach)| Some((reach?, peer))).max();
+                if let Some((_, peer)) = furthest.filter(|_| replica_reports.len() == config.last_in_sync.len()) {
                     config.epoch.0 += 1;
                     config.primary = Some(peer);
-                    offers.clear();
+                    replica_reports.clear();
                 }
             }
         });
     }
 
     fn copies(&self) -> usize {
-        self.charter.copies.into()
+        self.cluster_config.copies.into()
     }
 
     fn change_all(&mut self, change: impl Fn(&mut Shard)) {
@@ -182,7 +184,7 @@ impl Coordinator {
             config.learners.clear();
         }
         let witnesses = shard.witnesses.iter().filter(|_| config.backups.is_empty());
-        config.last_proven = witnesses.map(|peer| (peer.node, peer.incarnation)).collect();
+        config.last_in_sync = witnesses.map(|peer| (peer.node, peer.incarnation)).collect();
         if *config != before {
             config.version += 1;
             self.version += 1;

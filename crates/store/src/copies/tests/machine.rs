@@ -36,7 +36,7 @@ pub struct Led {
     /// The digest after each record since the snapshot that it was promoted with.
     pub digests: BTreeMap<Lsn, u64>,
     pub saved: Option<Lsn>,
-    pub mirrored: Lsn,
+    pub replicated: Lsn,
     pub freed: Vec<(Lsn, BlobId)>,
     pub copying: BTreeSet<BlobId>,
 }
@@ -45,8 +45,15 @@ impl Led {
     pub fn new(epoch: Epoch, snapshot: Option<Bytes>, batches: &[Bytes]) -> Self {
         let tables: Tables = snapshot.map(|bytes| codec::decode(&bytes).unwrap()).unwrap_or_default();
         let digests = BTreeMap::from([(tables.lsn, tables.digest)]);
-        let mut led =
-            Self { epoch, tables, digests, saved: None, mirrored: Lsn(0), freed: Vec::new(), copying: BTreeSet::new() };
+        let mut led = Self {
+            epoch,
+            tables,
+            digests,
+            saved: None,
+            replicated: Lsn(0),
+            freed: Vec::new(),
+            copying: BTreeSet::new(),
+        };
         for mut rest in batches.iter().map(|batch| &batch[..]) {
             while !rest.is_empty() {
                 let record;

@@ -82,7 +82,7 @@ fn survive(seed: u64, durability: Durability, crashes: Crashes) {
     println!("seed {seed}");
     let world = World::new(seed, MACHINES as u32, 2, 3, durability);
     let mut run = Run { world, crashes, old_disks: vec![Disk::default(); MACHINES] };
-    run.world.may_lose_mirrored = durability == Durability::Memory && crashes == Crashes::AnyAtOnce;
+    run.world.may_lose_replicated = durability == Durability::Memory && crashes == Crashes::AnyAtOnce;
     run.world.loss_percent = [0, 5, 20][run.world.dice.index(3)];
     run.world.attach_percent = [0, 50, 100][run.world.dice.index(3)];
     run.world.jitter_us = [1, 500, 5_000][run.world.dice.index(3)];
@@ -137,6 +137,6 @@ fn nothing_saved_is_lost_with_memory_durability_either() {
 }
 
 #[test]
-fn nothing_mirrored_is_lost_while_machines_fail_one_at_a_time() {
+fn nothing_replicated_is_lost_while_machines_fail_one_at_a_time() {
     (0..SEEDS).for_each(|seed| survive(seed, Durability::Memory, Crashes::OneAtATime));
 }

@@ -56,12 +56,12 @@ fn a_save_waits_for_every_disk_until_the_slow_backup_is_replaced() {
 }
 
 #[test]
-fn with_memory_durability_a_record_is_mirrored_without_any_disk_but_not_saved() {
+fn with_memory_durability_a_record_is_replicated_without_any_disk_but_not_saved() {
     let mut world = World::new(0, 3, 1, 3, Durability::Memory);
     world.settle();
     world.machines.iter_mut().for_each(|machine| machine.disk_hung = true);
     world.write();
-    world.run_until(|world| world.machines[0].led[&ShardId(0)].mirrored > Lsn(0));
+    world.run_until(|world| world.machines[0].led[&ShardId(0)].replicated > Lsn(0));
     world.run_for(100);
     assert_eq!(saved(&world), Lsn(0));
 }
@@ -150,7 +150,7 @@ fn a_deposed_primary_gives_up_its_longer_log() {
 }
 
 #[test]
-fn an_empty_learner_is_proven_under_steady_load_with_all_the_blobs() {
+fn an_empty_learner_is_in_sync_under_steady_load_with_all_the_blobs() {
     let mut world = three_copies(4);
     (0..100).for_each(|_| world.write_blobs(100));
     write_and_settle(&mut world, 200);
@@ -167,7 +167,7 @@ fn an_empty_learner_is_proven_under_steady_load_with_all_the_blobs() {
 }
 
 #[test]
-fn a_learner_proven_in_an_unsaved_epoch_has_the_blobs_that_only_another_backups_log_names() {
+fn a_learner_in_sync_in_an_unsaved_epoch_has_the_blobs_that_only_another_backups_log_names() {
     let mut world = three_copies(4);
     let [longer, shorter] = [0, 1].map(|nth| world.coordinator.config(SHARD).backups[nth].node.0 as usize);
     world.write_blobs(1);
@@ -185,7 +185,7 @@ fn a_learner_proven_in_an_unsaved_epoch_has_the_blobs_that_only_another_backups_
 }
 
 #[test]
-fn no_learner_is_proven_without_what_a_reader_has_heard_of_from_witnesses() {
+fn no_learner_is_in_sync_without_what_a_reader_has_heard_of_from_witnesses() {
     let mut unknown_to_the_primary = 0;
     for learning_us in (0..2_000).step_by(20) {
         let mut world = three_copies(4);
@@ -219,7 +219,7 @@ fn a_learner_of_a_rotten_primary() -> World {
 }
 
 #[test]
-fn no_learner_is_proven_without_a_blob_that_a_backup_has_however_slowly_it_comes() {
+fn no_learner_is_in_sync_without_a_blob_that_a_backup_has_however_slowly_it_comes() {
     let mut world = a_learner_of_a_rotten_primary();
     world.machines[2].slow_to_send = true;
     world.run_for(600_000);
@@ -281,7 +281,7 @@ fn the_only_copy_is_never_taken_for_a_shorter_log_wherever_a_bit_flips() {
         world.run_for(1_000);
         if world.coordinator.config(SHARD).primary.is_none() {
             assert_eq!(
-                (world.coordinator.offers(SHARD), world.machines[0].disk.segments_in_use()),
+                (world.coordinator.replica_reports(SHARD), world.machines[0].disk.segments_in_use()),
                 (vec![None], files)
             );
             refusals += 1;

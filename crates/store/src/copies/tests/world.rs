@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
-use upwell_protocol::replication::{Attestation, Message, SaveCondition};
+use upwell_protocol::replication::{FollowerAck, Message, SaveCondition};
 use upwell_protocol::*;
 
 use super::machine::{Led, Machine, Record};
@@ -15,7 +15,7 @@ pub const LIMITS: Limits = Limits {
     window_bytes: 3_000,
     snapshot_after_bytes: 4_000,
     segment_bytes: 6_000,
-    open_jobs: 0,
+    open_work_items: 0,
     blocked_tasks: 0,
     backlog: 0,
     name_fan_out: 1,
@@ -57,10 +57,10 @@ pub struct World {
     pub promises: BTreeMap<ShardId, Promise>,
     /// The furthest that a reader has taken for saved, on the word of witnesses.
     pub witnessed: BTreeMap<ShardId, Promise>,
-    /// The furthest that any primary has reported as mirrored.
-    mirrored: BTreeMap<ShardId, Promise>,
+    /// The furthest that any primary has reported as replicated.
+    replicated: BTreeMap<ShardId, Promise>,
     /// Every copy may lose power at once, so only what is saved need be kept.
-    pub may_lose_mirrored: bool,
+    pub may_lose_replicated: bool,
     hearings: Vec<Hearing>,
     /// How many blobs go with their records, where they may.
     pub attach_percent: u64,
@@ -82,16 +82,16 @@ impl World {
         };
         let boot =
             |me| Machine::new(me, Some(Copies::with_limits(me, Files::new(), &[], Time(0), LIMITS)), Disk::default());
-        let charter = Charter { durability, copies, retention_s: 0, boot: None };
+        let cluster_config = ClusterConfig { durability, copies, retention_s: 0, boot: None };
         let mut world = Self {
             dice: Dice(seed),
             now: Time(0),
             machines: (0..machines).map(peer).map(boot).collect(),
-            coordinator: Coordinator::new(charter, (0..machines).map(peer).collect(), shards),
+            coordinator: Coordinator::new(cluster_config, (0..machines).map(peer).collect(), shards),
             promises: (0..shards as u32).map(|shard| (ShardId(shard), Promise::default())).collect(),
             witnessed: BTreeMap::new(),
-            mirrored: BTreeMap::new(),
-            may_lose_mirrored: false,
+            replicated: BTreeMap::new(),
+            may_lose_replicated: false,
             hearings: Vec::new(),
             attach_percent: 0,
             loss_percent: 0,
@@ -162,7 +162,8 @@ impl World {
         }
     }
 
-    /// Each calls witnesses to what it has flushed. No attestation is lost, so the reader often knows more than it does.
+    /// Each calls witnesses to what it has flushed. No follower ack is lost, so the reader often knows more than it
+    /// does.
     pub fn call_witnesses(&mut self) {
         for (at, shard) in self.leaders() {
             let Machine { me, copies, led, .. } = &mut self.machines[at];
@@ -175,11 +176,11 @@ impl World {
     }
 
     /// Strikes those who have now spoken from each hearing. One with nobody left has made a promise.
-    fn hear(&mut self, at: usize, attestation: Option<Attestation>) {
+    fn hear(&mut self, at: usize, follower_ack: Option<FollowerAck>) {
         let Machine { me, copies: Some(copies), .. } = &self.machines[at] else { return };
         for Hearing { shard, primary, condition, .. } in &mut self.hearings {
             primary.take_if(|primary| primary == me && copies.is_durable_here(*shard, condition.at));
-            if attestation == Some(Attestation { shard: *shard, at: condition.at }) {
+            if follower_ack == Some(FollowerAck { shard: *shard, at: condition.at }) {
                 condition.witnesses.retain(|witness| witness != me);
             }
         }
@@ -273,7 +274,11 @@ impl World {
         let (now, machine) = (self.now, &self.machines[at]);
         let postponed = match &arrival {
             Arrival::Proposal(change) => return self.coordinator.handle(change.clone()),
-            Arrival::Synced(life, _) | Arrival::Fetch(life, _) if *life != machine.me.incarnation => return,
+            Arrival::Synced(incarnation, _) | Arrival::Fetch(incarnation, _)
+                if *incarnation != machine.me.incarnation =>
+            {
+                return;
+            }
             _ if machine.copies.is_none() => return,
             _ if machine.paused_until > now => true,
             Arrival::Message(..) => false,
@@ -341,7 +346,7 @@ impl World {
                 assert!(codec::encode(&message).len() < 10 * LIMITS.message_bytes, "no record makes a message long");
                 self.transmit(at, to.port().into(), Arrival::Message(me, message));
             }
-            Event::Attest { attestation, .. } => self.hear(at, Some(attestation)),
+            Event::Attest { follower_ack, .. } => self.hear(at, Some(follower_ack)),
             Event::Log(_) | Event::Reaches(..) => {}
             Event::Propose(change) => self.transmit(at, at, Arrival::Proposal(change)),
             Event::Disk(op) => {
@@ -363,7 +368,8 @@ impl World {
                 if let Some(it) = self.witnessed.get(&shard).filter(|it| epoch > it.epoch && !in_snapshot(it)) {
                     assert_eq!(led.digests.get(&it.lsn), Some(&it.digest), "witnessed records were lost");
                 }
-                if let Some(it) = self.mirrored.get(&shard).filter(|it| epoch > it.epoch && !self.may_lose_mirrored) {
+                if let Some(it) = self.replicated.get(&shard).filter(|it| epoch > it.epoch && !self.may_lose_replicated)
+                {
                     assert_eq!(led.digests.get(&it.lsn), Some(&it.digest), "mirrored records were lost");
                 }
                 if Some(me) == self.coordinator.config(shard).primary {
@@ -375,9 +381,9 @@ impl World {
             Event::Demoted { shard } => assert!(machine.led.remove(&shard).is_some()),
             Event::Lags { .. } | Event::SlowNodeSaved { .. } => {}
             Event::LostAttachment(_) => machine.must_restart = true,
-            Event::Saved { shard, through, mirrored } => {
-                assert!(mirrored >= through);
-                self.handle_mirrored(at, shard, mirrored);
+            Event::Saved { shard, through, replicated } => {
+                assert!(replicated >= through);
+                self.handle_replicated(at, shard, replicated);
                 self.handle_saved(at, shard, through)
             }
             Event::BlobCopied(blob) => {
@@ -396,14 +402,14 @@ impl World {
         }
     }
 
-    fn handle_mirrored(&mut self, at: usize, shard: ShardId, through: Lsn) {
+    fn handle_replicated(&mut self, at: usize, shard: ShardId, through: Lsn) {
         let led = self.machines[at].led.get_mut(&shard).unwrap();
-        assert!(std::mem::replace(&mut led.mirrored, through) <= through);
-        if self.may_lose_mirrored {
+        assert!(std::mem::replace(&mut led.replicated, through) <= through);
+        if self.may_lose_replicated {
             return;
         }
         let reported = Promise { lsn: through, digest: led.digests[&through], epoch: led.epoch };
-        let promise = self.mirrored.entry(shard).or_insert(reported);
+        let promise = self.replicated.entry(shard).or_insert(reported);
         if led.epoch >= promise.epoch {
             assert_eq!(led.digests.get(&promise.lsn), Some(&promise.digest), "mirrored records were changed");
             assert!(through >= promise.lsn);

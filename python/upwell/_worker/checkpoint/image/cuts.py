@@ -1,8 +1,8 @@
 """Sends a *cut* of the whole process with each batch of its outputs, so that nothing which was shown is run again.
 
-A cut finds the other threads wherever they are. The first is an image, and the later ones are deltas. The job's history
-is logged as ever. A replay of that does better than a cut by a connection, or by a change to the outside that is under
-way. So such a cut is kept *in reserve*, for the case that the replay differs.
+A cut finds the other threads wherever they are. The first is an image, and the later ones are deltas. The work item's
+history is logged as ever. A replay of that does better than a cut by a connection, or by a change to the outside that
+is under way. So such a cut is kept *in reserve*, for the case that the replay differs.
 """
 
 from __future__ import annotations
@@ -25,7 +25,7 @@ from upwell import _native
 from upwell._core import recording
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import ChildChanges, CoveredChanges, Cutter, Gate, Noise, Performer, Resumed, SessionLost
+from upwell._native import ChildChanges, CoveredChanges, Cutter, Gate, Nondeterminism, Resumed, SessionLost, TaskContext
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import (
     headers,
@@ -96,7 +96,7 @@ class Cuts:
         self.task: Run | None = None
         """The one that is running."""
         self._attachment: Attachment | None = None
-        """Of the job whose outputs wait for cuts."""
+        """Of the work item whose outputs wait for cuts."""
         self._cutter, self._forks = Cutter(), Forks()
         self._servers: Servers | None = None
         self._bases = references.ChainBases(session)
@@ -120,16 +120,17 @@ class Cuts:
         maps.has_cuts = self.cover_outputs
 
     def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
-        """From now on the outputs of this process's job wait for cuts, if it may have any. Unless that `is_needed`,
-        a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always does.
+        """From now on the outputs of this process's work item wait for cuts, if it may have any. Unless that
+        `is_needed`, a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always
+        does.
 
-        For as long as it is only a precaution, the job does without them on disks that are nearly full.
+        For as long as it is only a precaution, the work item does without them on disks that are nearly full.
         """
         self._is_optional &= is_precaution
         self._is_needed |= is_needed
         if self._attachment is None and self._is_allowed():
             self._attachment = attached()
-            if not Noise.has_net():
+            if not Nondeterminism.has_net():
                 self._servers = self._servers or Servers(self._cover)
             self.ident = self.ident or _thread.start_new_thread(self._serve, ())
             self.gate.arm()
@@ -151,7 +152,7 @@ class Cuts:
             self.gate.cover(True)
 
     def begin_for_changes(self) -> bool | None:
-        """Ahead of a change to a file that no tape has. Returns whether a cut may go ahead of that."""
+        """Ahead of a change to a file that no input log has. Returns whether a cut may go ahead of that."""
         if process.is_script:
             return False
         if not (self.task and self.task.max_retries == 0):
@@ -215,7 +216,7 @@ class Cuts:
 
     def _serve(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
-        Performer(self._session).act_for(NO_STEP)
+        TaskContext(self._session).act_for(NO_STEP)
         failures, delay_s, lasting, rests_until_s = 0, 0.0, "", 0.0
         with unrecorded(), contextlib.suppress(SessionLost):
             _name_thread()
@@ -225,7 +226,7 @@ class Cuts:
                 if self.gate.pass_repeat():
                     lasting, rests_until_s = "", 0
                     continue
-                self._is_optional &= not Noise.has_served()
+                self._is_optional &= not Nondeterminism.has_served()
                 if (self._is_optional or lasting == _NOT_KEPT) and time.monotonic() < rests_until_s:
                     self._leave_to_history()
                     continue
@@ -314,7 +315,7 @@ class Cuts:
     def _begin_at(self, earlier: list[references.Stored], header: Header, changes: int) -> None:
         """At the base of an earlier task of this worker's, since a delta takes a tenth of the time of an image."""
         self._cutter.begin([it.image.index for it in earlier])
-        self.gate.forget_loans()
+        self.gate.forget_pins()
         self._base, self._reference = earlier[0].ref._id, earlier[1].ref._id if earlier[1:] else b""
         self._send_delta(header, changes, [it.ref for it in earlier])
         if self._cutter.chain_bytes <= _MAX_FIRST_DELTA_BYTES:
@@ -330,7 +331,7 @@ class Cuts:
             self._check_leave()
             if delta.has_new_needs or bases:
                 self._requirements = self._cutter.requirements or b""
-                _native.keep_spare_libraries(self._requirements)
+                _native.cache_libraries(self._requirements)
             with memoryview(self._cutter) as view:
                 self._send(header, [view], bases, is_base=bool(bases))
         except Exception:
@@ -365,7 +366,7 @@ class Cuts:
             self._send(header, [] if own else [image], [it.ref for it in stored], is_base=True)
             self._bases.own = {(header.job, is_secret): stored} if own else {}
         self._cutter.begin([written.index, *([reference.image.index] if reference else [])])
-        _native.keep_spare_libraries(written.requirements)
+        _native.cache_libraries(written.requirements)
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
         self._held.secure()
@@ -433,7 +434,7 @@ class Cuts:
             process.cuts_tried += 1
             outside.restores += 1
             locations.note_former_pid(pid)
-            Noise.note_former_pid(pid)
+            Nondeterminism.note_former_pid(pid)
             _native.continue_cpu_clocks(process_ns, thread_ns)
             note = restoring.note_behind_handover(resumed.note)
             unwinding.expect([call for order in note.past_turns for call in order.skipped])
@@ -454,7 +455,7 @@ _FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.S
 
 def _has_secrets() -> bool:
     """An actor's are in its checkpoints anyway."""
-    return headers.is_task_or_script() and Noise.may_have_secrets()
+    return headers.is_task_or_script() and Nondeterminism.may_have_secrets()
 
 
 def _kind_of(header: Header) -> tuple[str, bool]:

@@ -36,9 +36,13 @@ def header_of(
     program = attached().program
     packages = filter(None, [program.environment.working_dir, *program.environment.modules])
     archives = [(package.digest, package.archive._id) for package in packages]
-    shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.startup.packages")) else []
-    own = {path: disks.disk_of(path) for path in own_files.not_carried(files, made.by_this_job())} if lists_made else {}
-    return Header(subject, program.job, archives, shelves, _outputs(), own, needed, wanted, files=files)
+    cache_folders = unpacker.cache_folders() if (unpacker := sys.modules.get("upwell._worker.startup.packages")) else []
+    own = (
+        {path: disks.disk_of(path) for path in own_files.not_carried(files, made.by_this_work_item())}
+        if lists_made
+        else {}
+    )
+    return Header(subject, program.job, archives, cache_folders, _outputs(), own, needed, wanted, files=files)
 
 
 def is_task_or_script() -> bool:

@@ -16,7 +16,7 @@ import struct
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import CoveredChanges, Noise, OwnFiles, open_descriptors, read_without_yielding
+from upwell._native import CoveredChanges, Nondeterminism, OwnFiles, open_descriptors, read_without_yielding
 from upwell._worker.checkpoint.image import locked_files, open_files
 from upwell._worker.checkpoint.image.locked_files import Identity, Lock
 from upwell._worker.effects.files import changes, handles, maps
@@ -111,12 +111,12 @@ class HeldFiles:
     def __init__(self) -> None:
         token, self._released = CoveredChanges.begin_cut()
         # Without the net, nothing would go ahead of the next change.
-        self._files = list(_open_files()) if Noise.has_net() else []
+        self._files = list(_open_files()) if Nondeterminism.has_net() else []
         self._doomed = _doomed_among(self._files)
         self._files = [it for it in self._files if it not in self._doomed]
         self.written = {it.path: Identity.of(it.path) for it in self._files if it.flags & os.O_ACCMODE}
         """Its next change may be to move one."""
-        self.mapped = set(open_files.writable_maps() if Noise.has_net() and maps.has_any() else ())
+        self.mapped = set(open_files.writable_maps() if Nondeterminism.has_net() and maps.has_any() else ())
         self.mapped -= {it.path for it in self._doomed}
         updated = {it.path for it in self._files if it.is_updated} | self.mapped
         mapped = [it for it in _writable_maps() if it[0] in updated] if updated else []

@@ -20,7 +20,7 @@ from upwell import _native
 from upwell._core import recording
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, unrecorded
-from upwell._native import Capturer, CoveredChanges, Noise, OwnFiles, Performer, Recorder, SessionLost
+from upwell._native import Capturer, CoveredChanges, Nondeterminism, OwnFiles, Recorder, SessionLost, TaskContext
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import memory, restoring, scratch, signals, substitutes
 from upwell._worker.checkpoint.image.cuts import Cuts
@@ -52,13 +52,13 @@ _FIRST_BETWEEN_CALLS_S = 2.0
 _FIRST_IN_A_STEP_S = 10.0
 """A step that has worked for less is simply run again."""
 _PICKLE_GAP_S = 10.0
-_THREADS_PATIENCE_S = 0.5
+_THREADS_TIMEOUT_S = 0.5
 _TRIES = 3
 """What is in the way of so many images in a row is taken to last."""
 _FIRST_AFTER_UPDATE_S = 0.1
 """A short task that writes one file and returns has no need of a savepoint."""
 _FAILING_SHARE = 0.1
-"""Of a noisy step's time, which may go on savepoints that fail."""
+"""Of a nondeterministic step's time, which may go on savepoints that fail."""
 _QUIET_TASK_S = 60.0
 """Nobody is told that a younger task can have no savepoint."""
 _QUIET_MISHAPS = 4
@@ -73,12 +73,12 @@ class Snapshotter:
         """It has met a long step, or an actor that cannot be pickled."""
         self.capturer = Capturer(session)
         self._session = contents.session = session
-        self._performer = Performer(session)
+        self._task_context = TaskContext(session)
         self._writing = Writing(session, self.capturer)
         self._pace = Pace()
         self._has_no_pickle = False
-        self._pickled_s = self._noise_waits_until_s = 0.0
-        self._is_capturing = self._is_writing = self._is_for_noise = False
+        self._pickled_s = self._nondeterminism_waits_until_s = 0.0
+        self._is_capturing = self._is_writing = self._is_for_nondeterminism = False
         self._step: tuple[bytes, float] | None = None
         """The last that was found to be long, and when."""
         self._update: tuple[bytes, float] | None = None
@@ -100,9 +100,9 @@ class Snapshotter:
             conversations.after_unlogged = self._save_soon
             commands.after_exit = self._consider_lost_files
             commands.save_soon = thread_ids.save_soon = self._save_soon
-            Noise.ahead_of_outputs(self._take_for_noise)
-            Noise.after_threads(self._consider_threads)
-            Noise.after_updates(self._consider_update)
+            Nondeterminism.ahead_of_outputs(self._take_for_nondeterminism)
+            Nondeterminism.after_threads(self._consider_threads)
+            Nondeterminism.after_updates(self._consider_update)
             CoveredChanges.begin_cuts_by(self.cuts.begin_for_changes)
 
     def obstacle(self) -> str | None:
@@ -118,7 +118,7 @@ class Snapshotter:
 
     def end_task(self, run: Run) -> None:
         if self._step and self._step[0] == run.id:
-            Noise.set_holds_lock(False)
+            Nondeterminism.set_holds_lock(False)
             own_files.end_task()
             self.stand_down()
 
@@ -127,8 +127,8 @@ class Snapshotter:
         if self.is_in_use:
             self._writing, self._pace, self._step = Writing(self._session, self.capturer), Pace(), None
             self.is_in_use = self._has_no_pickle = False
-            self._noise_waits_until_s = 0.0
-            Noise.forget_images()
+            self._nondeterminism_waits_until_s = 0.0
+            Nondeterminism.forget_images()
             with self.cuts.spare_cutter() as cutter:
                 if cutter:
                     cutter.end()
@@ -225,7 +225,7 @@ class Snapshotter:
         if doomed := self._scratch.note_removal(path):
             self._scratch.doomed = doomed
             try:
-                self._take_for_noise()
+                self._take_for_nondeterminism()
             finally:
                 self._scratch.doomed = None
 
@@ -283,15 +283,15 @@ class Snapshotter:
         self.cuts.begin()
         return True
 
-    def _take_for_noise(self) -> None:
+    def _take_for_nondeterminism(self) -> None:
         """Ahead of a call or an item. That gets a savepoint, or else it and all later ones get cuts."""
         run, actor, task = thread.run, process.actor, self.cuts.task
         is_main = threading.get_ident() == threading.main_thread().ident
         if self._is_capturing and is_main:
             return None
         if task and (recording.step_with_unrecorded == task.id or self.obstacle() == _TURNED_OFF):
-            if task.replaying and Recorder.is_replaying() and (self.obstacle() or Noise.may_have_secrets()):
-                self._performer.report_read_afresh()
+            if task.replaying and Recorder.is_replaying() and (self.obstacle() or Nondeterminism.may_have_secrets()):
+                self._task_context.report_read_afresh()
             return self.cuts.begin()
         if not is_main or (actor and actor.background):
             return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin(is_needed=True)
@@ -301,25 +301,25 @@ class Snapshotter:
             return None
         if self.cuts.cover_outputs():
             return self.cuts.begin(is_needed=True)
-        if time.monotonic() < self._noise_waits_until_s or (actor and not actor.has_images_with_replies()):
+        if time.monotonic() < self._nondeterminism_waits_until_s or (actor and not actor.has_images_with_replies()):
             return self.cuts.begin()
-        if is_task_or_script() and Noise.may_have_secrets():
+        if is_task_or_script() and Nondeterminism.may_have_secrets():
             return self.cuts.begin()
-        self._is_for_noise, began_s = True, time.monotonic()
+        self._is_for_nondeterminism, began_s = True, time.monotonic()
         try:
-            if scratch.is_in_use(run) or not self._take_clear_of_noise(run):
+            if scratch.is_in_use(run) or not self._take_clear_of_nondeterminism(run):
                 self.cuts.begin()
-                Noise.note()
-                self._noise_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
+                Nondeterminism.note()
+                self._nondeterminism_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
         finally:
-            self._is_for_noise = False
-            if recording.pause.hides_noise:
-                Noise.note()
+            self._is_for_nondeterminism = False
+            if recording.pause.hides_nondeterminism:
+                Nondeterminism.note()
         return None
 
-    def _take_clear_of_noise(self, run: Run) -> bool:
-        Noise.take()
-        for path, _ in Noise.written() if is_task_or_script() else ():
+    def _take_clear_of_nondeterminism(self, run: Run) -> bool:
+        Nondeterminism.take()
+        for path, _ in Nondeterminism.written() if is_task_or_script() else ():
             made.note(path)  # Or else a savepoint would miss a scratch file that a replay would have made again.
         return self._take_at_once(run)
 
@@ -333,8 +333,8 @@ class Snapshotter:
             return self._consider_release(run, sys._getframe().f_back)
         if self._consider_lost_scratch(sys._getframe().f_back):
             return
-        if Noise.take():
-            Noise.note()
+        if Nondeterminism.take():
+            Nondeterminism.note()
         elif self._scratch.has_native(run):  # It was called only for the sake of those.
             return
         if self._update is None or self._update[0] != run.id:
@@ -348,19 +348,19 @@ class Snapshotter:
 
         def take() -> None:
             if thread.run is run:
-                self._take_for_noise()
+                self._take_for_nondeterminism()
                 Recorder.save()
 
         if self._is_capturing or (process.actor and process.actor.background):
             return
         if self.locked_files.has_let_go() or self.locked_files.has_taken_back():
-            Noise.note()  # If there is no savepoint, an image goes with the reply.
+            Nondeterminism.note()  # If there is no savepoint, an image goes with the reply.
             moments.at_next(frame, take)
 
     def _save_soon(self, frame: FrameType, /) -> None:
         """For something that has been done, and that no replay must do again."""
         run, is_main = thread.run, threading.current_thread() is threading.main_thread()
-        Noise.note()
+        Nondeterminism.note()
         if run and is_main and not self.cuts.cover_outputs() and not (self.cuts.task and threading.active_count() > 1):
             return moments.at_next(frame, lambda: self._take_after_update(run))
         self.cuts.take_now()
@@ -368,7 +368,7 @@ class Snapshotter:
     def _take_after_update(self, run: Run) -> None:
         if thread.run is run:
             began_s = time.monotonic()
-            self._take_for_noise()
+            self._take_for_nondeterminism()
             Recorder.save()  # No output follows, to take the savepoint to other machines.
             took_s = min(time.monotonic() - began_s, _FIRST_IN_A_STEP_S)  # It may have been restored much later.
             self._update = run.id, time.monotonic() + took_s
@@ -458,7 +458,7 @@ class Snapshotter:
                 raise Declined("no snapshot holds threads that take turns in the middle of a call")
             actor.start_afresh()
         clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
-        Noise.note_image()
+        Nondeterminism.note_image()
         timers, pid = signals.save_timers(), os.getpid()
         left = [descriptor for hook in process.snapshot_hooks for descriptor in hook.before_snapshot()]
         outcome = None
@@ -466,7 +466,7 @@ class Snapshotter:
             self._check_threads()
             if run and not (actor and actor.is_replying):
                 is_young = self._step is not None and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
-                self._scratch.before_savepoint(run, is_early=self._is_for_noise and is_young)
+                self._scratch.before_savepoint(run, is_early=self._is_for_nondeterminism and is_young)
             files = own_files.save()
             outcome = self._stop_and_capture(left, is_rehearsal)
         finally:
@@ -477,7 +477,7 @@ class Snapshotter:
         if isinstance(outcome, _native.Resumed):
             self._writing = Writing(self._session, self.capturer)
             locations.note_former_pid(pid)
-            Noise.note_former_pid(pid)
+            Nondeterminism.note_former_pid(pid)
             step = (run, cursor) if run else None
             restoring.come_back(self._session, self.capturer, outcome, clocks, step, self._writing)
             self._scratch.put_back()
@@ -495,14 +495,14 @@ class Snapshotter:
             # An image that needs a map's file keeps its fallback, since the next call may remove that.
             is_unrepeatable = bool(actor and actor.is_replying and not self.open_files.maps)
             resources = process.actor.resources if process.actor else run.resources if run else {}
-            paths = made.by_this_job() + self.open_files.paths + self.locked_files.needed_in_place()
+            paths = made.by_this_work_item() + self.open_files.paths + self.locked_files.needed_in_place()
             carried = sorted(made.in_use().intersection(OwnFiles.carried())) if files else []
             carried += self.open_files.attached
             needs = Needs(resources, own_files.not_carried(files, paths) + self.open_files.databases, carried)
             wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths, self.open_files.maps)
-            needed = self._scratch.needed if self._is_for_noise else []
+            needed = self._scratch.needed if self._is_for_nondeterminism else []
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
-            is_awaited = self._is_for_noise or bool(self.cuts.ident or (actor and actor.is_replying))
+            is_awaited = self._is_for_nondeterminism or bool(self.cuts.ident or (actor and actor.is_replying))
             capture_s = time.thread_time() - clocks[1][1] / 1e9
             work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited, capture_s
             # From here it must be ended whatever happens, or the next reply that needs an image would wait for ever.
@@ -516,7 +516,7 @@ class Snapshotter:
             if process.is_script:  # The writer opens descriptors, and the low numbers are the script's to use.
                 sleep_while(self._is_being_written)
         if self.open_files.maps or (run and is_task_or_script() and self._scratch.has_native(run)):
-            Noise.set_holds_lock(True)
+            Nondeterminism.set_holds_lock(True)
         self._pace.restart()
         self._made = self.capturer.made
         return isinstance(outcome, _native.Resumed)
@@ -526,7 +526,7 @@ class Snapshotter:
 
     def _busy_thread(self, tops: dict[int, FrameType] | None = None) -> str | None:
         turns = process.actor.background.turns if process.actor and process.actor.background else None
-        parked = [turns.monitor, *(it.ident for it in turns.strands.values())] if turns else []
+        parked = [turns.monitor, *(it.ident for it in turns.logical_threads.values())] if turns else []
         return moments.busy_thread([*parked, self.cuts.ident], tops)
 
     def _check_threads(self) -> None:
@@ -588,9 +588,9 @@ class Snapshotter:
         capture_s: float,
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
-        self._performer.act_for(NO_STEP)  # So its requests enter no history.
-        Noise.note_writer_of_image()
-        Noise.set_ignored(True)  # Nor do they wait for appends, whose cut waits for this image.
+        self._task_context.act_for(NO_STEP)  # So its requests enter no history.
+        Nondeterminism.note_writer_of_image()
+        Nondeterminism.set_ignored(True)  # Nor do they wait for appends, whose cut waits for this image.
         refs = [ref for ref in holdings.refs() if writing.base is None or ref != writing.base.ref]
         try:
             cost_s, is_whole = writing.finish(captured, header, refs, needs, unsynced, is_awaited=is_awaited)
@@ -607,7 +607,7 @@ class Snapshotter:
         with unrecorded():
             nondeterminism.trace(f"No snapshot: {reason}")
         self._pace.note_failure()
-        Noise.forget_images()
+        Nondeterminism.forget_images()
         actor = process.actor
         is_mishap = getattr(reason, "is_passing", not isinstance(reason, Declined))
         if actor and not actor.uses_pickles() and (actor.is_replying or (run is None and self._pace.failures < _TRIES)):
@@ -615,7 +615,7 @@ class Snapshotter:
         if is_mishap and self._pace.failures < _QUIET_MISHAPS:
             return
         is_young = self._step is None or time.monotonic() - self._step[1] < _QUIET_TASK_S
-        if str(reason) == _TURNED_OFF or (is_young and (process.actor is None or self._is_for_noise)):
+        if str(reason) == _TURNED_OFF or (is_young and (process.actor is None or self._is_for_nondeterminism)):
             return
         if run is None:
             assert process.actor is not None
@@ -631,7 +631,7 @@ class Snapshotter:
 
 def _await_threads(parked: int) -> None:
     """A library's may only just have answered the call, and be on its way back to its wait."""
-    sleep_while(lambda: moments.busy_thread([parked]), _THREADS_PATIENCE_S)
+    sleep_while(lambda: moments.busy_thread([parked]), _THREADS_TIMEOUT_S)
 
 
 def _await_image(writer: ImageWriter) -> None:

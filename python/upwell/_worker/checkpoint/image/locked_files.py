@@ -27,13 +27,13 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import Noise, birth_ns, claim_file, has_only_changes_of, keep_claims, read_without_yielding
+from upwell._native import Nondeterminism, birth_ns, claim_file, has_only_changes_of, keep_claims, read_without_yielding
 from upwell._worker.effects.files import handles, maps
 from upwell._worker.replay import disks, native_reads, outside, owned
 from upwell._worker.replay.disks import is_debugging
 
 if TYPE_CHECKING:
-    from upwell._worker.run.actors import HostedActor
+    from upwell._worker.run.actors import ActorInstance
 
 MAX_CARRIED_BYTES = 64 << 20
 
@@ -135,7 +135,7 @@ class _Beginning(NamedTuple):
     """Of a file that a constructor has locked."""
 
     locks: list[Lock]
-    tenure: int
+    ownership: int
     contents: dict[str, bytes | outside.Summary]
     """Its own and its journal's, as the constructor left them. Empty if it made them."""
 
@@ -210,7 +210,7 @@ class LockedFiles:
         self._contents: dict[str, mmap.mmap] = {}
         self._journals: set[str] = set()
         """Those that there were not, and that an unanswered call may therefore have begun."""
-        self._tenures: dict[str, int] = {}
+        self._ownerships: dict[str, int] = {}
         """Of the claims on those that it keeps to itself. Even a large one's journal is put back."""
         self.also_claimed: list[str] = []
         self._held: dict[str, File] = {}
@@ -218,7 +218,7 @@ class LockedFiles:
         self.released: dict[str, bytes] = {}
         """The others, each with its kind of lock. The next image holds them as shared files."""
         self.lent: dict[str, tuple[int, Identity | None]] = {}
-        """Those that the last savepoint holds so, each with its tenure and its identity."""
+        """Those that the last savepoint holds so, each with its ownership and its identity."""
         self._claimed: collections.deque[list[str]] = collections.deque(maxlen=_CLAIMED_IMAGES)
         self._descriptors = 0
         self._awaits_image = False
@@ -240,8 +240,8 @@ class LockedFiles:
         with unrecorded(), native_reads.unseen():
             used = {
                 path
-                for path, (tenure, identity) in self.lent.items()
-                if Identity.of(path) != identity or not has_only_changes_of(path, tenure)
+                for path, (ownership, identity) in self.lent.items()
+                if Identity.of(path) != identity or not has_only_changes_of(path, ownership)
             }
             return bool(used) and any(it.path in used and it.is_carried for it in _claimable(_find()))
 
@@ -250,10 +250,10 @@ class LockedFiles:
         self._claimed.append([*self.also_claimed, *(it.path for it in files)])
         keep_claims(list(dict.fromkeys(path for paths in reversed(self._claimed) for path in paths)))
         self._held = {} if is_debugging() else {it.path: it for it in _claimable(files)}
-        self._tenures = {path: claim_file(path, is_mapped=hide_map(it)) for path, it in self._held.items()}
+        self._ownerships = {path: claim_file(path, is_mapped=hide_map(it)) for path, it in self._held.items()}
         _once_locked.update(self._held)
         may_lend = not process.is_script and any(it.is_carried for it in self._held.values())
-        Noise.set_holds_lock(may_lend or bool(self.lent))
+        Nondeterminism.set_holds_lock(may_lend or bool(self.lent))
 
     def has_others(self, *, is_thorough: bool = False) -> bool:
         """Whether those that are being written are not the last image's."""
@@ -297,7 +297,7 @@ class LockedFiles:
         if owned.displaced:
             contents = self._follow_displacements(contents)
         # Whoever has a file's lock meanwhile may remove its journals.
-        journals = [it for it in self.files if it.is_carried and it.path not in self._tenures]
+        journals = [it for it in self.files if it.is_carried and it.path not in self._ownerships]
         for files in [it for it in self.files if it not in journals], journals:
             for file in files:
                 if file.is_reopened:
@@ -307,7 +307,7 @@ class LockedFiles:
                 lock(file.path, file.descriptor, file.locks)
         saved = {it.path: contents[it.path][: it.status.st_size] for it in self.files if it.is_carried}
         for path, file in () if is_debugging() else self._held.items():
-            _reclaim(path, file.descriptor, self._tenures[path], saved)
+            _reclaim(path, file.descriptor, self._ownerships[path], saved)
         for file in self.files:
             if file.is_carried:
                 with _opened_for_update(file) as descriptor:
@@ -325,12 +325,12 @@ class LockedFiles:
     def _follow_displacements(self, contents: dict[str, mmap.mmap]) -> dict[str, mmap.mmap]:
         self.files = [it._replace(path=owned.find(it.path)) for it in self.files]
         self._held = {it.path: it for it in _claimable(self.files)}
-        self._tenures = {owned.find(path): tenure for path, tenure in self._tenures.items()}
+        self._ownerships = {owned.find(path): ownership for path, ownership in self._ownerships.items()}
         self._journals = set()  # Any that are here are the other file's.
         return {owned.find(path): saved for path, saved in contents.items()}
 
     @contextlib.contextmanager
-    def constructing(self, actor: HostedActor) -> Iterator[None]:
+    def constructing(self, actor: ActorInstance) -> Iterator[None]:
         """An actor with threads has no image with a reply, so a replay may begin here. Its files go back too."""
         past = recall(_BEGINNINGS)
         with unrecorded(), native_reads.unseen():
@@ -341,7 +341,7 @@ class LockedFiles:
         if past or (actor.background and not actor.settings.keeps_no_history and not actor.uses_pickles()):
             with unrecorded(), native_reads.unseen():
                 self._claim(_find())
-            self._awaits_image = bool(past) or _record_beginnings(began_ns, self._tenures)
+            self._awaits_image = bool(past) or _record_beginnings(began_ns, self._ownerships)
 
 
 def _claimable(files: list[File]) -> list[File]:
@@ -359,7 +359,7 @@ def hide_map(file: File) -> bool:
     return False
 
 
-def _reclaim(path: str, descriptor: int, tenure: int, saved: Mapping[str, bytes | None]) -> None:
+def _reclaim(path: str, descriptor: int, ownership: int, saved: Mapping[str, bytes | None]) -> None:
     """Before it is put back. The library's memory would not match another's writes, so the actor cannot go on."""
 
     def is_as_saved(part: str) -> bool:
@@ -371,23 +371,23 @@ def _reclaim(path: str, descriptor: int, tenure: int, saved: Mapping[str, bytes 
             file.seek(0)
             return os.path.samestat(os.fstat(file.fileno()), os.stat(part)) and file.read() == (saved.get(part) or b"")
 
-    if not has_only_changes_of(path, tenure) and not all(map(is_as_saved, with_journals([path]))):
+    if not has_only_changes_of(path, ownership) and not all(map(is_as_saved, with_journals([path]))):
         attached().session.exit(f"its recovery would undo what another process has written to {path}")
-    claim_file(path, tenure=tenure)
+    claim_file(path, ownership=ownership)
 
 
-def _record_beginnings(began_ns: int, tenures: dict[str, int]) -> bool:
+def _record_beginnings(began_ns: int, ownerships: dict[str, int]) -> bool:
     """Returns whether there were any."""
     with unrecorded(), native_reads.unseen():
         files = [it for it in _find() if it.is_carried]
-        locked = [it for it in files if it.path in tenures]
+        locked = [it for it in files if it.path in ownerships]
         older = with_journals([it.path for it in locked if (birth_ns(it.descriptor) or 0) < began_ns])
         found = {it.path: read(it)[: it.status.st_size] for it in files if it.path in older}
     beginnings = {}
     for file in locked:
         parts = sorted(found.keys() & with_journals([file.path]))
         contents = {path: outside.keep(found[path]) for path in parts}
-        beginnings[file.path] = _Beginning(file.locks, tenures[file.path], contents)
+        beginnings[file.path] = _Beginning(file.locks, ownerships[file.path], contents)
     return bool(beginnings and record(_BEGINNINGS, beginnings))
 
 
@@ -396,11 +396,11 @@ def _begin_again(path: str, beginning: _Beginning) -> None:
     if None in contents.values():
         return
     if not os.path.exists(path):
-        claim_file(path, tenure=beginning.tenure)
+        claim_file(path, ownership=beginning.ownership)
         return
     with io.FileIO(path, "r+") as file:
         lock(path, file.fileno(), beginning.locks)
-        _reclaim(path, file.fileno(), beginning.tenure, contents)
+        _reclaim(path, file.fileno(), beginning.ownership, contents)
         for part, saved in contents.items():
             with (
                 contextlib.nullcontext(file)

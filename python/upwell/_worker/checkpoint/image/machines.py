@@ -24,12 +24,12 @@ _OTHER_COPIES = 2
 _LARGE_CLUSTER_MACHINES = 200
 """One of these has a copy more."""
 _MAX_ASKED = 12
-_PATIENCE_S = 10.0
+_TIMEOUT_S = 10.0
 _TRUSTED_FOR_S = 600.0
 
 
 class Needs(NamedTuple):
-    """What the job needs of a machine, beside what its image does."""
+    """What the work item needs of a machine, beside what its image does."""
 
     resources: dict[str, float]
     made: list[str]
@@ -52,7 +52,7 @@ class _Agreement(NamedTuple):
 def check_snapshot(node: str, requirements: bytes, made: dict[str, int], carried: Sequence[str] = ()) -> list[str]:
     if get_runtime_context().get_node_id() != node:
         raise ConnectionError(f"node {node} is down")
-    _native.keep_spare_libraries(requirements)
+    _native.cache_libraries(requirements)
     absent = [path for path, inode in made.items() if _inode_of(path) != inode]
     lacks = _native.image_lacks(requirements, [(path, os.devnull) for path in carried])
     return lacks + [f"{path}, which it made in no shared folder" for path in absent[:1]]
@@ -84,12 +84,12 @@ class Machines:
         self._agreed = _Agreement(requirements, folders, time.monotonic() + _TRUSTED_FOR_S)
 
     def objection(self, requirements: bytes, needs: Needs) -> str | None:
-        """None if as many machines could take it as hold copies of it, or all that could run its job at all."""
+        """None if as many machines could take it as hold copies of it, or all that could run its work item at all."""
         made = {path: inode for path in needs.made if (inode := _inode_of(path))}
         folders = set(map(os.path.dirname, made))
         if self._agreed and self._agreed.covers(requirements, folders):
             return None
-        _native.keep_spare_libraries(requirements)
+        _native.cache_libraries(requirements)
         others = self._one_node_of_each_other(needs.resources)
         wanted = min(len(others), _OTHER_COPIES + (len(others) + 1 >= _LARGE_CLUSTER_MACHINES))
         # A node's workers begin with the same machines, since each other one costs it a connection.
@@ -100,7 +100,7 @@ class Machines:
             answers = [self._ask(others[machine], requirements, made, needs.carried) for machine in asked]
             for machine, answer in zip(asked, answers, strict=True):
                 try:
-                    lacks = get(answer, timeout=_PATIENCE_S)
+                    lacks = get(answer, timeout=_TIMEOUT_S)
                 except RayError as error:
                     raise TimeoutError(f"{machine} did not say whether it could restore it") from error
                 wanted -= not lacks

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from upwell import _native
-from upwell._native import Noise, SnapshotDeclined
+from upwell._native import Nondeterminism, SnapshotDeclined
 from upwell._worker.replay import repeats
 
 
@@ -45,7 +45,7 @@ def _leave_out(refusal: SnapshotDeclined, number: int, target: str, options: dic
         return _add(options, "leave_fds", number)
     is_about_children = number >= 0 or "child" in str(refusal) or "descendant" in str(refusal)
     if is_about_children:
-        Noise.note_left_children(_children())
+        Nondeterminism.note_left_children(_children())
     were_carried = is_about_children and options.pop("carries_children", False)
     return (is_about_children or not refusal.is_passing) and (_set(options, "is_last_resort") or were_carried)
 

@@ -99,7 +99,8 @@ def _opened(access: int) -> list[_File]:
 
 
 def _logs() -> list[_File]:
-    """An image has no copy of these. One that is the job's own travels as that, and any other is each machine's own."""
+    """An image has no copy of these. One that is the work item's own travels as that, and any other is each machine's
+    own."""
     return [it for it in _opened(os.O_WRONLY) if it.flags & os.O_APPEND and it.status.st_nlink and _is_recorded(it)]
 
 
@@ -140,7 +141,7 @@ class OpenFiles:
         self.maps: dict[str, int] = {}
         """The writable ones that the last image has. It holds none in the middle of a call, but ahead of a removal."""
         self.attached: dict[str, str] = {}
-        """Those of them that are other jobs' segments, and come back with those."""
+        """Those of them that are other work items' segments, and come back with those."""
         self.identities: dict[str, Identity | None] = {}
         self.removed_maps: list[str] = []
         """Those that have no file any more, and travel in it as memory."""

@@ -8,7 +8,7 @@ import os
 import sys
 from typing import Any
 
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 
 
 class OwnProcess:
@@ -26,7 +26,7 @@ class OwnProcess:
         for kept in gc.get_referrers(kind) if isinstance(kind, type) else ():
             known = vars(kept).get("_pid", 0) if type(kept) is kind else 0
             if (
-                present := os.getpid() if known == self._pid else Noise.present_child(known)
+                present := os.getpid() if known == self._pid else Nondeterminism.present_child(known)
             ) != known or known == self._pid:
                 with contextlib.suppress(sys.modules["psutil"].Error):  # A child may have ended since.
                     vars(kept).update(vars(kind(present)), _hash=vars(kept).get("_hash"))  # It may be a key.

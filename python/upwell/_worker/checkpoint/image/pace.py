@@ -15,7 +15,7 @@ from upwell._worker.effects import clocks
 VARIABLE = "UPWELL_SNAPSHOT_INTERVAL_S"
 
 _SHARE = 0.027
-"""Of the job's processor time, which its snapshots may cost."""
+"""Of the work item's processor time, which its snapshots may cost."""
 _LEAST_REPLAY_S = 1.5
 _IDLE_DISCOUNT = 20
 """So much time that is spent waiting counts as one part of work, so that no history is kept for ever."""
@@ -42,9 +42,9 @@ def chosen_interval_s() -> float | None:
         return math.inf
 
 
-def sleep_while(is_pending: Callable[[], object], patience_s: float = math.inf) -> None:
+def sleep_while(is_pending: Callable[[], object], max_wait_s: float = math.inf) -> None:
     began_s = time.monotonic()
-    while is_pending() and (waited_s := time.monotonic() - began_s) < patience_s:
+    while is_pending() and (waited_s := time.monotonic() - began_s) < max_wait_s:
         time.sleep(min(max(_LEAST_TICK_S, _TICK_SHARE * waited_s), _MAX_TICK_S))
 
 

@@ -23,8 +23,8 @@ if TYPE_CHECKING:
 
 _MAX_BYTES = 256 << 20
 """A larger one is mostly its own process's data."""
-_READ_PATIENCE_S = 1.0
-_CHAIN_PATIENCE_S = 1.0
+_READ_TIMEOUT_S = 1.0
+_CHAIN_TIMEOUT_S = 1.0
 
 _T = TypeVar("_T")
 
@@ -36,7 +36,7 @@ class Stored(NamedTuple):
     image: Written
 
 
-def find(session: Session, job: str, subject: str, own: ObjectRef[Any], patience_s: float) -> ObjectRef[Any] | None:
+def find(session: Session, job: str, subject: str, own: ObjectRef[Any], max_wait_s: float) -> ObjectRef[Any] | None:
     """If there is none, later siblings are given `own`. It waits for one that a sibling is making."""
     # Only forks of one template have their objects at the same addresses. No program is given another's memory.
     code = process.actor.cls.__name__ if process.actor else subject
@@ -47,7 +47,7 @@ def find(session: Session, job: str, subject: str, own: ObjectRef[Any], patience
         nonlocal found
         return (found := capturer.find_reference(kind, own)) is None
 
-    sleep_while(is_being_made, patience_s)
+    sleep_while(is_being_made, max_wait_s)
     return None if found == own else found
 
 
@@ -63,7 +63,7 @@ def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Stored |
 
 
 def _image_at(session: Session, ref: ObjectRef[Any]) -> Any:
-    values: Any = session.get([ref], _READ_PATIENCE_S)
+    values: Any = session.get([ref], _READ_TIMEOUT_S)
     buffers = None if values is None or errors.is_error(values[0]) else sealing.unsealed(values[0][2])
     return buffers[0] if buffers else None
 
@@ -80,7 +80,7 @@ class ChainBases:
 
     def lend(self, writer: ImageWriter, job: str, subject: str) -> Stored | None:
         def look() -> Stored | None:
-            found = find(self._session, job, subject, _native.Capturer(self._session).name_base(), _CHAIN_PATIENCE_S)
+            found = find(self._session, job, subject, _native.Capturer(self._session).name_base(), _CHAIN_TIMEOUT_S)
             return give(self._session, found, writer) if found else None
 
         reference = self._aside(look)
@@ -108,7 +108,7 @@ class ChainBases:
 
         def run() -> None:
             try:
-                _native.Performer(self._session).act_for(NO_STEP)
+                _native.TaskContext(self._session).act_for(NO_STEP)
                 with unrecorded(), contextlib.suppress(_native.SessionLost, RayError):
                     outcome.append(work())
             finally:

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 from upwell import _native
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._core.process import Package, process
-from upwell._native import Gate, Performer, Recorder, adopt
+from upwell._native import Gate, Recorder, TaskContext, adopt
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import first_release, headers, memory, sealing
 from upwell._worker.checkpoint.image.pace import sleep_while
@@ -66,9 +66,9 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         from upwell._worker.startup.packages import unpack_again  # Its imports are slow, and few programs need them.
 
         for digest, archive in header.packages:
-            taken |= unpack_again(Package(digest, adopt(archive)), header.job, session, header.shelves)
-    lost = [path for path, disk in header.made.items() if order.has_fallback and disks.is_lost(path, disk)]
-    lost += [path for path in header.needed if order.has_fallback and not disks.exists(path)]
+            taken |= unpack_again(Package(digest, adopt(archive)), header.job, session, header.cache_folders)
+    lost = [path for path, disk in header.made.items() if order.has_retained_log and disks.is_lost(path, disk)]
+    lost += [path for path in header.needed if order.has_retained_log and not disks.exists(path)]
     states = [sealing.unsealed(link[2]) for link in (checkpoint, *links)] if tag == CHAIN_TAG else [changes]
     lost += [sealing.LACK] if any(it is None for it in states) else []
     # A chain whose base is an object has only deltas.
@@ -86,11 +86,15 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         lacks = (
             lost or header.wanted.await_segments(warn_of_wait) or _native.image_lacks(header.requirements, substitutes)
         )
-        if lacks and not order.has_fallback and (missing := header.wanted.missing()):
+        if lacks and not order.has_retained_log and (missing := header.wanted.missing()):
             substitutes += missing
             lacks = _native.image_lacks(header.requirements, substitutes)
         # It would import whatever that user had put there.
-        lacks = lacks or [f"{shelf}, which another user has taken" for shelf in sorted(taken) if os.path.lexists(shelf)]
+        lacks = lacks or [
+            f"{cache_folder}, which another user has taken"
+            for cache_folder in sorted(taken)
+            if os.path.lexists(cache_folder)
+        ]
         if not (lacks := engine.lacks or lacks):
             _check_held_files(header, files, dict(moved))
             bases, deltas, origin = _fetch(session, header)
@@ -112,7 +116,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             f"{', '.join(lacks)}. Other nodes are tried. If none has all that it needs, the snapshot is kept, and it "
             "waits for you to start or restart one that has."
         )
-        if not order.has_fallback:
+        if not order.has_retained_log:
             session.warn_once(order.driver, f"unfit:{header.subject}", warning)
         capturer.report_unfit()
         time.sleep(_RECHECK_S)
@@ -140,7 +144,7 @@ def _make_room(fetched: list[Any], needed_bytes: int) -> None:
 
 
 def _check_held_files(header: Header, files: own_files.Outcome | None, moved: dict[str, str]) -> None:
-    """If this raises, the job falls back on its history."""
+    """If this raises, the work item falls back on its history."""
     try:
         if header.held:
             header.held.check([*files.rebuilt, *files.newly_displaced] if files else [], moved)
@@ -196,10 +200,10 @@ def come_back(
         if process.actor:
             process.actor.note_restored(note.past_turns)
         if step is None:
-            Performer(session).report_restored()
+            TaskContext(session).report_restored()
         elif again := capturer.await_resumed(step[0].id, step[1]):
             step[0].go_on_as(again)
-            unwinding.resume(Performer(session), step[0])
+            unwinding.resume(TaskContext(session), step[0])
         else:
             give_way(session)
     except BaseException:
@@ -209,7 +213,7 @@ def come_back(
 
 def give_way(session: Session) -> NoReturn:
     """The step in which the savepoint was taken has been cancelled, so the node must start again from further back."""
-    Performer(session).report_outdated()
+    TaskContext(session).report_outdated()
     while True:
         with contextlib.suppress(KeyboardInterrupt):
             signal.pause()

@@ -14,7 +14,7 @@ from pathlib import PurePath
 from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import Noise, OwnFiles, Recorder
+from upwell._native import Nondeterminism, OwnFiles, Recorder
 from upwell._worker.replay import disks, input_streams, native_reads
 
 if TYPE_CHECKING:
@@ -24,7 +24,7 @@ _MAX_CANDIDATES = 256
 _MAX_COPIED_BYTES = 8 << 20
 """For one savepoint."""
 _REMOVALS = site_of("removals of scratch")
-"""A branch for these alone, since any thread may make one."""
+"""An input stream for these alone, since any thread may make one."""
 
 
 class _Copy(NamedTuple):
@@ -37,7 +37,7 @@ class _Copy(NamedTuple):
 @unrecorded()
 def is_in_use(run: Run) -> bool:
     """Whether it has a temporary file or folder, or a file that native code has begun afresh, and so may again."""
-    files = [*disks.creations_of(run.id).items(), *Noise.written()]
+    files = [*disks.creations_of(run.id).items(), *Nondeterminism.written()]
     return any(is_scratch and disks.exists(path) for path, is_scratch in files)
 
 
@@ -57,7 +57,7 @@ class Candidates:
         """Those that native code has written. Like the two above, it has them by their real paths."""
 
     def before_savepoint(self, run: Run, *, is_early: bool) -> None:
-        native = [os.path.abspath(path) for path, _ in Noise.written()]
+        native = [os.path.abspath(path) for path, _ in Nondeterminism.written()]
         paths = filter(disks.exists, [*disks.creations_of(run.id), *native][-_MAX_CANDIDATES:])
         by_place = {place: path for path in paths if not _is_within(place := _place_of(path), self.doomed)}
         # An image sees to a file that is open. To close it here would give up the process's locks on it.
@@ -103,15 +103,15 @@ class Candidates:
 
     def note_removal(self, path: str) -> str | None:
         """Ahead of it. Returns its real path if a savepoint should come first, since no copy would make up for it."""
-        if not (branch := Recorder.branch()):
+        if not (input_stream := Recorder.input_stream()):
             return None
         with unrecorded():
             place = _place_of(path)
-        if _recall_removal(place) or branch.step != self._step:
+        if _recall_removal(place) or input_stream.step != self._step:
             return None
         copied = {each for each in self._copied.copy() if _is_within(each, place)}
         if copied:
-            input_streams.run_as(branch.sibling(_REMOVALS), record, site_of(place), None)
+            input_streams.run_as(input_stream.sibling(_REMOVALS), record, site_of(place), None)
         native = {each for each in self._native.copy() if _is_within(each, place)}
         self._copied -= copied
         self._native -= native
@@ -119,8 +119,8 @@ class Candidates:
 
 
 def _recall_removal(place: str) -> bool:
-    branch = Recorder.branch()
-    return bool(branch and input_streams.run_as(branch.sibling(_REMOVALS), recall, site_of(place)))
+    input_stream = Recorder.input_stream()
+    return bool(input_stream and input_streams.run_as(input_stream.sibling(_REMOVALS), recall, site_of(place)))
 
 
 def _place_of(path: str) -> str:

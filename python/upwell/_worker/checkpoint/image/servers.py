@@ -1,4 +1,5 @@
-"""Has each answer of a server in Python wait for a cut, on a node with no net. Elsewhere see `noise/servers.rs`.
+"""Has each answer of a server in Python wait for a cut, on a node with no net. Elsewhere see
+`nondeterminism/servers.rs`.
 
 Its listeners are then bound again, and its clients find their connections reset.
 """

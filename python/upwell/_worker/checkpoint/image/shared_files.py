@@ -21,8 +21,8 @@ from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, File
 from upwell._worker.replay.disks import is_debugging
 
 _MAX_CLOSED_FILES = 4
-_PATIENCE_S = 1.0
-_PATIENCE_IF_WRITTEN_S = 60.0
+_TIMEOUT_S = 1.0
+_TIMEOUT_IF_WRITTEN_S = 60.0
 """The process that this one replaces may have been cut off, and have yet to end. But a reader may stay for ever."""
 _LOCK_TICK_S = 0.02
 
@@ -31,7 +31,7 @@ class _Copy(NamedTuple):
     path: str
     status: os.stat_result
     contents: mmap.mmap
-    tenure: int
+    ownership: int
     identity: Identity | None
     is_mapped: bool
     journals: set[str]
@@ -43,7 +43,7 @@ class _Copy(NamedTuple):
         return (
             bool(self.identity)
             and Identity.of(self.path) == self.identity
-            and has_only_changes_of(self.path, self.tenure)
+            and has_only_changes_of(self.path, self.ownership)
         )
 
     def is_written(self) -> bool:
@@ -75,7 +75,7 @@ class SharedFiles:
                 self._groups = [group for group in groups if group and all(it.is_own() for it in group)]
         self._locked.also_claimed = [it.path for group in self._groups for it in group]
         self._locked.lent = {
-            it.path: (it.tenure, it.identity) for group in self._groups for it in group if it.path in lent
+            it.path: (it.ownership, it.identity) for group in self._groups for it in group if it.path in lent
         }
         self._last_image_ns = time.time_ns()
         return []
@@ -106,9 +106,9 @@ class SharedFiles:
         if is_new or status.st_size > room_bytes or _count_locks(status) or _journals_of(path):
             return None
         os.fdatasync(descriptor)
-        tenure, status = claim_file(path), os.fstat(descriptor)
+        ownership, status = claim_file(path), os.fstat(descriptor)
         contents = locked_files.contents_of(descriptor, status.st_size)
-        return _Copy(path, status, contents, tenure, Identity.of(path), False, set(), [kind])
+        return _Copy(path, status, contents, ownership, Identity.of(path), False, set(), [kind])
 
     def after_snapshot(self, *, is_restored: bool) -> None:
         groups, self._groups = self._groups, []
@@ -127,18 +127,18 @@ class SharedFiles:
             began_s = time.monotonic()
             while not all(lock.try_to_take(descriptor) for lock, descriptor in locks):
                 written = [it.path for it in group if it.is_written()]
-                patience_s = _PATIENCE_IF_WRITTEN_S if written else _PATIENCE_S
-                if time.monotonic() - began_s > patience_s or not all(it.is_own() for it in group):
+                max_wait_s = _TIMEOUT_IF_WRITTEN_S if written else _TIMEOUT_S
+                if time.monotonic() - began_s > max_wait_s or not all(it.is_own() for it in group):
                     for path in written:
                         locked_files.warn(path, "is in use by another process, so a call may write to it twice")
                     return
                 time.sleep(_LOCK_TICK_S)
             if all(it.is_own() for it in group):
                 for copy, descriptor in opened:
-                    claim_file(copy.path, tenure=copy.tenure)
+                    claim_file(copy.path, ownership=copy.ownership)
                     locked_files.put_back(copy.path, descriptor, copy.contents[: copy.status.st_size])
                     locked_files.remove(_journals_of(copy.path) - copy.journals)
-                    claim_file(copy.path, is_mapped=copy.is_mapped, tenure=copy.tenure)
+                    claim_file(copy.path, is_mapped=copy.is_mapped, ownership=copy.ownership)
 
 
 def _journals_of(path: str) -> set[str]:
@@ -163,11 +163,11 @@ def _copy_open(group: list[File]) -> list[_Copy]:
         return []
     copies = []
     for path, file in files.items():
-        tenure = claim_file(path, is_mapped=(is_mapped := locked_files.hide_map(file)))
+        ownership = claim_file(path, is_mapped=(is_mapped := locked_files.hide_map(file)))
         file = file._replace(status=os.fstat(file.descriptor))
         contents, kinds = locked_files.read(file), sorted(set(locks[path]))
         copies.append(
-            _Copy(path, file.status, contents, tenure, Identity.of(path), is_mapped, _journals_of(path), kinds)
+            _Copy(path, file.status, contents, ownership, Identity.of(path), is_mapped, _journals_of(path), kinds)
         )
     return copies
 

@@ -10,7 +10,7 @@ from posix import close
 from upwell._core.recording import unrecorded
 from upwell._native import open_descriptors
 
-_PATIENCE_S = 10.0
+_TIMEOUT_S = 10.0
 
 
 def close_in_forks(cutting: _thread.LockType, has_cuts: Callable[[], object]) -> None:
@@ -18,7 +18,7 @@ def close_in_forks(cutting: _thread.LockType, has_cuts: Callable[[], object]) ->
     programs: dict[int, set[tuple[int, str]]] = {}
 
     def before() -> None:
-        if has_cuts() and cutting.acquire(timeout=_PATIENCE_S):
+        if has_cuts() and cutting.acquire(timeout=_TIMEOUT_S):
             try:
                 programs[_thread.get_ident()] = _looked_at()
             finally:

@@ -1,7 +1,7 @@
-"""What a restore uses for a large file that has lost its path since the image, often by the job's own doing.
+"""What a restore uses for a large file that has lost its path since the image, often by the work item's own doing.
 
 A writable map's file is looked for nearby, as is any that a cut has open for writing.
-A job goes on without an input until it reads what the log lacks.
+A work item goes on without an input until it reads what the log lacks.
 """
 
 from __future__ import annotations
@@ -27,7 +27,7 @@ from upwell._worker.replay import disks, native_reads, owned
 _MISSING = "missing input"
 _MAX_SEARCHED_NAMES = 100_000
 _RECHECK_S = 1.0
-_MAKER_PATIENCE_S = 10.0
+_MAKER_TIMEOUT_S = 10.0
 _MAX_SPARED_BYTES = 768 << 20
 """As in `crates/snapshot`. No machine keeps spares of inputs that come to more."""
 
@@ -37,9 +37,9 @@ class Wanted(NamedTuple):
     inputs: dict[str, tuple[Identity | None, tuple[int, ...]]]
     """Each with its disk. If this machine has another there, the file may still be in place elsewhere."""
     segments: tuple[tuple[str, str], ...] = ()
-    """Of shared memory that other jobs have made, each with its maker."""
-    is_seated: bool = False
-    """The job has no choice of node."""
+    """Of shared memory that other work items have made, each with its maker."""
+    is_in_bundle: bool = False
+    """The work item has no choice of node."""
 
     def await_segments(self, warn: Callable[[str], object]) -> list[str]:
         """Their makers may be on their way here. Returns those that have not come."""
@@ -47,8 +47,8 @@ class Wanted(NamedTuple):
         def absent() -> list[str]:
             return [path for path, maker in self.segments if owned.maker_of(path) != maker]
 
-        sleep_while(absent, _MAKER_PATIENCE_S)
-        if self.is_seated and (paths := absent()):
+        sleep_while(absent, _MAKER_TIMEOUT_S)
+        if self.is_in_bundle and (paths := absent()):
             warn(paths[0])
             sleep_while(absent)
         return absent()
@@ -147,5 +147,5 @@ def _large_inputs() -> Iterator[_Input]:
 
 def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable[str]) -> Wanted:
     others, program = tuple(segments.attached(mapped).items()), attached().program
-    is_seated = bool(others and (program.group or program.is_pinned))
-    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}, others, is_seated)
+    is_in_bundle = bool(others and (program.group or program.is_pinned))
+    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}, others, is_in_bundle)

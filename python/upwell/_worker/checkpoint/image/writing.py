@@ -36,7 +36,7 @@ _REBASE_RATIO = 0.5
 """A new base is begun once the changes come to this much of the old."""
 _MAX_OWN_REFERENCE_BYTES = 64 << 20
 """Much of a smaller image is the interpreter and the engine, which do not change."""
-_SIBLING_PATIENCE_S, _HASTY_PATIENCE_S = 20.0, 2.0
+_SIBLING_TIMEOUT_S, _HASTY_TIMEOUT_S = 20.0, 2.0
 """How long an image waits for the reference that a sibling is making, and how long if an output waits for it."""
 
 
@@ -47,7 +47,7 @@ class Header(NamedTuple):
     job: str
     packages: list[tuple[str, bytes]]
     """The digest and the ID of each folder of the `runtime_env`."""
-    shelves: list[str]
+    cache_folders: list[str]
     """Where it had those, which may not be where another machine would put them."""
     outputs: list[str]
     """The paths that a restore makes if they are gone: the working directory, and the files that it only writes."""
@@ -236,8 +236,8 @@ class Writing:
         if not writer.awaits_reference:
             found = None
         elif self._is_first:
-            patience_s = _HASTY_PATIENCE_S if is_awaited else _SIBLING_PATIENCE_S
-            found = references.find(self._session, header.job, header.subject, name, patience_s)
+            max_wait_s = _HASTY_TIMEOUT_S if is_awaited else _SIBLING_TIMEOUT_S
+            found = references.find(self._session, header.job, header.subject, name, max_wait_s)
         self._reference = references.give(self._session, found, writer) if found else None
         if self._reference and not self._tried:
             self._tried = self._reference.image.requirements

@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 from upwell._core.serialization import custom_reducers
-from upwell._native import Noise, ObjectRef, adopt
+from upwell._native import Nondeterminism, ObjectRef, adopt
 from upwell._worker.checkpoint.pickle.checkpointer import Checkpointer as Checkpointer
 from upwell._worker.checkpoint.pickle.checkpointer import HiddenStateError
 from upwell._worker.checkpoint.pickle.files import overwritten as overwritten
@@ -53,7 +53,7 @@ def explain(error: Exception, why_no_snapshot: str | None) -> str:
         cure += (
             f", or, if that keeps nothing that matters, the class attribute __upwell_stateless__ = [{error.library!r}]"
         )
-    if blames_native_code(error) and not Noise.has_net():
+    if blames_native_code(error) and not Nondeterminism.has_net():
         caveat = " A clock or entropy that this native code reads itself is not recorded, so a replay reads another."
     if why_no_snapshot is None:
         instead = "so it is saved by snapshots of its process, which are larger and need a like machine to come back on"

@@ -70,7 +70,7 @@ class LibraryGlobals:
                     return origins.package_of(module), f"global {'.'.join(path)} has changed"
         for thread in threading.enumerate() if self._packages else ():
             package = origins.package_of(getattr(getattr(thread, "_target", None) or thread.run, "__module__", None))
-            if package in self._first and not hasattr(thread, "_upwell_strand"):
+            if package in self._first and not hasattr(thread, "_upwell_logical_thread"):
                 return package, f"thread {thread.name} is running"
         return None
 

@@ -1,7 +1,7 @@
 """Puts an actor's threads in its checkpoint, if each is *at rest*: waiting, at a place where it can be resumed.
 
-A restored thread runs up to that wait outside the script, and then takes the saved strand's place in the turns. So it
-does not matter to a replay whether it begins at a checkpoint or passes one.
+A restored thread runs up to that wait outside the script, and then takes the saved logical thread's place in the turns.
+So it does not matter to a replay whether it begins at a checkpoint or passes one.
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 from upwell._worker.concurrency import awaited, frames
 from upwell._worker.concurrency.frames import Frame, NotAtRestError
-from upwell._worker.concurrency.logical_threads import Strand
+from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.positions import locals_of, may_keep_its_locals
 from upwell._worker.concurrency.schedule import Part, Point
 from upwell._worker.concurrency.turns import Turns
@@ -32,12 +32,12 @@ _WAITS = {each.__code__ for each in (threading.Event.wait, threading.Semaphore.a
 _PUT = queue.Queue.put.__code__
 _THREADS_OWN = vars(threading.Thread(name="")).keys() - {"_name", "_daemonic", "_target", "_args", "_kwargs"}
 _HOOKS = "__upwell_save__", "__getstate__", "__reduce__", "__reduce_ex__"
-_RESUME_PATIENCE_S = 30.0
+_RESUME_TIMEOUT_S = 30.0
 _RESUME_TICK_S = 0.0005
 
 
 class Place(NamedTuple):
-    """Where a strand stands in the turns."""
+    """Where a logical thread stands in the turns."""
 
     name: bytes
     label: str
@@ -48,24 +48,36 @@ class Place(NamedTuple):
     made: int
 
     @staticmethod
-    def of(it: Strand) -> Place:
+    def of(it: LogicalThread) -> Place:
         return Place(it.name, it.label, it.is_pooled, it.point, it.waited_s, it.deadline, it.made)
 
-    def take(self, strand: Strand, start: Callable[[], object], on_arrival: Callable[[], None] | None = None) -> None:
-        """Starts the strand, and returns once that has come to its wait."""
+    def take(
+        self, logical_thread: LogicalThread, start: Callable[[], object], on_arrival: Callable[[], None] | None = None
+    ) -> None:
+        """Starts the logical thread, and returns once that has come to its wait."""
 
         def arrive() -> None:
             if on_arrival:
                 on_arrival()
-            strand.point, strand.deadline, strand.made, strand.part = self.point, self.deadline, self.made, part
-            part.tapes = {self.point: bytearray()} | part.tapes
-            strand.resume = None
+            logical_thread.point, logical_thread.deadline, logical_thread.made, logical_thread.part = (
+                self.point,
+                self.deadline,
+                self.made,
+                part,
+            )
+            part.input_logs = {self.point: bytearray()} | part.input_logs
+            logical_thread.resume = None
 
-        part, strand.part, strand.waited_s, strand.resume = strand.part, Part(), self.waited_s, arrive
+        part, logical_thread.part, logical_thread.waited_s, logical_thread.resume = (
+            logical_thread.part,
+            Part(),
+            self.waited_s,
+            arrive,
+        )
         start()
         clock = WakingClock()
-        while strand.resume is not None or strand.turns.holder is strand:
-            if strand.is_over or clock.elapsed_s() > _RESUME_PATIENCE_S:
+        while logical_thread.resume is not None or logical_thread.turns.holder is logical_thread:
+            if logical_thread.is_over or clock.elapsed_s() > _RESUME_TIMEOUT_S:
                 raise RuntimeError(f"{self.label} did not come back to where it had been waiting")
             time.sleep(_RESUME_TICK_S)
 
@@ -80,15 +92,15 @@ class RestingThread(NamedTuple):
             frames.resume(self.frames)
             self.thread.run()
 
-        strand = Strand(turns, self.place.name, self.place.label, is_pooled=self.place.is_pooled)
-        self.place.take(strand, lambda: run_as(strand, self.thread, run))
+        logical_thread = LogicalThread(turns, self.place.name, self.place.label, is_pooled=self.place.is_pooled)
+        self.place.take(logical_thread, lambda: run_as(logical_thread, self.thread, run))
 
 
 class Rest(NamedTuple):
     """All that goes on in an actor between its calls. It must be pickled together with the instance."""
 
     at: float
-    strands: list[Any]
+    logical_threads: list[Any]
 
     @staticmethod
     def of(turns: Turns, instance: Any) -> Rest:
@@ -96,50 +108,56 @@ class Rest(NamedTuple):
         if not turns.freeze():
             raise NotAtRestError("it is always busy")
         tops = sys._current_frames()
-        strands: list[Any] = []
-        resting = [each for each in turns.strands.values() if each is not turns.frozen_by]
-        for strand in sorted(resting, key=lambda each: each.blocked_at):
-            if strand.loop:
+        logical_threads: list[Any] = []
+        resting = [each for each in turns.logical_threads.values() if each is not turns.frozen_by]
+        for logical_thread in sorted(resting, key=lambda each: each.blocked_at):
+            if logical_thread.loop:
                 from upwell._worker.checkpoint.pickle.resting_tasks import RestingLoop  # No other actor needs asyncio.
 
-                strands.append(RestingLoop.of(strand.loop))
+                logical_threads.append(RestingLoop.of(logical_thread.loop))
             else:
-                strands.append(RestingThread(Place.of(strand), strand.thread, _frames_of(strand, tops)))
+                logical_threads.append(
+                    RestingThread(Place.of(logical_thread), logical_thread.thread, _frames_of(logical_thread, tops))
+                )
         is_custom = any(getattr(type(instance), name, None) is not getattr(object, name, None) for name in _HOOKS)
-        if is_custom and any(each.frames for each in strands):
+        if is_custom and any(each.frames for each in logical_threads):
             raise NotAtRestError("its threads or tasks may refer to parts of it that its own pickling leaves out")
-        return Rest(turns.script.now(), strands)
+        return Rest(turns.script.now(), logical_threads)
 
     def restore(self, turns: Turns) -> None:
         turns.script.resume_clock(self.at)
-        for strand in self.strands:
-            strand.restore(turns)
+        for logical_thread in self.logical_threads:
+            logical_thread.restore(turns)
 
 
-def _frames_of(strand: Strand, tops: dict[int, FrameType]) -> list[Frame]:
-    if strand.thread is None or strand.is_ready is None or strand.is_ready():
-        raise NotAtRestError(f"{strand.label} is always busy", may_pass=True)
-    stack, frame = [], tops.get(strand.ident)
+def _frames_of(logical_thread: LogicalThread, tops: dict[int, FrameType]) -> list[Frame]:
+    if logical_thread.thread is None or logical_thread.is_ready is None or logical_thread.is_ready():
+        raise NotAtRestError(f"{logical_thread.label} is always busy", may_pass=True)
+    stack, frame = [], tops.get(logical_thread.ident)
     while frame:
         stack.append(frame)
         frame = frame.f_back
     places = [place for place, frame in enumerate(stack) if origins[frame.f_code.co_filename] is Origin.USER]
     own = stack[places[0] : places[-1] + 1] if places else []
     # These two begin with their wait, so they need only be started again, unless they are past it.
-    is_standard = is_executors(strand.thread) or type(strand.thread).run is threading.Timer.run
-    if not own and is_standard and not (is_executors(strand.thread) and queue_and_initializer(strand.thread)[1]):
+    is_standard = is_executors(logical_thread.thread) or type(logical_thread.thread).run is threading.Timer.run
+    if (
+        not own
+        and is_standard
+        and not (is_executors(logical_thread.thread) and queue_and_initializer(logical_thread.thread)[1])
+    ):
         return []
     is_called_directly = bool(own) and stack[places[-1] + 1].f_code.co_name in ("run", "run_in_turns")
-    if is_standard or not is_called_directly or len(own) != len(places) or not _can_wait_again(strand, own[0]):
-        raise NotAtRestError(f"{strand.label} waits where it cannot be resumed")
+    if is_standard or not is_called_directly or len(own) != len(places) or not _can_wait_again(logical_thread, own[0]):
+        raise NotAtRestError(f"{logical_thread.label} waits where it cannot be resumed")
     saved = [Frame.of(frame) for frame in reversed(own)]
-    if isinstance(strand.request, FrameType):
-        awaited.check_waits_again_for(own[0], saved[-1].line, locals_of(strand.request)["self"])
+    if isinstance(logical_thread.request, FrameType):
+        awaited.check_waits_again_for(own[0], saved[-1].line, locals_of(logical_thread.request)["self"])
     return saved
 
 
-def _can_wait_again(strand: Strand, caller: FrameType) -> bool:
-    request = strand.request
+def _can_wait_again(logical_thread: LogicalThread, caller: FrameType) -> bool:
+    request = logical_thread.request
     if not isinstance(request, FrameType) or request.f_code in _WAITS:
         return True
     return request.f_code is _PUT and is_held_by(caller, locals_of(request)["item"])
@@ -152,22 +170,29 @@ def is_held_by(frame: FrameType, item: Any) -> bool:
 
 
 def reduce_threads(turns: Turns, thing: Any) -> Any:
-    if isinstance(thing, threading.local) and any(each.thread for each in turns.strands.values()):
+    if isinstance(thing, threading.local) and any(each.thread for each in turns.logical_threads.values()):
         raise NotAtRestError("its threads have variables of their own")
-    if not isinstance(thing, threading.Thread) or not (thing.ident is None or hasattr(thing, "_upwell_strand")):
+    if not isinstance(thing, threading.Thread) or not (thing.ident is None or hasattr(thing, "_upwell_logical_thread")):
         return NotImplemented
     state = {name: value for name, value in vars(thing).items() if name not in _THREADS_OWN}
-    strand = state.pop("_upwell_strand", None)
+    logical_thread = state.pop("_upwell_logical_thread", None)
     if is_executors(thing):
         state["_args"] = state["_args"][0](), *state["_args"][1:]
-    return _blank_thread, (type(thing), bool(strand and strand.is_over)), state, None, None, _fill_thread
+    return (
+        _blank_thread,
+        (type(thing), bool(logical_thread and logical_thread.is_over)),
+        state,
+        None,
+        None,
+        _fill_thread,
+    )
 
 
 def _blank_thread(kind: Any, is_over: bool) -> Any:
     thread = kind.__new__(kind)
     threading.Thread.__init__(thread)
     if is_over:
-        thread._upwell_strand = SimpleNamespace(is_over=True)
+        thread._upwell_logical_thread = SimpleNamespace(is_over=True)
     return thread
 
 

@@ -104,7 +104,9 @@ class RestingLoop(NamedTuple):
         strangers = next(loop.strangers)
         loop.strangers = itertools.count(strangers)
         counts = strangers, loop.mailbox.registered
-        return RestingLoop(Place.of(loop.strand), loop, resting, list(timers.values()), loop._default_executor, counts)
+        return RestingLoop(
+            Place.of(loop.logical_thread), loop, resting, list(timers.values()), loop._default_executor, counts
+        )
 
     def restore(self, _turns: Turns) -> None:
         loop = self.loop
@@ -112,7 +114,7 @@ class RestingLoop(NamedTuple):
         loop.strangers, loop.mailbox.registered = itertools.count(self.counts[0]), self.counts[1]
         for task in self.frames:
             task.restart(loop)
-        self.place.take(loop.strand, lambda: process.actor.overlap.spin(loop), self._set_timers)  # type: ignore[union-attr]
+        self.place.take(loop.logical_thread, lambda: process.actor.overlap.spin(loop), self._set_timers)  # type: ignore[union-attr]
 
     def _set_timers(self) -> None:
         wakes_at = {id(each.task._fut_waiter): each.wakes_at for each in self.frames}

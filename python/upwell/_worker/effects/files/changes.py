@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import attached, thread
 from upwell._core.recording import site_of, unrecorded
-from upwell._native import CoveredChanges, Noise
+from upwell._native import CoveredChanges, Nondeterminism
 from upwell._worker.effects.files import folders, handles, questions
 from upwell._worker.replay import disks, entropy, made, outside, owned
 from upwell._worker.replay.outside import Request
@@ -204,7 +204,7 @@ class _Change:
         asks = self._is_exclusive or self._name in _REMOVERS  # It fails if it has been made already.
         if self._name in _SAVERS:
             outside.doubt_changes_ahead()
-        Noise.save_ahead()
+        Nondeterminism.save_ahead()
         request = Request(site, None if self._is_move else self._path, asks=asks, changes=True)
         if owned.has_displaced():
             self._follow_displacements(is_logged=request.is_logged)

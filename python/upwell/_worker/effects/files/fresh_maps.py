@@ -20,7 +20,7 @@ _MAX_MADE = 64
 
 
 class _Made(NamedTuple):
-    branch: Any
+    input_stream: Any
     token: int
     outputs: int
 
@@ -39,8 +39,8 @@ put_back: set[str] = set()
 
 def note_creation(path: str, token: int) -> None:
     _made.pop(path, None)
-    if branch := Recorder.branch():
-        _made[path] = _Made(branch, token, Recorder.count_outputs())
+    if input_stream := Recorder.input_stream():
+        _made[path] = _Made(input_stream, token, Recorder.count_outputs())
     for oldest in list(_made)[:-_MAX_MADE]:
         _made.pop(oldest, None)
 
@@ -50,17 +50,17 @@ def look(mapped: set[str]) -> None:
     with unrecorded():
         names = {os.path.realpath(name): name for name in list(_made)} if mapped else {}
     for path in sorted(mapped & names.keys()):
-        made, branch = _made.pop(names[path], None), Recorder.branch()
-        if not made or not branch or made.branch.step != branch.step:
+        made, input_stream = _made.pop(names[path], None), Recorder.input_stream()
+        if not made or not input_stream or made.input_stream.step != input_stream.step:
             continue
         if past := recall(site := site_of("fresh map", made.token)):
             if past[0] and not recall(site) and not Recorder.is_replaying() and _restore(path, past[0]):
                 put_back.add(path)
-                _unshared[path] = made._replace(branch=branch)
+                _unshared[path] = made._replace(input_stream=input_stream)
         elif not Recorder.is_replaying():
             is_unshared = made.outputs == Recorder.count_outputs()
             if record(site, _contents_of(path) if is_unshared else None):
-                _unshared[path] = made._replace(branch=branch)
+                _unshared[path] = made._replace(input_stream=input_stream)
                 outside.save("")
 
 
@@ -71,7 +71,7 @@ def note_change(path: str | None) -> None:
             path = path and os.path.realpath(path)
         for each in [each for each in list(_unshared) if path in (None, each)]:
             if made := _unshared.pop(each, None):
-                input_streams.run_as(made.branch, record, site_of("fresh map", made.token), None)
+                input_streams.run_as(made.input_stream, record, site_of("fresh map", made.token), None)
 
 
 def end_call() -> None:

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
-from upwell._native import Noise, Recorder, memory_file
+from upwell._native import Nondeterminism, Recorder, memory_file
 from upwell._worker.effects.files import fresh_maps, large_files, maps
 from upwell._worker.replay import appends, disks, markers, outside, owned
 from upwell._worker.replay.outside import Request, Summary
@@ -36,11 +36,12 @@ _SHARE_READ = 16
 _MAX_EXPOSED_BYTES = 32 << 20
 """...or once native code is given its number, if it is no larger than this. That code may want little of it."""
 _MAX_EXPOSED_LOG_BYTES = 32 << 10
-"""A file that is open for appending would be recorded at each of its sizes. Beyond this, a native read is noise."""
+"""A file that is open for appending would be recorded at each of its sizes. Beyond this, a native read is
+nondeterminism."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _MARK = struct.Struct("<4Q")
-"""An attribute of a file, which says how far a run of appends has come: their branch, the handle's bytes before and
-after the last, and the file's size before that."""
+"""An attribute of a file, which says how far a run of appends has come: their input stream, the handle's bytes before
+and after the last, and the file's size before that."""
 _OTHER_USES = 5
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _DESCRIPTORS = "/proc/self/fd"
@@ -131,7 +132,7 @@ class Handle:
         """A bare descriptor that appends, as hot loops have. A run of those waits only for inputs that are new."""
         self._written_at = time.monotonic()
         self._last: tuple[int, _Written] | None = None
-        """The latest write, and the branch that made it."""
+        """The latest write, and the input stream that made it."""
         self._cuts_tried = 0
         self._may_have_tail = False
         """An earlier attempt may have appended more than the log has."""
@@ -297,7 +298,12 @@ class Handle:
             return self._look_again(past[0])
         self._go_live()
         size_bytes, _ = version = _version(self.descriptor)
-        if self._is_writable and self._flags & os.O_APPEND and size_bytes > _MAX_EXPOSED_LOG_BYTES and Noise.has_net():
+        if (
+            self._is_writable
+            and self._flags & os.O_APPEND
+            and size_bytes > _MAX_EXPOSED_LOG_BYTES
+            and Nondeterminism.has_net()
+        ):
             self._is_long_log = True
             record(site, size_bytes)
         elif size_bytes > min(limit_bytes, Recorder.room_bytes()):
@@ -582,7 +588,7 @@ class Handle:
             self._unsure.clear()
         if not self._may_be_written() and self._ending is None:
             # The net goes ahead of what native code appends, and most who ask for such a number only lock or read.
-            if not self.is_trace and not (self._flags & os.O_APPEND and Noise.has_net()):
+            if not self.is_trace and not (self._flags & os.O_APPEND and Nondeterminism.has_net()):
                 outside.save_news(self._name)
             self._go_live(may_create=True)
         elif self._is_readable or is_kept:
@@ -690,7 +696,7 @@ class Handle:
     def _tell_net(self) -> None:
         """What native code does with its number needs no image if a replay would find the same, or make it afresh."""
         if self._is_exposed and self._step == _current_step() and not (self._is_too_large or self._is_long_log):
-            Noise.mark_as_recorded(self.descriptor, self._is_author)
+            Nondeterminism.mark_as_recorded(self.descriptor, self._is_author)
 
     def _tell(self) -> None:
         if not self._has_told:
@@ -707,11 +713,11 @@ def _mark_name(token: int) -> str:
 
 
 def _writer() -> int:
-    return site_of((branch := Recorder.branch()) and (branch.step, branch.id))
+    return site_of((input_stream := Recorder.input_stream()) and (input_stream.step, input_stream.id))
 
 
 def _current_step() -> bytes | None:
-    return branch.step if (branch := Recorder.branch()) else b""
+    return input_stream.step if (input_stream := Recorder.input_stream()) else b""
 
 
 def _version(descriptor: int) -> tuple[int, int]:

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._core.process import process, thread
-from upwell._native import Performer, Session
+from upwell._native import Session, TaskContext
 
 _LEAST_BYTES = 64 << 20
 _MAX_KEPT_BYTES = 256 << 20
@@ -51,5 +51,5 @@ def _intercept() -> None:
 
         return show
 
-    for owner, name in (Session, "submit"), (Performer, "yield_item"):
+    for owner, name in (Session, "submit"), (TaskContext, "yield_item"):
         setattr(owner, name, wrap(getattr(owner, name)))

@@ -1,7 +1,7 @@
 """Files that are written through a memory map. No system call shows those writes, so a re-run would find its own there.
 
 Such a map is protected, and its stores wait for a cut (`files/protected`). This module spares a step those cuts while
-its tape will do, and serves the jobs that can have none.
+its input log will do, and serves the work items that can have none.
 
 A *stretch* begins when a map is made, as an actor's call begins, and after each wait for the engine. What a small map
 holds is then saved. A re-run works on a *view* of that, at the map's own address. When it comes to something new, the
@@ -25,7 +25,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded, with_excused_methods
-from upwell._native import Noise, Performer, ProtectedMaps, Recorder, Session, memory_file
+from upwell._native import Nondeterminism, ProtectedMaps, Recorder, Session, TaskContext, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import fresh_maps
 from upwell._worker.replay import entropy, outside
@@ -48,7 +48,7 @@ put_back: set[str] = set()
 """Those that hold just what the checkpoint had. A replay must write there all over again, so they have no view."""
 
 has_cuts: Callable[[], bool] = bool
-"""Whether the job's outputs go with cuts."""
+"""Whether the work item's outputs go with cuts."""
 
 _views: list[_View] = []
 _in_stretch: list[_Region] = []
@@ -217,14 +217,14 @@ def _mapped(*, are_large: bool = False) -> dict[tuple[str, int], _Region]:
     names = [it.path for it in regions]
 
     def is_large(region: _Region) -> bool:
-        is_tasks_segment = process.actor is None and region.path in _segments and Noise.has_net()
+        is_tasks_segment = process.actor is None and region.path in _segments and Nondeterminism.has_net()
         return region.size_bytes > limit_bytes or names.count(region.path) > 1 or is_tasks_segment
 
     return {(it.path, it.offset): it for it in regions if is_large(it) == are_large}
 
 
 def can_protect() -> bool:
-    return Noise.has_net() and (has_cuts() or not (process.actor and process.actor.background))
+    return Nondeterminism.has_net() and (has_cuts() or not (process.actor and process.actor.background))
 
 
 def end_protection() -> None:
@@ -301,7 +301,7 @@ def _begin_large(large: dict[tuple[str, int], _Region]) -> None:
         address, size_bytes, offset, _, path = large[key]
         site, is_written = site_of(stretch, key), path not in fresh_maps.put_back | put_back
         if _is_incomplete:
-            ProtectedMaps.begin_taped(address, site, has_views=is_written, is_enough=path not in _completed)
+            ProtectedMaps.begin_logged(address, site, has_views=is_written, is_enough=path not in _completed)
         elif is_written and names.count(path) == 1:
             _make_private(large[key])
             ProtectedMaps.show_originals(address, size_bytes, offset, site)
@@ -439,17 +439,17 @@ class _Overlapping:
     def look(self, point: object = None, *, is_coroutine: bool = False) -> None:
         """`point` tells a thread's turns apart, since one may have been taken before there was a map."""
         ProtectedMaps.close() if point and not is_coroutine else ProtectedMaps.rest()
-        run, strand = thread.run, here.strand
-        is_own_code = strand and strand.is_background and (is_coroutine or not strand.loop)
+        run, logical_thread = thread.run, here.logical_thread
+        is_own_code = logical_thread and logical_thread.is_background and (is_coroutine or not logical_thread.loop)
         is_background = bool(is_own_code and Recorder.is_recording())
-        if _call or not (is_background or (run and Recorder.branch())) or not self._turns():
+        if _call or not (is_background or (run and Recorder.input_stream())) or not self._turns():
             return
         self.is_in_use = True
         _intercept()
-        site, was_pinned = site_of("overlapping maps", point), bool(strand and strand.is_pinned)
+        site, was_pinned = site_of("overlapping maps", point), bool(logical_thread and logical_thread.is_pinned)
         try:
-            if strand:
-                strand.is_pinned = True
+            if logical_thread:
+                logical_thread.is_pinned = True
             if past := recall(site):
                 self._look_again(*past[0])
             elif (is_background or not (run and run.finished)) and not (point and self._is_scripted()):
@@ -457,8 +457,8 @@ class _Overlapping:
             elif not (_views or _private or point):
                 self._spare_files()
         finally:
-            if strand:
-                strand.is_pinned = was_pinned
+            if logical_thread:
+                logical_thread.is_pinned = was_pinned
 
     def _look_again(self, previous: int, link: int, entries: dict[tuple[str, int], Any]) -> None:
         if entries:
@@ -480,15 +480,16 @@ class _Overlapping:
                 process.actor.warn("maps", f"is being replayed, and reads its map of {region.path} as that is now.")
 
     def _look_now(self, site: int) -> None:
-        """While a strand is in the middle of its code, a replay could not tell which of its writes had been made."""
+        """While a logical thread is in the middle of its code, a replay could not tell which of its writes had been
+        made."""
         _end_views(is_news=True)
         _share_again()
         if can_protect() or not (mapped := _mapped()):
             return _saved.clear()
-        if not Recorder.branch() and any(it.size_bytes > Recorder.room_bytes() for it in _unsaved(mapped)):
+        if not Recorder.input_stream() and any(it.size_bytes > Recorder.room_bytes() for it in _unsaved(mapped)):
             return None  # A thread of no step has no room for a whole copy.
         entries, previous = {}, self._link
-        if not any(it.preempted_at for it in list(self._turns().strands.values())):
+        if not any(it.preempted_at for it in list(self._turns().logical_threads.values())):
             entries = {key: _save(key, region) for key, region in mapped.items()}
             if any(_is_left_out(it) for _, it in entries.values()):
                 _saved.clear()  # The chain begins again.
@@ -521,7 +522,7 @@ class _Overlapping:
 
     def _is_scripted(self) -> bool:
         turns = self._turns()
-        return bool(turns.script.turns or any(it.part.readings for it in list(turns.strands.values())))
+        return bool(turns.script.turns or any(it.part.readings for it in list(turns.logical_threads.values())))
 
     @staticmethod
     def _turns() -> Any:
@@ -537,7 +538,7 @@ def _intercept() -> None:
 
     def showing(request: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
         _catch_up()
-        if not _views and _is_in_call() and not Noise.has_net():
+        if not _views and _is_in_call() and not Nondeterminism.has_net():
             _sync(_mapped())
         return request(*args, **keywords)
 
@@ -572,7 +573,7 @@ def _intercept() -> None:
 
     for name in "get", "get_one", "wait":
         wrap(Session, name, waiting)
-    for owner, name in (Session, "submit"), (Performer, "yield_item"), (outside.Request, "carry_out"):
+    for owner, name in (Session, "submit"), (TaskContext, "yield_item"), (outside.Request, "carry_out"):
         wrap(owner, name, showing)
     for name in "write", "lock":
         wrap(Handle, name, by_descriptor)

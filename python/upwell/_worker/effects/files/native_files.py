@@ -11,7 +11,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._core.recording import Excuse, unrecorded
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 from upwell._worker.effects.files import opening, questions
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -31,7 +31,7 @@ _READERS = {
 }
 
 _MIRROR = ".upwell-mirror"
-"""The tape knows a path below this by the rest of it: see `crates/python/src/files/native.rs`."""
+"""The input log knows a path below this by the rest of it: see `crates/python/src/files/native.rs`."""
 
 _Past = bytes | dict[str, bytes | None]
 """What a file held, or each file within a folder. None stands for what it holds now."""
@@ -71,7 +71,7 @@ def _reading_on(name: str) -> Iterator[None]:
     """A model names other files, so what its library reads is left to the net."""
     with native_reads.openings_ignored():
         if name == "from_xml_path":
-            Noise.set_excuse(Excuse.NONE)
+            Nondeterminism.set_excuse(Excuse.NONE)
         yield
 
 

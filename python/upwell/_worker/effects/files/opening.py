@@ -20,7 +20,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._core.recording import excused, replayed, site_of, unrecorded
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.files import changes, descriptors, folders, handles, pid_names, questions, raw_files
 from upwell._worker.effects.files.handles import Handle
 from upwell._worker.effects.identity import locations
@@ -237,7 +237,7 @@ def open_descriptor(
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
     if flags & os.O_ACCMODE:
-        Noise.cover_if_watched(path)
+        Nondeterminism.cover_if_watched(path)
     if flags & os.O_TRUNC:
         owned.release(path)
     file = owned.follow(file, path)
@@ -247,7 +247,7 @@ def open_descriptor(
         flags_now = flags
         if flags & os.O_TRUNC or (flags & os.O_CREAT and not disks.exists(path)):
             # The entry shows a replay that has drawn another name that it has.
-            request.begin() if Noise.has_new_draw() else outside.save_news(path)
+            request.begin() if Nondeterminism.has_new_draw() else outside.save_news(path)
     opened: list[_Opened] = []
 
     def entry_of(descriptor: int) -> _Opened:
@@ -309,9 +309,9 @@ def _open_lost(first: _Opened, path: str, flags: int, mode: int, *, is_temporary
     if not owned.has(place) and not owned.is_childs(place, first.size_bytes or 0):
         if is_temporary and disks.exists(place):
             _require_ownership(os.lstat(place), place)
-            owned.set_aside(place, owned.job_name())
+            owned.set_aside(place, owned.work_item_name())
         is_taken = disks.exists(place)
-        if owned.is_log(flags) and owned.is_marked(place, owned.job_name()):  # Others may have added to it since.
+        if owned.is_log(flags) and owned.is_marked(place, owned.work_item_name()):  # Others may have added to it since.
             return open_for_real(place, flags & ~os.O_EXCL, mode)
         if owned.is_log(flags) and (is_taken or not is_afresh):  # It goes on in this machine's own.
             return None
@@ -325,7 +325,7 @@ def _open_lost(first: _Opened, path: str, flags: int, mode: int, *, is_temporary
 
 
 def _private_copy(path: str, flags: int) -> int:
-    """What a job adds to a file that it also reads rests on the lost file, and so belongs in no other."""
+    """What a work item adds to a file that it also reads rests on the lost file, and so belongs in no other."""
     descriptor = handles.placeholder()
     with contextlib.suppress(FileNotFoundError):
         shutil.copyfile(path, f"/proc/self/fd/{descriptor}")
@@ -402,7 +402,7 @@ def _record_temporary_files(tempfile: Any) -> None:
                 os.makedirs(os.path.dirname(path), exist_ok=True)
                 if disks.exists(name) and not owned.has(name):
                     _require_ownership(os.lstat(path), name)
-                    owned.set_aside(name, owned.job_name())
+                    owned.set_aside(name, owned.work_item_name())
                 make()
             owned.note_rebuilt(name)
         owned.note_temporary(name)

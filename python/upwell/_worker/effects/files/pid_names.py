@@ -37,14 +37,14 @@ def first_name(frame: FrameType, path: str) -> str:
 
 def _take_over(first: str, path: str, pattern: re.Pattern[str]) -> bool:
     """Not if this attempt has used the old name too, since the number is then no PID."""
-    folder, job = os.path.dirname(path), owned.job_name()
+    folder, work_item = os.path.dirname(path), owned.work_item_name()
     with unrecorded(), contextlib.suppress(OSError):
         if disks.is_guarded or disks.exists(path) or owned.has(first):
             return False
         namesakes = (os.path.join(folder, name) for name in os.listdir(folder) if pattern.fullmatch(name))
-        found = first if disks.exists(first) else next((it for it in namesakes if owned.is_marked(it, job)), None)
+        found = first if disks.exists(first) else next((it for it in namesakes if owned.is_marked(it, work_item)), None)
         if found:
-            owned.mark(found, job)
+            owned.mark(found, work_item)
             os.rename(found, path)
             return True
     return False

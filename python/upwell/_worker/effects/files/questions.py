@@ -41,12 +41,12 @@ def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
         owner = functools.reduce(lambda it, name: getattr(it, name, None), owner_name.split(":")[1:], module)
         for name in filter(functools.partial(hasattr, owner), names.split()):
             real = getattr(owner, name)
-            stand_in = sites.replace(owner, name, wrap(real, name))
+            shim = sites.replace(owner, name, wrap(real, name))
             if name == "rmtree":
-                stand_in.avoids_symlink_attacks = real.avoids_symlink_attacks
+                shim.avoids_symlink_attacks = real.avoids_symlink_attacks
             for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids:
                 if real in able:
-                    able.add(stand_in)
+                    able.add(shim)
 
     for owner_name, names in table.items():
         when_imported(owner_name.partition(":")[0], functools.partial(replace, owner_name, names))

@@ -1,7 +1,7 @@
-"""Gets a job back the port, or the abstract address, that its own lost attempt holds on this machine.
+"""Gets a work item back the port, or the abstract address, that its own lost attempt holds on this machine.
 
 A worker that is frozen, or whose node has been given up, keeps its sockets. So whoever binds one leaves a note, and a
-later attempt of the same job that finds the address in use ends the process that the note names.
+later attempt of the same work item that finds the address in use ends the process that the note names.
 """
 
 from __future__ import annotations
@@ -19,10 +19,10 @@ from upwell._core.process import process, thread
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder, scratch_folder
 
-_PATIENCE_S = 70.0
+_TIMEOUT_S = 70.0
 """The connections of a process that has ended keep its port for a minute."""
 _RETRY_S = 0.05
-_NOTES_LIFE_S = 30 * 24 * 60 * 60
+_NOTES_LIFETIME_S = 30 * 24 * 60 * 60
 
 
 def bind(address: Any, really: Callable[[], None]) -> None:
@@ -35,7 +35,7 @@ def bind(address: Any, really: Callable[[], None]) -> None:
     except OSError as error:
         if error.errno != errno.EADDRINUSE or not (holder := _earlier_holder(name)):
             raise
-        Recorder.save()  # Only the job's present attempt gets past this.
+        Recorder.save()  # Only the work item's present attempt gets past this.
         _take_over(holder, really)
     _leave_note(name)
 
@@ -56,7 +56,7 @@ def _earlier_holder(name: str) -> str | None:
 
 @unrecorded()
 def _take_over(holder: str, really: Callable[[], None]) -> None:
-    pid, deadline = int(holder.partition(" ")[0]), time.monotonic() + _PATIENCE_S
+    pid, deadline = int(holder.partition(" ")[0]), time.monotonic() + _TIMEOUT_S
     if _identity(pid) == holder:
         with contextlib.suppress(OSError):
             kill(pid, signal.SIGKILL)
@@ -77,7 +77,7 @@ def _leave_note(name: str) -> None:
             note.write(_identity(getpid()) or "")
         if name.endswith("00"):  # Now and then.
             for entry in list(os.scandir(folder)):
-                if time.time() - entry.stat().st_mtime > _NOTES_LIFE_S:
+                if time.time() - entry.stat().st_mtime > _NOTES_LIFETIME_S:
                     os.unlink(entry)
 
 

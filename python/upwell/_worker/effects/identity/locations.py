@@ -11,7 +11,7 @@ import sys
 from typing import Any
 
 from upwell._core.recording import locate, told
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.identity import addresses, pids, thread_ids
 from upwell._worker.effects.network import datagrams, sockets
 from upwell._worker.patching import sites
@@ -60,7 +60,7 @@ def present_pid(pid: Any) -> Any:
     if not told or not isinstance(pid, int):
         return pid
     pid = int(pid)
-    if pid.bit_length() < 32 and (child := Noise.present_child(pid)) != pid:
+    if pid.bit_length() < 32 and (child := Nondeterminism.present_child(pid)) != pid:
         return child
     return _real_pid() if ("getpid", pid) in told else _real_parent() if ("getppid", pid) in told else pid
 
@@ -96,7 +96,7 @@ def _record(name: str, module: Any) -> None:
         may_show = author is sites.Author.PACKAGE and not sites.only_compares(frame)
         may_show &= frame.f_code.co_filename not in pids.file_namers
         if may_show and Recorder.is_recording() and not sites.is_importing(frame):
-            Noise.note()
+            Nondeterminism.note()
         return pids.for_library()
 
     sites.replace(module, name, tell)

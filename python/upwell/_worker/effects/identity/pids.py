@@ -12,7 +12,7 @@ from typing import Any
 _earlier: set[int] = set()
 """All the numbers that have stood for this process, once it has been restored."""
 file_namers: set[str] = set()
-"""The modules that have named a file by it. A replay sees to those names, so their asking is no noise."""
+"""The modules that have named a file by it. A replay sees to those names, so their asking is no nondeterminism."""
 
 
 class _Pid(int):

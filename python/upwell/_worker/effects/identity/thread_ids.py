@@ -1,6 +1,7 @@
 """A thread keeps its IDs through a restore, but a replay in a new process has others.
 
-Nothing can stand in for them, since a thread's handle is an address. So a job is saved when it first asks for one.
+Nothing can stand in for them, since a thread's handle is an address. So a work item is saved when it first asks for
+one.
 """
 
 from __future__ import annotations
@@ -15,7 +16,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._core.process import process
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 
@@ -29,7 +30,7 @@ _saved: weakref.WeakKeyDictionary[threading.Thread, bytes] = weakref.WeakKeyDict
 
 
 def install() -> None:
-    Noise.watch_thread_ids(_is_programs, lambda: _note(sys._getframe(1)))
+    Nondeterminism.watch_thread_ids(_is_programs, lambda: _note(sys._getframe(1)))
     for name in "ident", "native_id":
         _watch_attribute(name)
     logging.LogRecord.thread = property(_of_record, lambda it, ident: vars(it).update(thread=ident))  # type: ignore[assignment]
@@ -59,13 +60,15 @@ def _of_record(record: logging.LogRecord) -> Any:
 
 
 def _note(frame: FrameType, thread: threading.Thread | None = None) -> None:
-    if not (save_soon and Recorder.is_recording() and (branch := Recorder.branch())) or sites.only_compares(frame):
+    if not (save_soon and Recorder.is_recording() and (input_stream := Recorder.input_stream())) or sites.only_compares(
+        frame
+    ):
         return
-    thread, job = thread or threading.current_thread(), b"" if process.actor else branch.step
-    if _saved.get(thread) != job and not Recorder.is_replaying() and not sites.is_importing(frame):
+    thread, work_item = thread or threading.current_thread(), b"" if process.actor else input_stream.step
+    if _saved.get(thread) != work_item and not Recorder.is_replaying() and not sites.is_importing(frame):
         if _is_for_the_c_library(frame):
             return
-        _saved[thread] = job
+        _saved[thread] = work_item
         save_soon(frame)
 
 

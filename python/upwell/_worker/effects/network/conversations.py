@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import excused, recall, record, site_of, with_excused_methods
-from upwell._native import Noise, Performer, Recorder
+from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._worker.effects.network import datagrams, responses
 from upwell._worker.patching import sites
 from upwell._worker.replay import entropy, input_streams, outside, repeats
@@ -39,7 +39,7 @@ _ANSWER_BYTES = 100
 _HANDSHAKE = b"\x16\x03"
 """Of TLS that is not `ssl.SSLSocket`'s, and so is seen only encrypted, by keys that native code has drawn."""
 _WAS_SILENT, _IS_VOID = 1, 2
-_PATIENCE_S, _TICK_S = 5.0, 0.001
+_TIMEOUT_S, _TICK_S = 5.0, 0.001
 _UNFOLLOWED = "fileno", "detach", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into", "sendto"
 _ADDRESSES = "getpeername", "getsockname"
 _SETUP_BY_SSL = "_create", "_real_connect"
@@ -93,7 +93,7 @@ class _Conversation:
         self.thread, self.site = threading.get_ident(), site
         self.inner: list[Any] = []
         """The entries of the connections that its client has made beside it. None is one that cannot be replayed."""
-        self._log, self._branch = log, Recorder.branch()
+        self._log, self._input_stream = log, Recorder.input_stream()
         self._answers: list[_Answer] = []
         self._sent_bytes = self._checksum = self._size_bytes = 0
         self._heard_at = time.monotonic()
@@ -193,15 +193,18 @@ class _Conversation:
 
     def close(self, sock: Any) -> None:
         del _open[id(sock)]
-        branch = Recorder.branch()
+        input_stream = Recorder.input_stream()
         self._is_whole = all(self.inner) and self._is_all_seen()
         self._note(None)
         group, self._group = self._group or {self}, set()
         for member in group.intersection(list(_open.values())) if len(group) > 1 else ():
             member._size_bytes += self._size_bytes
-        if all(it._is_whole and (it._branch and it._branch.step) == (branch and branch.step) for it in group):
+        if all(
+            it._is_whole and (it._input_stream and it._input_stream.step) == (input_stream and input_stream.step)
+            for it in group
+        ):
             for it in group:
-                input_streams.run_as(it._branch, it._log, (it._answers, it._facts, it.inner))
+                input_streams.run_as(it._input_stream, it._log, (it._answers, it._facts, it.inner))
 
     def _is_all_seen(self) -> bool:
         if not self.is_number_shown:
@@ -228,7 +231,7 @@ class _Replay(_Conversation):
         repeats.turn_to_reserve()
         del _open[id(sock)]
         timeout, position, wire = sock.gettimeout(), 0, _raw
-        sock.settimeout(timeout or _PATIENCE_S)
+        sock.settimeout(timeout or _TIMEOUT_S)
         try:
             _raw.connect(sock, self._address)
             for answer in self._answers:
@@ -256,9 +259,9 @@ class _Replay(_Conversation):
         if self.site is not None and is_open and Recorder.is_recording():
             record(self.site ^ _IS_VOID, None)
             Recorder.save()
-            Performer(attached().session).report_outdated()
+            TaskContext(attached().session).report_outdated()
             while True:
-                time.sleep(_PATIENCE_S)
+                time.sleep(_TIMEOUT_S)
 
     def send(self, sock: Any, name: str, data: Any, *args: Any) -> Any:
         self._sent += (sent := bytes_of(data))
@@ -287,7 +290,7 @@ class _Replay(_Conversation):
         answer = self._skip_waits(only_past=sock.gettimeout() == 0)
         waited_s = time.monotonic() - self._heard_at
         is_early = not isinstance(answer.content, bytes | Exception) or len(self._sent) < answer.sent_bytes
-        is_patient = self._polls * _TICK_S < 2 * answer.delay_s + _PATIENCE_S
+        is_patient = self._polls * _TICK_S < 2 * answer.delay_s + _TIMEOUT_S
         if sock.gettimeout() == 0 and (is_patient if is_early else waited_s < answer.delay_s):
             self._polls += 1
             time.sleep(_TICK_S)
@@ -321,7 +324,7 @@ class _Replay(_Conversation):
         return ready
 
     def is_overdue(self) -> bool:
-        return time.monotonic() - self._heard_at > 2 * self._left[0].delay_s + _PATIENCE_S
+        return time.monotonic() - self._heard_at > 2 * self._left[0].delay_s + _TIMEOUT_S
 
     def shake_hands(self, sock: Any, wire: Any) -> None:
         answer = self._skip_waits()
@@ -367,7 +370,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     host = address[0] if isinstance(address, tuple) else "localhost"
     is_plain = sock.type == _socket.SOCK_STREAM and id(sock) not in _open
     is_plain = is_plain and (not hasattr(sock, "_sslobj") or _is_client_of_ssl(frame))
-    if not is_plain or (here.strand and here.strand.loop):
+    if not is_plain or (here.logical_thread and here.logical_thread.loop):
         return _raw.connect(sock, address)
     if outer := _held_by_client(frame, sock):
         return _connect_inner(of(outer), sock, address)
@@ -410,7 +413,7 @@ def _log(request: Request, site: int, entry: Any) -> None:
     """One that has only connected may have been waiting for a server to start."""
     if any(it.sent_bytes or isinstance(it.content, bytes | Exception) for it in entry[0]):
         request.end(entry)
-        Noise.take_for_draw()
+        Nondeterminism.take_for_draw()
         outside.save()
     else:
         record(site ^ _WAS_SILENT, None)
@@ -447,7 +450,7 @@ def _connect_inner(outer: _Conversation | None, sock: Any, address: Any) -> None
 def may_die_too(host: str) -> bool:
     """Whether the other end may be this process, or its child. That is started again, and must be sent the same."""
     is_server = any(_raw.fileno(it) >= 0 for it in list(_listeners))
-    return is_server or (_forker is not None and _forker == datagrams.job_name()) or responses.may_be_helper(host)
+    return is_server or (_forker is not None and _forker == datagrams.work_item_name()) or responses.may_be_helper(host)
 
 
 def _new_site() -> int:
@@ -597,4 +600,4 @@ def _leaves_bytes_alone(frame: FrameType) -> bool:
 def _note_fork() -> None:
     global _forker
     if Recorder.is_recording():
-        _forker = datagrams.job_name()
+        _forker = datagrams.work_item_name()

@@ -26,7 +26,7 @@ _DNS_PORT = 53
 _raw: Any = _socket.socket
 
 
-class _Job:
+class _WorkItem:
     def __init__(self, name: bytes | None) -> None:
         self.name = name
         self.listeners: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -47,17 +47,19 @@ class _Job:
         repeats.allow(f"an exchange of datagrams with {repeats.name_of(address)}")
 
 
-_latest = _Job(None)
+_latest = _WorkItem(None)
 
 
-def job_name() -> bytes | None:
-    return process.actor.id if process.actor else branch.step if (branch := Recorder.branch()) else None
+def work_item_name() -> bytes | None:
+    return (
+        process.actor.id if process.actor else input_stream.step if (input_stream := Recorder.input_stream()) else None
+    )
 
 
-def _job() -> _Job:
+def _job() -> _WorkItem:
     global _latest
-    if (name := job_name()) and name != _latest.name:
-        _latest = _Job(name)
+    if (name := work_item_name()) and name != _latest.name:
+        _latest = _WorkItem(name)
     return _latest
 
 
@@ -67,15 +69,15 @@ def is_for_them(sock: Any) -> bool:
 
 def note_listening(sock: Any) -> None:
     """Whoever asks for a socket's number may be about to."""
-    if not is_for_them(sock) or sock in (job := _job()).listeners:
+    if not is_for_them(sock) or sock in (work_item := _job()).listeners:
         return
-    job.listeners.add(sock)
-    if job.senders:
-        job.askers.add(sock)
-    for entry in [it for it in job.held if job.hearers_of(it[0])]:
-        job.held.remove(entry)
+    work_item.listeners.add(sock)
+    if work_item.senders:
+        work_item.askers.add(sock)
+    for entry in [it for it in work_item.held if work_item.hearers_of(it[0])]:
+        work_item.held.remove(entry)
         sender, data, address = entry
-        job.allow_repeat(sender, address)
+        work_item.allow_repeat(sender, address)
         with contextlib.suppress(OSError), contextlib.closing(_raw(sender.family, _socket.SOCK_DGRAM)) as spare:
             _raw.sendto(sender if _raw.fileno(sender) >= 0 else spare, data, address)
 
@@ -109,15 +111,15 @@ def sending(real: Any, may_die_too: Callable[[str], bool]) -> Any:
             return real(self, data, *args)
         site = sites.at(asker[0], "datagram", outside.describe(address))
         outside.touch()
-        if self not in (job := _job()).senders:
+        if self not in (work_item := _job()).senders:
             past = recall(place := site_of("closing", site))
-            job.senders[self] = past[0] if past else record(place, site_of(excused(entropy.real_urandom)(8)))
-        job.askers.update(hearers := job.hearers_of(self))
+            work_item.senders[self] = past[0] if past else record(place, site_of(excused(entropy.real_urandom)(8)))
+        work_item.askers.update(hearers := work_item.hearers_of(self))
         if (past := recall(site)) and past[0][0] == zlib.crc32(content):
             if not hearers:
-                job.held.append((self, content, address))
+                work_item.held.append((self, content, address))
                 return past[0][1]
-            job.allow_repeat(self, address)
+            work_item.allow_repeat(self, address)
             return real(self, data, *args)
         count = real(self, data, *args)
         record(site, (zlib.crc32(content), count))

@@ -46,7 +46,7 @@ class _Exchange:
         self, frame: Any, method: str, url: object, headers: object, checksum: int, rest: _Upload | None = None
     ) -> None:
         """Headers may hold a secret that is not recorded, so only a request that can be repeated is known by them."""
-        self._is_change, self._branch = method not in responses.SAFE_METHODS, Recorder.branch()
+        self._is_change, self._input_stream = method not in responses.SAFE_METHODS, Recorder.input_stream()
         self.change = _change_by(method, url)
         what = method, str(url), checksum, self._is_change or headers
         self._site, self._rest = site_of(sites.at(frame, "http"), what), rest
@@ -114,7 +114,7 @@ class _Exchange:
 
         request, self._request = self._request, None
         if request:
-            input_streams.run_as(self._branch, log, request) if self._branch else log(request)
+            input_streams.run_as(self._input_stream, log, request) if self._input_stream else log(request)
 
     def _settle(self) -> None:
         if self._is_change:
@@ -142,7 +142,9 @@ class _StreamedExchange(_Exchange):
         """The calls that a step has to repeat may be another thread's or coroutine's."""
         if thread.run and thread.run.finished:
             return True
-        return bool(self._branch and not self._branch.id and Recorder.is_replaying() and not _is_on_actors_loop())
+        return bool(
+            self._input_stream and not self._input_stream.id and Recorder.is_replaying() and not _is_on_actors_loop()
+        )
 
     def _settle(self) -> None:
         if not self._is_interrupted and self._size_bytes <= responses.MAX_BODY_BYTES and self._is_askers():
@@ -150,13 +152,13 @@ class _StreamedExchange(_Exchange):
         super()._settle()
 
     def _is_askers(self) -> bool:
-        return ((it := Recorder.branch()) and it.step) == (self._branch and self._branch.step)
+        return ((it := Recorder.input_stream()) and it.step) == (self._input_stream and self._input_stream.step)
 
     def _as_reader(self, function: Callable[..., Any], *args: Any) -> Any:
         """A replay may give the reading to another of the step's threads."""
         return (
-            input_streams.run_as(self._branch, function, *args)
-            if self._branch and self._is_askers()
+            input_streams.run_as(self._input_stream, function, *args)
+            if self._input_stream and self._is_askers()
             else function(*args)
         )
 

@@ -84,13 +84,13 @@ def _check_sockets(socket: Any) -> None:
         is_talking = Recorder.is_recording() and reader.f_code.co_name != "_read_from_self"
         if is_talking:
             commands.note_conversation()
-        if actor and not actor.overlap and (branch := Recorder.branch()) and not branch.id:
+        if actor and not actor.overlap and (input_stream := Recorder.input_stream()) and not input_stream.id:
             outside.touch_unrecorded()
             if is_talking:  # How much of its own alarm an event loop reads before it stops is a matter of timing.
                 _received = _received or hashlib.sha1()
                 _received.update(data)
-        elif here.strand and is_talking and not (actor and actor.may_have_cuts()):
-            here.strand.turns.warn_of_conversation("a socket")
+        elif here.logical_thread and is_talking and not (actor and actor.may_have_cuts()):
+            here.logical_thread.turns.warn_of_conversation("a socket")
 
     def watch(cls: Any) -> None:
         recv, recv_into = cls.recv, cls.recv_into

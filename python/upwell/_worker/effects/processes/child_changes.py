@@ -1,4 +1,4 @@
-"""What a job's descendants do to files. Each change waits for a cut: see `crates/python/src/files/children`."""
+"""What a work item's descendants do to files. Each change waits for a cut: see `crates/python/src/files/children`."""
 
 from __future__ import annotations
 
@@ -28,7 +28,7 @@ _CHANGED = site_of("a child has changed a file")
 _scratch_lock = _thread.allocate_lock()
 _numbers = itertools.count(1)
 _starter: tuple[Any, bool] | None = None
-"""A branch of the last step to start such a child, and whether that step had been answered before."""
+"""An input stream of the last step to start such a child, and whether that step had been answered before."""
 
 
 class Touch(NamedTuple):
@@ -45,8 +45,8 @@ def install() -> None:
 def note_start() -> None:
     """Ahead of a child of whose repeats nothing else would warn."""
     global _starter
-    if Recorder.is_recording() and (branch := Recorder.branch()):
-        _starter = branch.sibling(_CHANGED), bool(thread.run and thread.run.finished)
+    if Recorder.is_recording() and (input_stream := Recorder.input_stream()):
+        _starter = input_stream.sibling(_CHANGED), bool(thread.run and thread.run.finished)
         ChildChanges.listen_for_change()
 
 
@@ -114,7 +114,7 @@ def may_gain_rights(words: Iterable[str]) -> bool:
 
 
 def note_logs() -> None:
-    """Ahead of a checkpoint, which must know the files that the job has only appended to."""
+    """Ahead of a checkpoint, which must know the files that the work item has only appended to."""
     for path, is_made, appended_bytes in ChildChanges.take_touched(None):
         if appended_bytes is None:
             owned.appended.pop(path, None)

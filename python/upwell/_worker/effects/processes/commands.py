@@ -47,7 +47,7 @@ from upwell._worker.replay.spawning import here
 
 if TYPE_CHECKING:
     from upwell._worker.concurrency.following import Follower
-    from upwell._worker.concurrency.logical_threads import Strand
+    from upwell._worker.concurrency.logical_threads import LogicalThread
 
 _WORDS = re.compile(r"""[^\s'"<>|&;=()]+""")
 _MAX_WORDS = 256
@@ -96,8 +96,8 @@ def save_past_child(paths: list[str]) -> None:
 def note_conversation() -> None:
     """The step talks to something in a way that is not recorded. If that is a child, a replay will need it."""
     Recorder.note_unrecorded()
-    if here.strand:
-        here.strand.pay_debt()
+    if here.logical_thread:
+        here.logical_thread.pay_debt()
     for helper in list(_helpers):
         helper._upwell_child.is_exposed = True
 
@@ -316,7 +316,7 @@ class _Child:
         """Those that feed each other. They run again together, or not at all."""
         self.received: tuple[bytearray, bytearray] | None = None
         """By asyncio."""
-        self.branch = Recorder.branch()
+        self.input_stream = Recorder.input_stream()
         self._restores = outside.restores
 
     @staticmethod
@@ -414,7 +414,12 @@ class _Child:
         self.has_timed_out = had_timed_out
         outside.touch(sum(len(stream or "") for stream in answer) if isinstance(answer, tuple) else 0)
         self.has_exited = popen.returncode is not None
-        if self.has_exited and self.branch and (branch := Recorder.branch()) and branch.step == self.branch.step:
+        if (
+            self.has_exited
+            and self.input_stream
+            and (input_stream := Recorder.input_stream())
+            and input_stream.step == self.input_stream.step
+        ):
             _tell_if_restored({"args": popen.args}, self._restores)
         self.note_progress()
         if after_exit and self.has_exited:
@@ -511,7 +516,7 @@ def _adapt_transports(module: Any) -> None:
 
     def exiting(self: Any, status: int) -> None:
         if child := child_of(self):
-            # Its stand-in would wait for the end of an input that was never closed.
+            # Its shim would wait for the end of an input that was never closed.
             child.is_exposed |= 0 in self._pipes and not (self._pipes[0] and self._pipes[0].disconnected)
             child.exit_again()
         exited(self, status)
@@ -519,20 +524,20 @@ def _adapt_transports(module: Any) -> None:
     def finishing(self: Any) -> None:
         finish(self)
         if self._finished and (child := child_of(self)):
-            input_streams.run_as(child.branch, child.end_for_asyncio, self._returncode)
+            input_streams.run_as(child.input_stream, child.end_for_asyncio, self._returncode)
 
     for name, method in ("_pipe_data_received", receiving), ("_process_exited", exiting), ("_try_finish", finishing):
         sites.replace(transport, name, method)
 
 
-def _following_strand() -> Strand | None:
+def _following_logical_thread() -> LogicalThread | None:
     """The calling thread's, if that is one that an actor's own code has started, and that code is reading."""
-    if not (strand := here.strand) or not strand.thread or strand.is_pinned:
+    if not (logical_thread := here.logical_thread) or not logical_thread.thread or logical_thread.is_pinned:
         return None
     frame: Any = sys._getframe(1)
     while frame and frame.f_code.co_filename == __file__:
         frame = frame.f_back
-    return strand if users_request(frame) else None
+    return logical_thread if users_request(frame) else None
 
 
 class _Pipe:
@@ -587,12 +592,12 @@ class _Pipe:
             return read()
         request = Request(self._site)
         is_owed = request.is_logged and not self._child.is_idler
-        if strand := _following_strand():
+        if logical_thread := _following_logical_thread():
             from upwell._worker.concurrency.following import Follower
 
             self._follower = self._follower or Follower()
             act = read if request.is_logged else functools.partial(request.carry_out, read)
-            present = self._follower.read(strand, act, is_logged=request.is_logged, is_owed=is_owed)
+            present = self._follower.read(logical_thread, act, is_logged=request.is_logged, is_owed=is_owed)
         else:
             self._catch_up()
             present = read() if is_owed else None if request.is_logged else request.carry_out(read)

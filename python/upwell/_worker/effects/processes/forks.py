@@ -1,10 +1,11 @@
-"""A `multiprocessing.Process` that user code starts has a tape of its own, which its parent logs once it has ended.
+"""A `multiprocessing.Process` that user code starts has an input log of its own, which its parent logs once it has
+ended.
 
-A replay starts it again, since it may answer by a queue, a pipe or shared memory. But it is given that tape, and so
-reads what it read before and leaves out the changes that it made.
+A replay starts it again, since it may answer by a queue, a pipe or shared memory. But it is given that input log, and
+so reads what it read before and leaves out the changes that it made.
 
-Children that run side by side and may have heard from one another have no tapes, since a replay may share out their
-work differently. Their parent takes a savepoint instead, once it has seen one end.
+Children that run side by side and may have heard from one another have no input logs, since a replay may share out
+their work differently. Their parent takes a savepoint instead, once it has seen one end.
 """
 
 from __future__ import annotations
@@ -19,7 +20,7 @@ import weakref
 from typing import Any
 
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import Recorder, Tape, memory_file
+from upwell._native import InputLog, Recorder, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import handles, native_files, opening
 from upwell._worker.effects.network import http_clients, responses
@@ -29,12 +30,12 @@ from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import disks, entropy, input_streams, made, outside
 
-_TAPE = site_of("process")
+_INPUT_LOG = site_of("process")
 _END = b"end of tape"
 """A child may be killed as it writes that."""
 
 _running: weakref.WeakKeyDictionary[Any, tuple[Any, io.FileIO]] = weakref.WeakKeyDictionary()
-"""By each one's `Popen`, its branch and the file in which it will leave its tape."""
+"""By each one's `Popen`, its input stream and the file in which it will leave its input log."""
 _children: weakref.WeakSet[Any] = weakref.WeakSet()
 _accompanied: weakref.WeakSet[Any] = weakref.WeakSet()
 """Each has run beside another."""
@@ -67,9 +68,9 @@ def _adapt_processes(module: Any) -> None:
     def start(self: Any) -> None:
         child_changes.note_start()
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
-        if not is_users or not (branch := input_streams.start("process")):
+        if not is_users or not (input_stream := input_streams.start("process")):
             return real(self)  # type: ignore[no-any-return]
-        past, file = input_streams.run_as(branch, _recall), io.FileIO(memory_file("tape"))
+        past, file = input_streams.run_as(input_stream, _recall), io.FileIO(memory_file("tape"))
         path = None if past else f"/proc/{os.getpid()}/fd/{file.fileno()}"
         self.run = functools.partial(_run, self, past, path, disks.remade())
         try:
@@ -80,7 +81,7 @@ def _adapt_processes(module: Any) -> None:
         finally:
             del self.run
             if path and self._popen:
-                _running[self._popen] = branch, file
+                _running[self._popen] = input_stream, file
             else:
                 file.close()
 
@@ -89,7 +90,7 @@ def _adapt_processes(module: Any) -> None:
 
 def _recall() -> bytes:
     outside.touch()
-    past = recall(_TAPE)
+    past = recall(_INPUT_LOG)
     return (outside.fetch(past[0]) if past else None) or b""
 
 
@@ -102,25 +103,25 @@ def _watch_ends(module: Any) -> None:
             with ended[1] as file:
                 report = file.readall()
             if report.endswith(_END):
-                tape, may_have_heard, paths = pickle.loads(report)
-                if has_tape := tape is not None and not (may_have_heard and self in _accompanied):
-                    input_streams.run_as(ended[0], _log, tape)
-                if not has_tape or self in _in_snapshot:
+                input_log, may_have_heard, paths = pickle.loads(report)
+                if has_input_log := input_log is not None and not (may_have_heard and self in _accompanied):
+                    input_streams.run_as(ended[0], _log, input_log)
+                if not has_input_log or self in _in_snapshot:
                     commands.save_past_child(paths)
         return status
 
     sites.replace(module.Popen, "poll", poll)
 
 
-def _log(tape: bytes) -> None:
+def _log(input_log: bytes) -> None:
     if Recorder.is_recording():
-        record(_TAPE, outside.keep(tape))
-        outside.touch(len(tape))
+        record(_INPUT_LOG, outside.keep(input_log))
+        outside.touch(len(input_log))
         outside.save()
 
 
 def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> None:
-    """In the child. It leaves its tape at `path` if it has changed anything."""
+    """In the child. It leaves its input log at `path` if it has changed anything."""
     del child.run
     if not _is_installed:  # It was not forked.
         for source in clocks, entropy, opening, native_files, databases, commands, responses, http_clients:
@@ -131,7 +132,7 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         siblings.begin()
     commands.is_child, saves, pid = True, outside.count_saves(), os.getpid()
     handles.has_left_a_map = False
-    Recorder.mount(tape := Tape(past))
+    Recorder.mount(input_log := InputLog(past))
     try:
         child.run()
     finally:
@@ -139,7 +140,7 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         if path and (outside.count_saves() > saves or handles.has_left_a_map) and os.getpid() == pid:
             with unrecorded(), contextlib.suppress(OSError), io.BufferedWriter(io.FileIO(path, "w")) as file:
                 made.sync(made.unsynced())
-                paths = [it for it in made.by_this_job() if it != path]
+                paths = [it for it in made.by_this_work_item() if it != path]
                 # What it has written to a map is written again, and so must be all that led up to that.
-                entries = None if handles.has_left_a_map else bytes(tape.take())
+                entries = None if handles.has_left_a_map else bytes(input_log.take())
                 file.write(pickle.dumps((entries, siblings.may_have_heard(), paths)) + _END)

@@ -42,7 +42,7 @@ _STARTING_UP_S = 10.0
 
 
 def install() -> None:
-    """Before any other stand-in, so that these see only the commands that are really run."""
+    """Before any other shim, so that these see only the commands that are really run."""
     real_system = os.system
 
     @functools.wraps(real_system)

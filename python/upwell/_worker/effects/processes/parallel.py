@@ -18,7 +18,7 @@ import cloudpickle
 
 from upwell._core.process import process
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import disks, input_streams, outside
@@ -41,15 +41,15 @@ def _adapt(module: Any) -> None:
         if not (frame := sites.caller()) or type(self._backend).__name__ != "LokyBackend":
             return real(self, pieces, ahead)
         if self.return_generator:
-            Noise.note()
+            Nondeterminism.note()
             return real(self, pieces, ahead)
         # The caller draws the first few, and whichever thread hears of a result draws the rest.
         if (
             self._original_iterator is not None
-            and not here.strand
-            and (branch := input_streams.start("pieces for joblib"))
+            and not here.logical_thread
+            and (input_stream := input_streams.start("pieces for joblib"))
         ):
-            draw = functools.partial(input_streams.run_as, branch, next, self._original_iterator, None)
+            draw = functools.partial(input_streams.run_as, input_stream, next, self._original_iterator, None)
             self._original_iterator = iter(draw, None)
             pieces = itertools.islice(self._original_iterator, ahead)
         return _all_at_once(sites.at(frame, "joblib's results"), real(self, pieces, ahead))
@@ -82,7 +82,7 @@ def _as_before(site: int, results: list[Any]) -> Any:
         pickled = None
     is_kept = pickled and len(pickled) <= min(_MAX_RESULTS_BYTES, Recorder.room_bytes())
     if not record(site, outside.keep(pickled) if pickled and is_kept else None):
-        Noise.note()
+        Nondeterminism.note()
     return results
 
 

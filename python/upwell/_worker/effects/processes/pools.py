@@ -33,7 +33,7 @@ _NOTE = "_upwell_note"
 """An attribute of a piece's error, which logs that as it is received."""
 
 _lately: dict[bytes, Any] = {}
-"""A branch of each step that has used a pool."""
+"""An input stream of each step that has used a pool."""
 _pools: weakref.WeakSet[Any] = weakref.WeakSet()
 _have_changed_anything: bool | None = None
 """Of the pieces that have ended, if any has."""
@@ -59,9 +59,9 @@ def _note_pool(pool: Any) -> None:
         ChildChanges.expect_displacement()
 
 
-def _wrap(branch: Any, function: Any) -> Any:
-    """Each piece has a branch of its own, since the pool's threads hand it out and take its result."""
-    if past := input_streams.run_as(branch, lambda: (it := Request(_SITE)).is_logged and it.outcome()):
+def _wrap(input_stream: Any, function: Any) -> Any:
+    """Each piece has an input stream of its own, since the pool's threads hand it out and take its result."""
+    if past := input_streams.run_as(input_stream, lambda: (it := Request(_SITE)).is_logged and it.outcome()):
         result, has_failed, changed = past
         if not changed:
             return functools.partial(_run_again, function, result)
@@ -69,10 +69,10 @@ def _wrap(branch: Any, function: Any) -> Any:
             return functools.partial(_fail if has_failed else _give, result)
         for path, _ in changed:
             child_changes.make_room(path)
-    _lately[branch.step] = branch
+    _lately[input_stream.step] = input_stream
     for step in list(_lately)[:-_MAX_STEPS]:
         _lately.pop(step, None)
-    return functools.partial(_watch, (branch.step, branch.id), function)
+    return functools.partial(_watch, (input_stream.step, input_stream.id), function)
 
 
 def _log(step: bytes, result: bytes, has_failed: bool, paths: list[str]) -> None:
@@ -165,8 +165,8 @@ def _note(step: bytes, number: int, result: bytes, has_failed: bool, paths: list
     global _have_changed_anything
     _have_changed_anything = _have_changed_anything or bool(paths)
     # A result that holds a descriptor or shared memory can be received only once.
-    if (branch := _lately.get(step)) and b"multiprocessing" not in result:
-        input_streams.run_as(branch.sibling(number), _log, step, result, has_failed, paths)
+    if (input_stream := _lately.get(step)) and b"multiprocessing" not in result:
+        input_streams.run_as(input_stream.sibling(number), _log, step, result, has_failed, paths)
 
 
 def _adapt_pools(module: Any) -> None:
@@ -181,10 +181,10 @@ def _adapt_pools(module: Any) -> None:
         real_start(self, *args, **keywords)
 
     def apply_async(self: Any, func: Any, *args: Any, **keywords: Any) -> Any:
-        if isinstance(self, module.ThreadPool) or not (branch := input_streams.start("piece")):
+        if isinstance(self, module.ThreadPool) or not (input_stream := input_streams.start("piece")):
             return real_apply(self, func, *args, **keywords)
         _pools.add(self)
-        return real_apply(self, _wrap(branch, func), *args, **keywords)
+        return real_apply(self, _wrap(input_stream, func), *args, **keywords)
 
     def generate(self: Any, *args: Any) -> Any:
         """The pool's own thread draws on this. How it cuts the work up depends on its size."""
@@ -194,8 +194,8 @@ def _adapt_pools(module: Any) -> None:
             return tasks
         _pools.add(self)
         return (
-            (job, place, _wrap(whole.sibling(site_of(whole.id, place)), function), *rest)
-            for job, place, function, *rest in tasks
+            (work_item, place, _wrap(whole.sibling(site_of(whole.id, place)), function), *rest)
+            for work_item, place, function, *rest in tasks
         )
 
     sites.replace(pool, "__init__", start)
@@ -207,11 +207,11 @@ def _adapt_executors(module: Any) -> None:
     real = module.ProcessPoolExecutor.submit
 
     def submit(self: Any, function: Any, /, *args: Any, **keywords: Any) -> Any:
-        if not (branch := input_streams.start("piece")):
+        if not (input_stream := input_streams.start("piece")):
             return real(self, function, *args, **keywords)
         _note_pool(self)
-        future = real(self, _wrap(branch, function), *args, **keywords)
-        future.upwell_rank = branch.id
+        future = real(self, _wrap(input_stream, function), *args, **keywords)
+        future.upwell_rank = input_stream.id
         return future
 
     sites.replace(module.ProcessPoolExecutor, "submit", submit)

@@ -18,7 +18,7 @@ from upwell._core.objects import get
 from upwell._core.process import attached, process
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._decorator import remote
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.files import questions
 from upwell._worker.effects.processes import commands
 from upwell._worker.replay import contents, outside
@@ -29,7 +29,7 @@ _SITE = site_of("process group")
 _MODULE = "torch.distributed.distributed_c10d"
 _LOOKS, _LOOK_GAP_S = 6, 0.5
 """The others may be dying of the same cause."""
-_ANSWER_PATIENCE_S = 10.0
+_ANSWER_TIMEOUT_S = 10.0
 
 
 def install() -> None:
@@ -38,7 +38,7 @@ def install() -> None:
 
 def _adapt(real: Any, _name: str) -> Any:
     def init_process_group(*args: Any, **keywords: Any) -> Any:
-        Noise.excuse_connections()
+        Nondeterminism.excuse_connections()
         if not Recorder.is_recording() or commands.is_child:
             return real(*args, **keywords)
         if past := recall(_SITE):
@@ -90,7 +90,7 @@ def _living_ranks(token: str) -> set[int]:
     places = [NodeAffinitySchedulingStrategy(node, soft=True) for node in nodes.values()]
     for answer in [task.options(scheduling_strategy=place).remote(_prefix(token)) for place in places]:
         with contextlib.suppress(RayError):
-            ranks |= get(answer, timeout=_ANSWER_PATIENCE_S)
+            ranks |= get(answer, timeout=_ANSWER_TIMEOUT_S)
     return ranks
 
 

@@ -87,11 +87,13 @@ def _note_creations(module: Any) -> None:
             maps.note_segment(file, is_afresh=False)
             return descriptor
         with unrecorded():
-            file, job = _path_of(path), owned.job_name()
-            if owned.is_marked(file, job) and not owned.has(file) and not disks.is_debugging():  # By a dead attempt.
+            file, work_item = _path_of(path), owned.work_item_name()
+            if (
+                owned.is_marked(file, work_item) and not owned.has(file) and not disks.is_debugging()
+            ):  # By a dead attempt.
                 os.remove(file)
             descriptor = real(path, flags, mode)
-            owned.mark(file, job)
+            owned.mark(file, work_item)
         owned.note(file)
         maps.note_segment(file, is_afresh=True)
         if not commands.is_child:
@@ -126,7 +128,7 @@ def _instruct_tracker(module: Any) -> None:
 
 
 def take_back(path: str, inode: int, born_ns: int) -> None:
-    """Gives its name again to one that the tracker of the job's last worker has put aside."""
+    """Gives its name again to one that the tracker of the work item's last worker has put aside."""
     aside = os.path.join(_FOLDER, f"{_ASIDE}{inode}")
     if is_segment(path) and not is_trial and not disks.is_debugging() and (disks.birth_of(aside) or 0) == born_ns:
         with contextlib.suppress(FileNotFoundError, FileExistsError):
@@ -169,7 +171,7 @@ def is_segment(path: str) -> bool:
 
 
 def attached(paths: Iterable[str]) -> dict[str, str]:
-    """Those that other jobs have made, and will make again wherever they are recovered. Each has its maker."""
+    """Those that other work items have made, and will make again wherever they are recovered. Each has its maker."""
     makers = {path: owned.maker_of(path) for path in paths if is_segment(path) and not owned.has(path)}
     return {path: maker for path, maker in makers.items() if maker and _ASIDE not in path}
 
@@ -198,7 +200,7 @@ def _beginning_of(pid: int) -> bytes | None:
 
 @functools.cache
 def end_tracker(pid: int, began: bytes) -> None:
-    """That of the job's last worker. Until it has ended, a segment that is there may be about to go."""
+    """That of the work item's last worker. Until it has ended, a segment that is there may be about to go."""
     with unrecorded(), contextlib.suppress(OSError):
         deadline = time.monotonic() + _TRACKER_WAIT_S
         while not is_trial and not disks.is_debugging() and _beginning_of(pid) == began:

@@ -18,7 +18,7 @@ from os import fstat, readlink
 from typing import Any
 
 from upwell._core.recording import unrecorded
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 from upwell._worker.effects.files import handles, questions, raw_files
 from upwell._worker.patching.import_hooks import when_imported
 
@@ -60,12 +60,12 @@ def begin() -> None:
                 if stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
                     pipes.add(status.st_ino)
         _regions.update(region.groups()[:2] for region in _SHARED_REGION.finditer(_read("maps")))
-    Noise.watch_pipes(list(pipes))
+    Nondeterminism.watch_pipes(list(pipes))
     _has_heard = False
 
 
 def may_have_heard() -> bool:
-    return _has_heard or Noise.has_read_pipe() or _has_used_memory()
+    return _has_heard or Nondeterminism.has_read_pipe() or _has_used_memory()
 
 
 def _hear() -> None:

@@ -1,6 +1,6 @@
 """Weights & Biases has a child process write each run's file, and that writes nothing if the file is there already.
 
-A job that has no snapshot is replayed from before it began its run, under the same name, and logs all of it
+A work item that has no snapshot is replayed from before it began its run, under the same name, and logs all of it
 again. The file of the life that was lost is put aside, where `wandb sync` does not look.
 """
 
@@ -51,6 +51,7 @@ def _adapt(module: Any) -> None:
 
 
 def _put_aside(path: str) -> None:
-    """wandb has chosen a folder that did not exist, so whatever is there was written by an earlier life of this job."""
+    """wandb has chosen a folder that did not exist, so whatever is there was written by an earlier life of this work
+    item."""
     with unrecorded(), contextlib.suppress(FileNotFoundError):
         os.rename(path, f"{path}.interrupted-{os.stat(path).st_mtime_ns}")

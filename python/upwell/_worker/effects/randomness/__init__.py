@@ -72,7 +72,9 @@ def _part_from_parent() -> None:
     if _forking.is_recorded:
         entropy.inherit(fresh)
     if _forking.is_by_worker:  # Otherwise this is a new worker, and its parent a template.
-        Generator.has_a_state_for_each_branch = False  # A child has no branches, and could record no seed for one.
+        Generator.has_a_state_for_each_input_stream = (
+            False  # A child has no input streams, and could record no seed for one.
+        )
     chosen = {name: generator.chosen_stream() for name, generator in _generators.items() if name != "random"}
     _start({name: chosen.get(name) or Stream(fresh, is_new=True) for name in _LIBRARIES})
 

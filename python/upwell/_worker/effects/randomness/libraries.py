@@ -24,9 +24,9 @@ class StandardGenerator(Generator):
         super().__init__("random", random._inst)
         # All else that the module offers is made of the first two. The third keeps a number back for next time.
         for name in "random", "getrandbits", "gauss":
-            stand_in = sites.replace(random, name, getattr(self.instance, name), self.guard)
-            stand_in.__self__ = self.instance
-            setattr(self.instance, name, stand_in)
+            shim = sites.replace(random, name, getattr(self.instance, name), self.guard)
+            shim.__self__ = self.instance
+            setattr(self.instance, name, shim)
         for name in "seed", "getstate", "setstate":
             setattr(self.instance, name, self.watch(random, name))
 
@@ -97,7 +97,7 @@ class NumPyGenerator(Generator):
 class TorchGenerator(Generator):
     """Its draws are made in C, so it is claimed before each step, and again whenever the step has called the engine."""
 
-    has_a_state_for_each_branch = False
+    has_a_state_for_each_input_stream = False
     _MARK = 0x5EED5E << 40
     """The top of each seed that is not the user's."""
     _HEAD = struct.Struct("=QiiQ")

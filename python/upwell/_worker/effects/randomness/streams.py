@@ -1,7 +1,7 @@
 """When one global generator is seeded. A process runs one task or actor at a time.
 
 A state that user code has chosen stays in the generator, for all threads, as in plain Python. Until then nobody can
-tell one random state from another, so each branch of a task has its own, and a replay is exact however they race.
+tell one random state from another, so each input stream of a task has its own, and a replay is exact however they race.
 """
 
 from __future__ import annotations
@@ -21,9 +21,9 @@ from upwell._worker.replay.spawning import here
 
 SEED_BYTES = 32
 _MAIN, _UNRECORDED = 0, -1
-"""In place of a branch. The second is for the threads that have none."""
+"""In place of an input stream. The second is for the threads that have none."""
 _MAX_RESTING = 4096
-"""The states of no more branches are kept. One that draws again after so many others have is given a new seed."""
+"""The states of no more input streams are kept. One that draws again after so many others have is given a new seed."""
 _HAS_OWN_STATE = site_of("a state of its own")
 _NO_NEW_SEED = b""
 """Recorded by an async actor's call, since another may draw after it in the same turn, and then show its number."""
@@ -40,7 +40,7 @@ def _is_actor_replaying() -> bool:
     # A loop's last turn may hold many calls, and one that was not answered may draw ahead of one that was.
     if turns.script.turns or turns.script.precedence.owes_a_replay():
         return True
-    return any(each.part.readings or (each.thread and each.is_outside) for each in list(turns.strands.values()))
+    return any(each.part.readings or (each.thread and each.is_outside) for each in list(turns.logical_threads.values()))
 
 
 class Stream:
@@ -72,7 +72,7 @@ class Stream:
 
 
 class Generator(abc.ABC):
-    has_a_state_for_each_branch = True
+    has_a_state_for_each_input_stream = True
 
     def __init__(self, name: str, instance: Any) -> None:
         self.name = name
@@ -81,7 +81,7 @@ class Generator(abc.ABC):
         self.guard = GeneratorGuard(self._claim, self._lock)
         self._stream = Stream(None)
         self._holder = _MAIN
-        """The branch whose state is in the generator."""
+        """The input stream whose state is in the generator."""
         self._resting: dict[int, Any] = {}
         """The states of the others, from the one that drew longest ago."""
         self._site = site_of("generator", name)
@@ -116,53 +116,53 @@ class Generator(abc.ABC):
             try:
                 self.guard.mark()
                 drawn.add(self)
-                self._prepare(branch.id if (branch := Recorder.branch()) else _UNRECORDED)
+                self._prepare(input_stream.id if (input_stream := Recorder.input_stream()) else _UNRECORDED)
             finally:
                 Recorder.set_paused(was_paused)
                 self.guard.mark()
 
-    def _prepare(self, branch: int) -> None:
+    def _prepare(self, input_stream: int) -> None:
         stream = self._stream
-        if self.has_a_state_for_each_branch and not stream.is_chosen:
-            self._switch_to(self._holder_in_actor(branch) if process.actor else branch)
+        if self.has_a_state_for_each_input_stream and not stream.is_chosen:
+            self._switch_to(self._holder_in_actor(input_stream) if process.actor else input_stream)
             if self._holder != _MAIN:
                 return
         if stream.state is not None:
             self.set_state(stream.state)
             stream.state = None
-        if branch in (_MAIN, _UNRECORDED):
+        if input_stream in (_MAIN, _UNRECORDED):
             self._renew()
-        elif (stream.is_new or importing.importer() == _MAIN) and (own := Recorder.branch()):
-            # The seed is the whole step's. Another attempt need not have this branch, if it is an import.
+        elif (stream.is_new or importing.importer() == _MAIN) and (own := Recorder.input_stream()):
+            # The seed is the whole step's. Another attempt need not have this input stream, if it is an import.
             input_streams.run_as(own.sibling(_MAIN), self._renew)
             self.guard.mark()  # That took the mark away, and to set the seed is no draw.
         if stream.seed:
             self.set_seed(stream.seed + self.name.encode())
             stream.seed = None
 
-    def _holder_in_actor(self, branch: int) -> int:
+    def _holder_in_actor(self, input_stream: int) -> int:
         """A call's own event loop may be preempted between two coroutines, at a place that no replay can find again."""
-        own = Recorder.branch()
-        if not (own and own.id and here.strand) or here.strand.loop:
+        own = Recorder.input_stream()
+        if not (own and own.id and here.logical_thread) or here.logical_thread.loop:
             return _MAIN
-        holder, site = hash((own.step, branch)), self._site ^ _HAS_OWN_STATE
+        holder, site = hash((own.step, input_stream)), self._site ^ _HAS_OWN_STATE
         if not Recorder.seeding_site(site):
             return holder if holder == self._holder or holder in self._resting else _MAIN
-        # The first release's branches drew from the actor's stream, and recorded nothing.
+        # The first release's input streams drew from the actor's stream, and recorded nothing.
         is_new = not (Recorder.is_replaying() or (thread.run and thread.run.finished))
         return holder if replayed(site, lambda: is_new) else _MAIN
 
-    def _switch_to(self, branch: int) -> None:
-        if branch == self._holder:
+    def _switch_to(self, input_stream: int) -> None:
+        if input_stream == self._holder:
             return
         if self._holder != _MAIN:
             self._resting[self._holder] = self.get_state()
         elif not self._stream.seed:
             self._stream.state = self.get_state()
-        self._holder = branch
-        if (state := self._resting.pop(branch, None)) is not None:
+        self._holder = input_stream
+        if (state := self._resting.pop(input_stream, None)) is not None:
             self.set_state(state)
-        elif branch != _MAIN:
+        elif input_stream != _MAIN:
             self.set_seed(entropy.draw(self._site, SEED_BYTES) + self.name.encode())
         if len(self._resting) > _MAX_RESTING:
             del self._resting[next(iter(self._resting))]
@@ -175,7 +175,7 @@ class Generator(abc.ABC):
             stream.seed, stream.is_stale = seed, True
         elif seed is None and (stream.is_new or (stream.is_stale and self._may_draw_afresh())):
             stream.seed, stream.is_stale = entropy.draw(site, SEED_BYTES), False
-        elif seed is None and here.strand and here.strand.loop:
+        elif seed is None and here.logical_thread and here.logical_thread.loop:
             Recorder.record(site, _NO_NEW_SEED)
         stream.is_new = False
 
@@ -186,7 +186,7 @@ class Generator(abc.ABC):
         """A re-run that has differed may yet come to logged calls, which rest on the old stream."""
         may_repeat = Recorder.is_replaying() or Recorder.has_diverged() or _is_actor_replaying()
         may_repeat |= Recorder.has_changes_ahead()
-        return Recorder.branch() is not None and not (self._is_in_chosen_state() or may_repeat)
+        return Recorder.input_stream() is not None and not (self._is_in_chosen_state() or may_repeat)
 
     def chosen_stream(self) -> Stream | None:
         return self._stream if self._is_in_chosen_state() else None

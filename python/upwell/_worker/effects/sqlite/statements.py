@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import attached, thread
 from upwell._core.recording import site_of, unrecorded, with_excused_methods
-from upwell._native import Noise, Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.sqlite import temporary_tables
 from upwell._worker.patching import sites
 from upwell._worker.replay import disks, native_reads, outside, owned, repeats
@@ -119,8 +119,8 @@ class Session:
         else:
             may_write = verb not in _READS or statement.method == "executescript" or _is_lasting(statement)
             commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
-            if may_write and not connection.in_transaction and Noise.has_new_draw():
-                Noise.save_ahead()  # A cut ahead of the commit is of no use once that has been made.
+            if may_write and not connection.in_transaction and Nondeterminism.has_new_draw():
+                Nondeterminism.save_ahead()  # A cut ahead of the commit is of no use once that has been made.
             if commits_itself and not (self.path and disks.is_remade(self.path)):  # That is a replay's scratch.
                 outside.save_news()
             self._has_written |= may_write
@@ -237,15 +237,15 @@ class Session:
 
     def _find(self, frame: FrameType, *what: object, parameters: Any) -> tuple[Outcome | Request, int]:
         """The parameters are not part of the site, since a step may have millions of them."""
-        site, branch = sites.at(frame, self.path, *what), Recorder.branch()
+        site, input_stream = sites.at(frame, self.path, *what), Recorder.input_stream()
         checksum = site_of(outside.describe(sorted(parameters.items()) if type(parameters) is dict else parameters))
-        track = site, branch and branch.step, branch and branch.id
+        track = site, input_stream and input_stream.step, input_stream and input_stream.id
         if waiting := _ahead.get((*track, checksum)):
             return waiting.popleft(), checksum
         while (request := Request(site)).is_logged:
             if (outcome := request.outcome()).checksum == checksum:
                 return outcome, checksum
-            if Noise.has_new_draw():
+            if Nondeterminism.has_new_draw():
                 repeats.doubt()
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
         return request, checksum

@@ -1,6 +1,7 @@
 //! Fits a shard's large checkpoints into the bandwidth at hand.
 //!
-//! Nothing here knows a link's speed. The time that the last copy took stands for it, and for whatever else was using it.
+//! Nothing here knows a link's speed. The time that the last copy took stands for it, and for whatever else was using
+//! it.
 
 use std::collections::BTreeSet;
 
@@ -13,13 +14,13 @@ use crate::context::Context;
 const LINK_SHARE: u32 = 5;
 /// A copy that was held up by a failure says little about the next.
 const LONGEST_REST: Duration = Duration::from_secs(10);
-/// On a crowded machine copies are slow for want of cores, and rests would leave most actors without a checkpoint. So one
-/// that has waited this long for its turn is treated as overdue.
-const TURN_PATIENCE: Duration = Duration::from_secs(6);
+/// On a crowded machine copies are slow for want of cores, and rests would leave most actors without a checkpoint. So
+/// one that has waited this long for its turn is treated as overdue.
+const TURN_TIMEOUT: Duration = Duration::from_secs(6);
 /// Overdue checkpoints take no rest, and this many may be under way at once.
 const MAX_UNDER_WAY: usize = 4;
 /// A checkpoint waits behind its actor's calls, which may never end. After this long it holds up no other.
-const ORDER_PATIENCE: Duration = Duration::from_millis(250);
+const ORDER_TIMEOUT: Duration = Duration::from_millis(250);
 /// However large the cluster, a dead node's actors bunch up about as if there were only this many nodes to go to.
 const REFUGE_NODES: f32 = 5.0;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,7 +88,7 @@ impl Pacer {
     /// The next actor that may take its checkpoint.
     pub fn poll(&mut self, now: Time) -> Option<TaskId> {
         self.deadline().filter(|at| *at <= now)?;
-        self.ordered.retain(|_, at| now - *at < ORDER_PATIENCE);
+        self.ordered.retain(|_, at| now - *at < ORDER_TIMEOUT);
         let (_, _, actor) = self.queue.pop_first()?;
         self.queued.remove(&actor);
         self.ordered.insert(actor, now);
@@ -98,7 +99,7 @@ impl Pacer {
         match *self.queue.first()? {
             (Urgency::Overdue, ..) => self.turn_at(MAX_UNDER_WAY, Time(0)),
             (Urgency::Wanted, since, _) => {
-                earliest([self.turn_at(1, self.rests_until), self.turn_at(MAX_UNDER_WAY, since + TURN_PATIENCE)])
+                earliest([self.turn_at(1, self.rests_until), self.turn_at(MAX_UNDER_WAY, since + TURN_TIMEOUT)])
             }
         }
     }
@@ -106,7 +107,7 @@ impl Pacer {
     /// When, from then on, fewer than `most` will be under way.
     fn turn_at(&self, most: usize, from: Time) -> Option<Time> {
         let others = most.checked_sub(self.copying.len() + 1)?;
-        let mut orders_end: Vec<_> = self.ordered.values().map(|at| *at + ORDER_PATIENCE).collect();
+        let mut orders_end: Vec<_> = self.ordered.values().map(|at| *at + ORDER_TIMEOUT).collect();
         orders_end.sort_unstable();
         Some(orders_end.into_iter().nth_back(others).map_or(from, |end| end.max(from)))
     }
@@ -154,7 +155,7 @@ mod tests {
         let (mut pacer, took) = (queue_of(3, Urgency::Wanted), Duration::from_secs(1));
         assert_eq!([pacer.poll(Time(0)), pacer.poll(Time(0))], [Some(actor(0)), None]);
         pacer.handle_copying(Time(0), actor(0));
-        assert_eq!(pacer.deadline(), Some(Time(0) + TURN_PATIENCE));
+        assert_eq!(pacer.deadline(), Some(Time(0) + TURN_TIMEOUT));
         pacer.handle_copied(Time(0) + took, actor(0));
         assert_eq!(pacer.deadline(), Some(Time(0) + took * LINK_SHARE));
         pacer.request(Time(0) + took, actor(2), Urgency::Overdue);
@@ -183,6 +184,6 @@ mod tests {
     #[test]
     fn an_actor_that_is_stuck_in_a_call_holds_up_no_other() {
         let mut pacer = queue_of(2, Urgency::Wanted);
-        assert_eq!([pacer.poll(Time(0)), pacer.poll(Time(0) + ORDER_PATIENCE)], [Some(actor(0)), Some(actor(1))]);
+        assert_eq!([pacer.poll(Time(0)), pacer.poll(Time(0) + ORDER_TIMEOUT)], [Some(actor(0)), Some(actor(1))]);
     }
 }

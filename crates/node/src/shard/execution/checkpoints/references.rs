@@ -6,10 +6,10 @@
 use upwell_protocol::{Digest, Duration, Map, SessionId, TaskId, Time};
 use upwell_store::tables::Tables;
 
-use super::Drafts;
+use super::PendingCheckpoints;
 
-/// Others wait this long for a reference that is no checkpoint's base, and so has no draft.
-const MAKING_PATIENCE: Duration = Duration::from_secs(1);
+/// Others wait this long for a reference that is no checkpoint's base, and so has no pending checkpoint.
+const MAKING_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct References {
@@ -31,13 +31,15 @@ impl References {
     pub fn find(
         &mut self,
         now: Time,
-        (tables, drafts): (&Tables, &Drafts),
+        (tables, pending_checkpoints): (&Tables, &PendingCheckpoints),
         kind: Digest,
         (id, maker): (TaskId, SessionId),
     ) -> Option<TaskId> {
         let exists = |id: TaskId| tables.objects().contains(id.result(0));
         let is_being_made = |entry: &Entry| {
-            entry.proposed_at.is_some_and(|at| now < at + MAKING_PATIENCE || drafts.is_under_way(entry.maker))
+            entry
+                .proposed_at
+                .is_some_and(|at| now < at + MAKING_TIMEOUT || pending_checkpoints.is_under_way(entry.maker))
         };
         match self.by_kind.get_mut(&kind) {
             Some(entry) if exists(entry.id) => {
@@ -67,10 +69,15 @@ mod tests {
         let (mut references, tables) = (References::default(), Tables::new(ShardId(1), ShardId(1)));
         let own = |position| TaskId { caller: CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 }, position };
         let mut find = |now: Time, kind: u8, worker: u64| {
-            references.find(now, (&tables, &Drafts::default()), Digest([kind; 16]), (own(worker), SessionId(worker)))
+            references.find(
+                now,
+                (&tables, &PendingCheckpoints::default()),
+                Digest([kind; 16]),
+                (own(worker), SessionId(worker)),
+            )
         };
         assert_eq!([find(Time(0), 1, 1), find(Time(0), 1, 2), find(Time(0), 2, 3)], [Some(own(1)), None, Some(own(3))]);
-        let later = Time(0) + MAKING_PATIENCE;
+        let later = Time(0) + MAKING_TIMEOUT;
         assert_eq!([find(later, 1, 2), find(later, 1, 4)], [Some(own(2)), None]);
     }
 }

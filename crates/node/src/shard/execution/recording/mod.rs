@@ -11,13 +11,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::Notice;
 use upwell_protocol::{Blob, CallerId, Map, NodeId, ObjectId, Set, Spec, TaskId, Value};
-use upwell_store::tables::{Crash, During, Job, Record, Step, StepId, Tables};
+use upwell_store::tables::{Crash, During, Record, Step, StepId, Tables, WorkItem};
 
 pub use self::player::{Cue, Player};
 use super::forgetting::{Remembered, tell_if_forgotten};
 use crate::Output;
 use crate::context::Context;
-use crate::shard::log::Ledger;
+use crate::shard::log::ShardLog;
 
 /// Values beyond this are left out, the least likely to be read first.
 const MAX_RECORDING_BYTES: u64 = 512 << 20;
@@ -41,7 +41,7 @@ pub struct Recording {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Past {
-    /// The job's spec, and its last checkpoint or savepoint.
+    /// The work item's spec, and its last checkpoint or savepoint.
     restore: Option<(Arc<Spec>, Value)>,
     /// Those before the one that failed, that one, and any that overlapped it.
     steps: Vec<Step>,
@@ -50,27 +50,33 @@ pub struct Past {
     values: Map<ObjectId, Value>,
 }
 
-/// Logs the death of a job's worker, and keeps a recording if that is the end of the step that was running.
-pub(super) fn record_crash(cx: &mut Context, ledger: &mut Ledger, job: TaskId, crash: Crash) {
+/// Logs the death of a work item's worker, and keeps a recording if that is the end of the step that was running.
+pub(super) fn record_crash(cx: &mut Context, shard_log: &mut ShardLog, work_item: TaskId, crash: Crash) {
     let during = if let During::Steps(steps) = &crash.during { steps.first().map(|step| step.0) } else { None };
-    let is_open = |ledger: &Ledger, index: u64| ledger.tables().job(job).is_some_and(|job| job.is_open(index));
-    let step = during.filter(|index| is_open(ledger, *index)).map(|index| StepId { job, index });
-    let recording = step.and_then(|step| Recording::of(cx, ledger.tables(), step, None, "crash".into()));
-    let driver = ledger.tables().job(job).map(|job| job.spec().driver);
-    let before = step.and_then(|id| Some((id, Remembered::of(ledger.tables().step(id)?))));
-    ledger.commit(cx, Record::Crash { job, crash });
+    let is_open = |shard_log: &ShardLog, index: u64| {
+        shard_log.tables().work_item(work_item).is_some_and(|work_item| work_item.is_open(index))
+    };
+    let step = during.filter(|index| is_open(shard_log, *index)).map(|index| StepId { work_item, index });
+    let recording = step.and_then(|step| Recording::of(cx, shard_log.tables(), step, None, "crash".into()));
+    let driver = shard_log.tables().work_item(work_item).map(|work_item| work_item.spec().driver);
+    let before = step.and_then(|id| Some((id, Remembered::of(shard_log.tables().step(id)?))));
+    shard_log.commit(cx, Record::Crash { work_item, crash });
     if let Some((id, before)) = before {
-        tell_if_forgotten(cx, ledger, id, before);
+        tell_if_forgotten(cx, shard_log, id, before);
     }
-    if let Some((recording, driver)) = recording.zip(driver).filter(|_| during.is_some_and(|it| !is_open(ledger, it))) {
+    if let Some((recording, driver)) =
+        recording.zip(driver).filter(|_| during.is_some_and(|it| !is_open(shard_log, it)))
+    {
         keep(cx, recording, driver);
     }
 }
 
-/// The same for a step that its worker's will is about to finish.
+/// The same for a step that its worker's exit record is about to finish.
 pub(crate) fn keep_last_crash(cx: &mut Context, tables: &Tables, step: StepId) {
-    if let Some((recording, job)) = Recording::of(cx, tables, step, None, "crash".into()).zip(tables.job(step.job)) {
-        keep(cx, recording, job.spec().driver);
+    if let Some((recording, work_item)) =
+        Recording::of(cx, tables, step, None, "crash".into()).zip(tables.work_item(step.work_item))
+    {
+        keep(cx, recording, work_item.spec().driver);
     }
 }
 
@@ -85,13 +91,19 @@ fn keep(cx: &mut Context, recording: Recording, driver: CallerId) {
 impl Recording {
     /// `sent` is the index of the first step that the actor's worker has not been sent.
     pub(crate) fn of(cx: &Context, tables: &Tables, id: StepId, sent: Option<u64>, name: String) -> Option<Self> {
-        let (job, step) = (tables.job(id.job)?, tables.step(id)?);
+        let (work_item, step) = (tables.work_item(id.work_item)?, tables.step(id)?);
         let subject = match step.spec.callee() {
-            Some(_) => format!("{}.{}", job.spec().label, step.spec.label),
+            Some(_) => format!("{}.{}", work_item.spec().label, step.spec.label),
             None => step.spec.label.clone(),
         };
-        let end = sent.filter(|_| job.spec().is_concurrent()).unwrap_or_default().max(id.index + 1);
-        Some(Recording { name, failed: step.spec.id, subject, node: cx.me(), past: Past::of(cx, tables, job, end) })
+        let end = sent.filter(|_| work_item.spec().is_concurrent()).unwrap_or_default().max(id.index + 1);
+        Some(Recording {
+            name,
+            failed: step.spec.id,
+            subject,
+            node: cx.me(),
+            past: Past::of(cx, tables, work_item, end),
+        })
     }
 
     /// The runtime adds their bytes in this order, which is the same once it has been read back.
@@ -103,13 +115,13 @@ impl Recording {
 }
 
 impl Past {
-    fn of(cx: &Context, tables: &Tables, job: &Job, end: u64) -> Result<Self, String> {
-        if job.spec().keeps_no_history() {
+    fn of(cx: &Context, tables: &Tables, work_item: &WorkItem, end: u64) -> Result<Self, String> {
+        if work_item.spec().keeps_no_history() {
             return Err("its actor keeps no history".into());
         }
-        let first = job.savepoint().map_or(job.indices().start, |(index, _)| index);
-        let steps = || (first..end).filter_map(|index| job.step(index));
-        let background = job.background();
+        let first = work_item.savepoint().map_or(work_item.indices().start, |(index, _)| index);
+        let steps = || (first..end).filter_map(|index| work_item.step(index));
+        let background = work_item.background();
         let (mut entries, mut input_bytes, mut room) = (0, 0, MAX_RECORDING_BYTES);
         for step in steps().chain(background.map(|it| &it.step)) {
             entries += 1 + step.history.len();
@@ -125,16 +137,16 @@ impl Past {
             room -= if fits { size_bytes } else { 0 };
             fits
         };
-        let savepoint = job.savepoint().map(|(_, savepoint)| &savepoint.state);
-        let checkpoint = savepoint.or_else(|| job.actor.as_ref()?.checkpoint.as_ref());
-        let restore = checkpoint.map(|state| (Arc::new(job.spec().without_arguments()), state.clone()));
+        let savepoint = work_item.savepoint().map(|(_, savepoint)| &savepoint.state);
+        let checkpoint = savepoint.or_else(|| work_item.actor.as_ref()?.checkpoint.as_ref());
+        let restore = checkpoint.map(|state| (Arc::new(work_item.spec().without_arguments()), state.clone()));
         let has_checkpoint = restore.as_ref().is_none_or(|(_, checkpoint)| admits(checkpoint));
 
         let needs = || steps().filter(|step| !step.is_cut).flat_map(|step| step.spec.needs.iter().copied());
         let mut unseen: VecDeque<_> = needs().collect();
         unseen.extend(restore.iter().flat_map(|(_, checkpoint)| checkpoint.refs.iter().copied()));
         unseen.extend(steps().flat_map(|step| step.spec.refs.iter().copied()).take(MAX_VALUES));
-        unseen.extend(job.held_by_steps().take(MAX_VALUES));
+        unseen.extend(work_item.held_by_steps().take(MAX_VALUES));
         let (mut values, mut seen) = (Map::default(), Set::default());
         while let Some(id) = unseen.pop_front().filter(|_| seen.len() < MAX_VALUES) {
             if seen.insert(id)

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use upwell_protocol::session::{Branch, Finish, Notice, Op, PutKind, Reply, Request, Run, VALUES_PER_REPLY, is_race};
+use upwell_protocol::session::{
+    Finish, InputStream, Notice, Op, PutKind, Reply, Request, Run, VALUES_PER_REPLY, is_race,
+};
 use upwell_protocol::{CallerId, Digest, Epoch, Failure, Map, NodeId, ObjectId, TaskId, Value};
 use upwell_store::tables::{Answer, Progress, Step};
 
@@ -39,7 +41,7 @@ pub struct Player {
 /// How far a step has got through its history.
 struct Cursor {
     step: Step,
-    branch: Branch,
+    input_stream: InputStream,
     matcher: Matcher,
     /// Its history is whole. Other steps were still running, and may get further this time.
     is_over: bool,
@@ -47,20 +49,20 @@ struct Cursor {
 
 impl Cursor {
     fn new(step: Step, is_over: bool) -> Self {
-        Cursor { matcher: Matcher::new(&step.history), step, branch: Branch::MAIN, is_over }
+        Cursor { matcher: Matcher::new(&step.history), step, input_stream: InputStream::MAIN, is_over }
     }
 
     fn expects(&mut self, question: Digest) -> bool {
-        self.matcher.expects(&self.step.history, self.branch, question)
+        self.matcher.expects(&self.step.history, self.input_stream, question)
     }
 
     fn recall(&mut self, question: Digest) -> Option<Answer> {
-        Some(self.matcher.claim(&self.step.history, self.branch, question)?.answer.clone())
+        Some(self.matcher.claim(&self.step.history, self.input_stream, question)?.answer.clone())
     }
 
     fn pass_next(&mut self) -> Option<Answer> {
-        let branch = Some(self.branch).filter(|branch| *branch == Branch::MAIN)?;
-        Some(self.matcher.claim_any(&self.step.history, branch)?.answer.clone())
+        let input_stream = Some(self.input_stream).filter(|input_stream| *input_stream == InputStream::MAIN)?;
+        Some(self.matcher.claim_any(&self.step.history, input_stream)?.answer.clone())
     }
 }
 
@@ -78,7 +80,7 @@ impl Player {
             spec,
             checkpoint,
             gpus: Vec::new(),
-            has_fallback: false,
+            has_retained_log: false,
         }));
         let first_step = if is_restored { replies.len() } else { usize::MAX };
         let mut cursors = Map::from_iter(background.map(|step| (caller.background(), Cursor::new(step, false))));
@@ -98,8 +100,8 @@ impl Player {
             }
             let spec = if step.is_cut { step.spec.without_arguments().into() } else { step.spec.clone() };
             let needed = spec.needs.iter().map(|id| values[id].clone()).collect();
-            let (implied, gpus, unhurried) = Default::default();
-            let run = Run { spec, values: needed, replaying: true, finished, implied, gpus, unhurried };
+            let (derivable, gpus, deferrable) = Default::default();
+            let run = Run { spec, values: needed, replaying: true, finished, derivable, gpus, deferrable };
             replies.push(Reply::Run(run));
             cursors.insert(task, Cursor::new(step, finished || task == failed));
         }
@@ -144,7 +146,9 @@ impl Player {
             Op::Describe | Op::ListMembers => {
                 self.reply(Reply::Cluster { number, nodes: Vec::new(), shards: Vec::new() })
             }
-            Op::Branch(branch) => self.cursor(within).into_iter().for_each(|cursor| cursor.branch = branch),
+            Op::InputStream(input_stream) => {
+                self.cursor(within).into_iter().for_each(|cursor| cursor.input_stream = input_stream)
+            }
             Op::Finish(finish) => within.into_iter().for_each(|task| self.finish(task, finish.clone())),
             Op::Notify { notice, .. } => self.cues.push_back(Cue::Show(notice)),
             Op::Restored => self.cues.extend(self.held_back.drain(..).map(Cue::Reply)),

@@ -1,0 +1,207 @@
+//! Gives work items the node's resources, and then worker processes, and takes both back.
+
+use upwell_protocol::{GroupId, Map, Resources, SessionId, TaskId, Tenant, Time, UNIT, Variables, earliest};
+use upwell_scheduler::{Local, Pool};
+
+use super::attempt::Attempt;
+use crate::shard::log::ShardLog;
+use crate::shard::placement::{LentRoom, is_pinned};
+
+pub(crate) struct WorkerPool {
+    pub local: Local,
+    pub lent_room: LentRoom,
+    pool: Pool,
+    /// Started work items that lack only a worker.
+    unstaffed: Vec<TaskId>,
+    /// Work items that may have only a worker that was forked after this.
+    new_since: Map<TaskId, Time>,
+    /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
+    spent: Vec<SessionId>,
+}
+
+impl WorkerPool {
+    pub fn new(resources: Resources) -> Self {
+        WorkerPool {
+            pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
+            local: Local::new(resources),
+            lent_room: LentRoom::default(),
+            unstaffed: Vec::new(),
+            new_since: Map::default(),
+            spent: Vec::new(),
+        }
+    }
+
+    pub fn add_worker(&mut self, now: Time, session: SessionId, variables: Variables) {
+        self.pool.add(now, session, variables);
+    }
+
+    /// Gives the worker no more tasks.
+    pub fn withhold(&mut self, worker: SessionId) {
+        self.pool.remove(worker);
+    }
+
+    /// The worker has gone, and need not be retired.
+    pub fn forget(&mut self, worker: SessionId) {
+        self.spent.retain(|spent| *spent != worker);
+    }
+
+    /// Whether no work item is waiting, for resources or for a worker.
+    pub fn has_no_queue(&self) -> bool {
+        self.unstaffed.is_empty() && self.local.load().queued == 0
+    }
+
+    /// Whether the work item has been given its resources.
+    pub fn has_started(&self, work_item: TaskId) -> bool {
+        self.local.has_started(work_item)
+    }
+
+    pub fn start_next(&mut self, now: Time, shard_log: &ShardLog) -> Option<TaskId> {
+        self.local.set_unstaffed(self.unstaffed.len());
+        loop {
+            let work_item = self.local.start(now)?;
+            if !self.turns_away(shard_log, work_item) {
+                return Some(work_item);
+            }
+        }
+    }
+
+    fn turns_away(&mut self, shard_log: &ShardLog, id: TaskId) -> bool {
+        let work_item = shard_log
+            .tables()
+            .work_item(id)
+            .filter(|work_item| self.lent_room.turns_away(shard_log, &self.local, work_item));
+        work_item.inspect(|_| self.release(id)).is_some()
+    }
+
+    /// A task that has looked for a value in vain lends its CPU to one job at a time, which is to be staffed.
+    pub fn lend_to_next(&mut self, now: Time, shard_log: &ShardLog, poller: &mut Attempt) {
+        if poller.blocked > 0 || poller.borrower.is_some_and(|work_item| self.has_started(work_item)) {
+            return;
+        }
+        if let Some(work_item) = self.local.start_on_loan(now, poller.step.work_item, poller.depth)
+            && !self.turns_away(shard_log, work_item)
+        {
+            self.await_worker(work_item);
+            poller.borrower = Some(work_item);
+        }
+    }
+
+    pub fn await_worker(&mut self, work_item: TaskId) {
+        self.unstaffed.push(work_item);
+    }
+
+    /// The work item no longer waits for a worker, and gives back its resources.
+    pub fn withdraw(&mut self, work_item: TaskId) {
+        self.unstaffed.retain(|waiting| *waiting != work_item);
+        self.release(work_item);
+    }
+
+    pub fn unstaffed(&self) -> &[TaskId] {
+        &self.unstaffed
+    }
+
+    /// Makes room for the workers that work items are waiting for. Returns whether any will go.
+    pub fn retire_idle_workers(&mut self) -> bool {
+        !self.unstaffed.is_empty() && self.pool.retire_idle()
+    }
+
+    pub fn take_unstaffed(&mut self) -> Vec<TaskId> {
+        std::mem::take(&mut self.unstaffed)
+    }
+
+    /// The work item's worker has died. Whoever killed it may be going through all that there were, and must not hit it
+    /// twice.
+    pub fn require_new_worker(&mut self, now: Time, work_item: TaskId) {
+        self.new_since.entry(work_item).or_insert(now);
+    }
+
+    /// For an actor, or for an image, which takes the place of the whole process. It has run nothing, and runs no other
+    /// work item.
+    pub fn claim_unused(&mut self, work_item: TaskId, tenant: Tenant) -> Option<SessionId> {
+        let since = self.new_since.get(&work_item).copied().unwrap_or_default();
+        self.pool.claim_unused(tenant.variables, since).inspect(|_| _ = self.new_since.remove(&work_item))
+    }
+
+    /// Also returns whether it has run other tasks. A process chooses its GPUs once, when it first uses any.
+    pub fn claim_for_task(
+        &mut self,
+        work_item: TaskId,
+        tenant: Tenant,
+        must_be_cold: bool,
+    ) -> Option<(SessionId, bool)> {
+        if !self.local.gpus_of(work_item).is_empty() {
+            return Some((self.claim_unused(work_item, tenant)?, false));
+        }
+        let since = self.new_since.get(&work_item).copied();
+        let warm = if must_be_cold || since.is_some() { None } else { self.pool.claim_warm(tenant) };
+        let worker = warm.or_else(|| self.pool.claim_cold(tenant, since.unwrap_or_default()))?;
+        self.new_since.remove(&work_item);
+        Some((worker, warm.is_some()))
+    }
+
+    /// Gives `next` all that `task` had taken.
+    pub fn pass_on(&mut self, task: TaskId, next: TaskId) {
+        self.local.pass_on(task, next);
+    }
+
+    pub fn finish(&mut self, now: Time, worker: SessionId, task: TaskId) {
+        self.pool.finish(now, worker);
+        self.spent.extend(self.local.gpus_of(task).first().map(|_| worker));
+        self.local.note_finished(now, task);
+        self.release(task);
+    }
+
+    /// The worker is in no pool, and its one task has ended.
+    pub fn retire(&mut self, worker: SessionId) {
+        if !self.spent.contains(&worker) {
+            self.spent.push(worker);
+        }
+    }
+
+    pub fn release(&mut self, work_item: TaskId) {
+        self.new_since.remove(&work_item);
+        self.local.stop(work_item);
+    }
+
+    pub fn block(&mut self, attempt: &mut Attempt) {
+        attempt.spell = self.local.block(attempt.step.work_item, attempt.depth);
+    }
+
+    pub fn unblock(&mut self, attempt: &Attempt) {
+        self.local.unblock(attempt.step.work_item, attempt.spell);
+    }
+
+    /// Gives up every work item that has no worker and could run elsewhere.
+    pub fn evict(&mut self, shard_log: &ShardLog) -> Vec<TaskId> {
+        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., |work_item| !is_pinned(shard_log, *work_item)).collect();
+        unstaffed.iter().for_each(|work_item| self.release(*work_item));
+        [unstaffed, self.local.surrender_all()].concat()
+    }
+
+    /// Gives up the work items of a placement group that have no worker.
+    pub fn unseat(&mut self, shard_log: &ShardLog, group: GroupId) -> Vec<TaskId> {
+        let is_member = |work_item: &mut TaskId| {
+            shard_log.tables().work_item(*work_item).is_some_and(|work_item| work_item.spec().group() == Some(group))
+        };
+        let unstaffed: Vec<_> = self.unstaffed.extract_if(.., is_member).collect();
+        unstaffed.iter().for_each(|work_item| self.release(*work_item));
+        let queued = self.local.surrender_where(|shape, _| {
+            shape.constraints.bundle_slot.is_some_and(|bundle_slot| bundle_slot.group == group)
+        });
+        [unstaffed, queued].concat()
+    }
+
+    /// The workers to start, once all the work items that lack one have tried to claim one.
+    pub fn poll_starts(&mut self, now: Time) -> Vec<Variables> {
+        self.pool.poll_starts(now)
+    }
+
+    /// A worker that is no longer needed.
+    pub fn poll_retirement(&mut self, now: Time) -> Option<SessionId> {
+        self.spent.pop().or_else(|| self.pool.poll_retirement(now))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        earliest([self.pool.deadline(), self.local.deadline()])
+    }
+}

@@ -1,0 +1,91 @@
+//! Keeps the bundles that this node has reserved in step with its shard's tables.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::{BundleSlot, Failure, GroupId, Resources};
+use upwell_scheduler::Local;
+use upwell_store::tables::{Decision, Record, Reservation, Round, Stage, WorkItem};
+
+use crate::context::Context;
+use crate::shard::log::ShardLog;
+
+#[derive(Default)]
+pub(crate) struct BundleSlots {
+    /// What has been taken from the local scheduler.
+    held: BTreeMap<GroupId, BTreeMap<Round, Reservation>>,
+    /// The groups whose owners will say when they end.
+    watched: BTreeSet<GroupId>,
+}
+
+fn bundle_slots(group: GroupId, reservation: &Reservation) -> impl Iterator<Item = (BundleSlot, &Resources)> + Clone {
+    reservation.bundles.iter().map(move |(index, resources)| (BundleSlot { group, bundle: Some(*index) }, resources))
+}
+
+/// How a work item ends when its group does.
+pub(crate) fn eviction(work_item: &WorkItem) -> Failure {
+    match &work_item.actor {
+        Some(actor) if work_item.has_state() => actor.died("its placement group was removed"),
+        actor => Failure::GroupRemoved { function: work_item.spec().label.clone(), is_actor: actor.is_some() },
+    }
+}
+
+impl BundleSlots {
+    pub fn watch(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId) {
+        if self.watched.insert(group) {
+            shard_log.commit(cx, Record::Group(group, Decision::Watch));
+        }
+    }
+
+    pub fn forget(&mut self, group: GroupId) {
+        self.watched.remove(&group);
+    }
+
+    /// Whether bundles that are open to work items here have been given up.
+    pub fn are_closing(&self, shard_log: &ShardLog, group: GroupId) -> bool {
+        let is_due = |round: Round| shard_log.tables().groups().reservations(group).any(|(due, _)| due == round);
+        self.held.get(&group).into_iter().flatten().any(|(round, held)| held.stage == Stage::Open && !is_due(*round))
+    }
+
+    /// Answers what has been asked, opens what is to be opened, and lets go of the rest.
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        local: &mut Local,
+        group: GroupId,
+        is_welcome: bool,
+    ) {
+        let mut held = self.held.remove(&group).unwrap_or_default();
+        let due: BTreeMap<_, _> =
+            shard_log.tables().groups().reservations(group).map(|(n, it)| (n, it.clone())).collect();
+        for (_, gone) in held.extract_if(.., |round, _| !due.contains_key(round)) {
+            local.release(bundle_slots(group, &gone), gone.stage == Stage::Open);
+        }
+        let is_willing = is_welcome && shard_log.shard.home() == cx.me() && cx.view.working(cx.me()).is_some();
+        let mut is_saving = false;
+        for (round, due) in due {
+            match (held.get(&round).map(|held| held.stage), due.stage) {
+                (None, _) if is_willing && local.reserve(bundle_slots(group, &due)) => {
+                    shard_log.commit(cx, Record::Group(group, Decision::Grant(round)));
+                }
+                (None, _) if is_willing && local.save_for_group(group, due.bundles.iter().map(|(_, it)| it)) => {
+                    is_saving = true;
+                    continue;
+                }
+                (None, _) => {
+                    shard_log.commit(cx, Record::Group(group, Decision::Refuse(round)));
+                    continue;
+                }
+                (Some(Stage::Asked | Stage::Granted), Stage::Open) => local.open(bundle_slots(group, &due)),
+                (Some(_), _) => {}
+            }
+            held.insert(round, due);
+        }
+        if !is_saving {
+            local.stop_saving_for(group);
+        }
+        if !held.is_empty() {
+            self.held.insert(group, held);
+        }
+    }
+}

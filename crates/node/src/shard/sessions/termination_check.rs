@@ -1,0 +1,114 @@
+//! Finds out when the program of a driver that has gone is over, if any of its actors outlive their handles' holders.
+//!
+//! Work can slip from a shard that has yet to answer to one that has. So the program is over only if every shard has
+//! been quiet since an earlier poll that all of them answered: between the two, all were quiet at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::{CallerId, Duration, ShardId, Time};
+use upwell_store::tables::Record;
+use upwell_store::tables::orphan_sets::{self, Poll, Ruling};
+
+use crate::context::Context;
+use crate::shard::log::ShardLog;
+
+/// Long enough for the actors that can end by themselves to do so. The pause between polls doubles from this...
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+/// ...to this.
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(crate) struct TerminationCheck {
+    inquiries: BTreeMap<CallerId, Inquiry>,
+}
+
+struct Inquiry {
+    next_at: Time,
+    pause: Duration,
+    /// Some shard may have been asked, and so may have something to forget.
+    has_asked: bool,
+    current: Option<Tally>,
+    /// The last poll that every shard answered.
+    completed: Option<Poll>,
+}
+
+struct Tally {
+    poll: Poll,
+    unanswered: BTreeSet<ShardId>,
+    all_quiet: bool,
+    all_long_quiet: bool,
+}
+
+fn shards(cx: &Context) -> Vec<ShardId> {
+    cx.view.shards.keys().copied().filter(|shard| !cx.view.is_lost(*shard)).collect()
+}
+
+impl TerminationCheck {
+    pub fn recover(now: Time, shard_log: &ShardLog) -> Self {
+        let resume = |driver| (driver, Inquiry { has_asked: true, ..Inquiry::new(now) });
+        TerminationCheck { inquiries: orphan_sets::open(shard_log.tables()).map(resume).collect() }
+    }
+
+    pub fn begin(&mut self, now: Time, driver: CallerId) {
+        self.inquiries.insert(driver, Inquiry::new(now));
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
+        self.inquiries.retain(|driver, inquiry| inquiry.next_at > cx.now || inquiry.proceed(cx, shard_log, *driver));
+    }
+
+    pub fn answer(cx: &mut Context, shard_log: &mut ShardLog, driver: CallerId, poll: Poll) {
+        let is_busy = orphan_sets::is_busy(shard_log.tables(), driver);
+        shard_log.commit(cx, Record::OrphanSet(driver, Ruling::Answer { poll, is_busy }));
+    }
+
+    pub fn handle_answer(&mut self, cx: &mut Context, shard_log: &mut ShardLog, answer: orphan_sets::Answer) {
+        let orphan_sets::Answer { driver, from, poll, quiet_since } = answer;
+        let Some(inquiry) = self.inquiries.get_mut(&driver) else { return };
+        let Some(tally) = inquiry.current.as_mut().filter(|tally| tally.poll == poll) else { return };
+        tally.unanswered.remove(&from);
+        tally.all_quiet &= quiet_since.is_some();
+        tally.all_long_quiet &= quiet_since.is_some() && quiet_since <= inquiry.completed;
+        // Answers bring their senders' views, so by now this node knows of every shard that they could have sent work
+        // to.
+        let Some(tally) = inquiry.current.take_if(|tally| tally.unanswered.is_empty()) else { return };
+        inquiry.completed = Some(poll);
+        if tally.all_long_quiet {
+            self.inquiries.remove(&driver);
+            shard_log.commit(cx, Record::OrphanSet(driver, Ruling::Close(shards(cx))));
+        } else if tally.all_quiet {
+            inquiry.next_at = cx.now;
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.inquiries.values().map(|inquiry| inquiry.next_at).min()
+    }
+}
+
+impl Inquiry {
+    fn new(now: Time) -> Self {
+        Inquiry { next_at: now + MIN_PAUSE, pause: MIN_PAUSE, has_asked: false, current: None, completed: None }
+    }
+
+    /// Returns whether there is more to do.
+    fn proceed(&mut self, cx: &mut Context, shard_log: &mut ShardLog, driver: CallerId) -> bool {
+        let tables = shard_log.tables();
+        if !orphan_sets::has_survivors(tables, driver) {
+            let asked = if self.has_asked { shards(cx) } else { Vec::new() };
+            shard_log.commit(cx, Record::OrphanSet(driver, Ruling::Close(asked)));
+            return false;
+        }
+        self.pause = (self.pause * 2).min(MAX_PAUSE);
+        self.next_at = cx.now + self.pause;
+        // A main loop that is a task or a submitted script costs other shards nothing.
+        if !orphan_sets::is_awaiting(tables, driver) && !orphan_sets::is_busy(tables, driver) {
+            let (poll, shards) = (shard_log.appended(), shards(cx));
+            let unanswered = shards.iter().copied().collect();
+            self.current = Some(Tally { poll, unanswered, all_quiet: true, all_long_quiet: true });
+            self.has_asked = true;
+            shard_log.commit(cx, Record::OrphanSet(driver, Ruling::Ask(poll, shards)));
+        }
+        true
+    }
+}

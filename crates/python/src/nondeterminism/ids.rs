@@ -1,0 +1,108 @@
+//! Notices that the user's code asks for an `id`. No system call shows that, and no search finds a number worked out
+//! from it. So it is with a thread's IDs.
+
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use pyo3::{ffi, intern, prelude::*};
+use upwell_protocol::Map;
+
+/// Code that is compiled again and again would otherwise be kept for ever.
+const MAX_FILES: usize = 10_000;
+
+/// Whether each is the user's, by the address of its name, which is kept alive.
+type Files = Map<usize, (bool, Py<PyAny>)>;
+
+struct Watched {
+    original: ffi::PyCFunction,
+    /// Says by a file's name whether its calls count.
+    counts: Py<PyAny>,
+    files: Mutex<Files>,
+}
+
+static ID: OnceLock<Watched> = OnceLock::new();
+static OF_THREAD: [OnceLock<Watched>; 2] = [const { OnceLock::new() }; 2];
+static ON_THREAD_ID: OnceLock<Py<PyAny>> = OnceLock::new();
+
+pub fn watch(is_users: Bound<PyAny>) -> PyResult<()> {
+    wrap(is_users.py().import("builtins")?.getattr("id")?, id, &ID, &is_users)
+}
+
+pub fn watch_threads(counts: &Bound<PyAny>, listener: Py<PyAny>) -> PyResult<()> {
+    let module = counts.py().import("_thread")?;
+    ON_THREAD_ID.get_or_init(|| listener);
+    wrap(module.getattr("get_ident")?, thread_id::<0>, &OF_THREAD[0], counts)?;
+    wrap(module.getattr("get_native_id")?, thread_id::<1>, &OF_THREAD[1], counts)
+}
+
+/// The function stays the same object, since others have kept it.
+fn wrap(
+    function: Bound<PyAny>,
+    wrapper: ffi::PyCFunction,
+    place: &OnceLock<Watched>,
+    counts: &Bound<PyAny>,
+) -> PyResult<()> {
+    let function = function.cast_into::<pyo3::types::PyCFunction>()?;
+    // SAFETY: it is a built-in function of at most one argument, and the interpreter's lock is held. It is only
+    // wrapped.
+    unsafe {
+        let definition = &mut (*function.as_ptr().cast::<ffi::PyCFunctionObject>()).m_ml;
+        let original = (**definition).ml_meth.PyCFunction;
+        if place.set(Watched { original, counts: counts.clone().unbind(), files: Mutex::default() }).is_ok() {
+            let ml_meth = ffi::PyMethodDefPointer { PyCFunction: wrapper };
+            *definition = Box::leak(Box::new(ffi::PyMethodDef { ml_meth, ..**definition }));
+        }
+    }
+    Ok(())
+}
+
+unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) -> *mut ffi::PyObject {
+    let watched = ID.get().expect("it is kept first");
+    // SAFETY: Python calls a function with its lock held, and these are its arguments.
+    unsafe {
+        if !super::IS_NOTED.load(Relaxed) && caller_counts(Python::assume_attached(), watched).unwrap_or(true) {
+            super::IS_NOTED.store(true, Relaxed);
+        }
+        (watched.original)(module, object)
+    }
+}
+
+unsafe extern "C" fn thread_id<const KIND: usize>(
+    module: *mut ffi::PyObject,
+    none: *mut ffi::PyObject,
+) -> *mut ffi::PyObject {
+    let (watched, listener) = OF_THREAD[KIND].get().zip(ON_THREAD_ID.get()).expect("they are kept first");
+    // SAFETY: as above.
+    unsafe {
+        let py = Python::assume_attached();
+        if caller_counts(py, watched).unwrap_or(false)
+            && let Err(error) = crate::host::call_or_stay(listener.bind(py), &pyo3::types::PyTuple::empty(py), None)
+        {
+            error.restore(py);
+            return std::ptr::null_mut();
+        }
+        (watched.original)(module, none)
+    }
+}
+
+fn caller_counts(py: Python, Watched { counts, files, .. }: &Watched) -> PyResult<bool> {
+    // SAFETY: the thread is attached. The frame is borrowed or null, and its code is a new reference.
+    let code = unsafe {
+        let frame = ffi::PyEval_GetFrame();
+        if frame.is_null() {
+            return Ok(false);
+        }
+        Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame).cast())
+    };
+    let file = code.getattr(intern!(py, "co_filename"))?;
+    if let Some((answer, _)) = files.lock().get(&file.as_ptr().addr()) {
+        return Ok(*answer);
+    }
+    let (answer, mut files) = (counts.bind(py).call1((&file,))?.is_truthy()?, files.lock());
+    if files.len() >= MAX_FILES {
+        files.clear();
+    }
+    files.insert(file.as_ptr().addr(), (answer, file.unbind()));
+    Ok(answer)
+}

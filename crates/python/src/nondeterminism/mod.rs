@@ -1,0 +1,381 @@
+//! Notices *nondeterminism*: what no replay would repeat, and nothing can record. The worker then saves the process
+//! instead.
+
+mod acts;
+mod addresses;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+mod child_waits;
+mod draws;
+pub mod excuses;
+mod former_pids;
+pub mod guard;
+mod ids;
+mod kept_ids;
+mod net;
+pub mod output_gate;
+mod pipes;
+pub mod races;
+mod reads;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+mod rebinding;
+mod servers;
+pub mod writes;
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use upwell_client::Outgoing;
+use upwell_protocol::Digest;
+
+use self::addresses::Address;
+pub use self::net::admit_signals;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+pub use self::rebinding::past_stub;
+use crate::payload::Source;
+
+const MAX_SHOWN: usize = 4096;
+
+/// There has been some since the process was last saved for it.
+static IS_NOTED: AtomicBool = AtomicBool::new(false);
+/// The lasting addresses that have been given away, each with whether an image has been taken since.
+/// If so a replay has the same one, and it is nondeterminism no more. The lock is only held with the interpreter's.
+static SHOWN: Mutex<BTreeMap<u64, bool>> = Mutex::new(BTreeMap::new());
+/// A finalizer has made a call while the collector ran. That would run at other moments in a replay.
+static COLLECTOR_CALLS: AtomicBool = AtomicBool::new(false);
+/// Since the last reply, the user's `unrecorded` has been watched for secrets, and may have read one.
+static WAS_WATCHED: AtomicBool = AtomicBool::new(false);
+static HAS_SECRETS: AtomicBool = AtomicBool::new(false);
+static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
+
+thread_local! {
+    static IS_COLLECTING: Cell<bool> = const { Cell::new(false) };
+    /// Its calls are no outputs of the work item's. If they waited for appends, those would wait for a cut, and that
+    /// for its image.
+    static WRITES_IMAGE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For a call or a kill.
+pub fn note_request() {
+    races::note_call();
+    if IS_COLLECTING.get() {
+        COLLECTOR_CALLS.store(true, Relaxed);
+    }
+}
+
+/// For a value that a worker's step is about to give away.
+pub fn look_at(payload: &Bound<PyAny>) {
+    if draws::is_watching() {
+        _ = Source::new(None, payload).map(|source| note_addresses(&source.outgoing()));
+    }
+}
+
+/// Returns whether it has anything that looks like one.
+fn note_addresses(payload: &Outgoing) -> bool {
+    let mut found = payload.stream.iter().flat_map(|piece| addresses::find(piece)).peekable();
+    let has_any = found.peek().is_some();
+    for address in found.filter(Address::is_mapped) {
+        let mut shown = SHOWN.lock();
+        let lasting = address.if_lasting().filter(|it| shown.len() < MAX_SHOWN || shown.contains_key(it));
+        if !lasting.is_some_and(|it| *shown.entry(it).or_default()) {
+            IS_NOTED.store(true, Relaxed);
+            if lasting.is_none() {
+                break;
+            }
+        }
+    }
+    has_any
+}
+
+fn digest_without_addresses(payload: &Outgoing) -> Digest {
+    let blank = |piece: &&[u8]| {
+        let mut blanked = piece.to_vec();
+        addresses::find(piece).for_each(|address| blanked[address.place].fill(b'0'));
+        blanked
+    };
+    let pieces: Vec<_> = payload.stream.iter().map(blank).collect();
+    Outgoing { stream: pieces.iter().map(Vec::as_slice).collect(), ..payload.clone() }.digest()
+}
+
+/// For the arguments of a call, or an item. The process may be a restored one when this returns.
+pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
+    if WRITES_IMAGE.get() {
+        return Ok(());
+    }
+    crate::files::await_appends();
+    look_at(payload);
+    Nondeterminism::look_at_threads(payload.py())?;
+    Nondeterminism::save_ahead(payload.py())
+}
+
+fn is_noted() -> bool {
+    output_gate::look_for_draws();
+    if writes::take_update() | upwell_interpose::take() {
+        IS_NOTED.store(true, Relaxed);
+    }
+    IS_NOTED.load(Relaxed)
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Nondeterminism;
+
+#[pymethods]
+impl Nondeterminism {
+    #[staticmethod]
+    fn watch(py: Python) -> PyResult<()> {
+        draws::watch();
+        kept_ids::install(py)
+    }
+
+    #[staticmethod]
+    fn prepare_net(installed: Vec<OsString>) -> std::io::Result<()> {
+        net::prepare(&installed)
+    }
+
+    #[staticmethod]
+    fn await_tracer() {
+        upwell_interpose::await_tracer();
+    }
+
+    #[staticmethod]
+    fn start_net() {
+        net::start();
+    }
+
+    #[staticmethod]
+    fn postpone_handlers(signal: i32) {
+        net::postpone_handlers(signal);
+    }
+
+    #[staticmethod]
+    fn admit_signals(py: Python) {
+        admit_signals(py);
+    }
+
+    #[staticmethod]
+    fn after_threads(listener: Py<PyAny>) {
+        net::AFTER_THREADS.get_or_init(|| listener);
+    }
+
+    #[staticmethod]
+    fn look_at_threads(py: Python) -> PyResult<()> {
+        net::look_at_threads(py, false)
+    }
+
+    #[staticmethod]
+    fn trace(descriptor: i32, signal: i32) {
+        net::trace(descriptor, signal);
+    }
+
+    #[staticmethod]
+    #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+    fn note_left_children(children: Vec<i32>) {
+        child_waits::note_left(&children);
+    }
+
+    #[staticmethod]
+    fn has_served() -> bool {
+        servers::HAS_SERVED.load(Relaxed)
+    }
+
+    #[staticmethod]
+    fn excuse_connections() {
+        servers::IS_EXCUSED.store(true, Relaxed);
+    }
+
+    #[staticmethod]
+    fn has_net() -> bool {
+        upwell_interpose::is_up()
+    }
+
+    #[staticmethod]
+    fn count() -> u64 {
+        upwell_interpose::count()
+    }
+
+    #[staticmethod]
+    fn cause() -> Option<String> {
+        upwell_interpose::cause().map(|cause| cause.to_string())
+    }
+
+    #[staticmethod]
+    fn watch_id(is_users: Bound<PyAny>) -> PyResult<()> {
+        ids::watch(is_users)
+    }
+
+    #[staticmethod]
+    fn watch_thread_ids(counts: &Bound<PyAny>, listener: Py<PyAny>) -> PyResult<()> {
+        ids::watch_threads(counts, listener)
+    }
+
+    #[staticmethod]
+    fn ahead_of_outputs(take_savepoint: Py<PyAny>) {
+        TAKE_SAVEPOINT.get_or_init(|| take_savepoint);
+    }
+
+    #[staticmethod]
+    fn after_updates(listener: Py<PyAny>) {
+        writes::AFTER_CLOSE.get_or_init(|| listener);
+    }
+
+    #[staticmethod]
+    fn set_holds_lock(holds: bool) {
+        writes::set_holds_lock(holds);
+    }
+
+    #[staticmethod]
+    fn present_child(known: i32) -> i32 {
+        upwell_snapshot::ids::present(known)
+    }
+
+    #[staticmethod]
+    fn note_former_pid(pid: u32) {
+        former_pids::note(pid);
+    }
+
+    #[staticmethod]
+    fn set_ignored(is_ignored: bool) -> bool {
+        upwell_interpose::set_claimed(is_ignored)
+    }
+
+    #[staticmethod]
+    fn set_excuse(excuse: usize) -> usize {
+        upwell_interpose::set_excuse(excuses::ALL_KINDS[excuse]) as usize
+    }
+
+    #[staticmethod]
+    fn excused(function: Py<PyAny>, excuse: usize) -> excuses::Excused {
+        excuses::Excused(function, excuses::ALL_KINDS[excuse])
+    }
+
+    #[staticmethod]
+    fn mark_as_recorded(descriptor: i32, with_writes: bool) {
+        upwell_interpose::mark_as_recorded(descriptor, with_writes);
+    }
+
+    #[staticmethod]
+    fn note() {
+        IS_NOTED.store(true, Relaxed);
+    }
+
+    #[staticmethod]
+    fn take() -> bool {
+        is_noted() && IS_NOTED.swap(false, Relaxed)
+    }
+
+    #[staticmethod]
+    fn take_for_draw() -> bool {
+        output_gate::take_nondeterminism_for_draw()
+    }
+
+    #[staticmethod]
+    fn before_fork() {
+        output_gate::hold_pythons_fork();
+    }
+
+    #[staticmethod]
+    fn has_new_draw() -> bool {
+        output_gate::has_new_draw()
+    }
+
+    #[staticmethod]
+    fn is_noted() -> bool {
+        is_noted()
+    }
+
+    #[staticmethod]
+    fn save_ahead(py: Python) -> PyResult<()> {
+        TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(py).map(drop))
+    }
+
+    #[staticmethod]
+    fn watch_for_secrets(is_beginning: bool) {
+        WAS_WATCHED.store(true, Relaxed);
+        upwell_interpose::watch_for_secrets(is_beginning);
+    }
+
+    #[staticmethod]
+    pub fn may_have_secrets() -> bool {
+        HAS_SECRETS.fetch_or(WAS_WATCHED.load(Relaxed) && upwell_interpose::take_secret(), Relaxed);
+        HAS_SECRETS.load(Relaxed)
+    }
+
+    #[staticmethod]
+    fn take_at_reply(py: Python) -> PyResult<bool> {
+        crate::files::await_appends();
+        let is_nondeterministic = Self::take();
+        writes::forget();
+        if WAS_WATCHED.swap(false, Relaxed) {
+            upwell_interpose::take_secret();
+            HAS_SECRETS.store(false, Relaxed);
+        }
+        net::look_at_threads(py, true).map(|()| is_nondeterministic)
+    }
+
+    #[staticmethod]
+    fn take_collectors_calls() -> bool {
+        COLLECTOR_CALLS.load(Relaxed) && COLLECTOR_CALLS.swap(false, Relaxed)
+    }
+
+    #[staticmethod]
+    fn note_collection(phase: &str, _info: &Bound<PyAny>) {
+        IS_COLLECTING.set(phase == "start");
+    }
+
+    #[staticmethod]
+    fn replace_has_read(has_read: bool) -> bool {
+        reads::replace(has_read)
+    }
+
+    #[staticmethod]
+    fn watch_pipes(inodes: Vec<u64>) {
+        pipes::watch(&inodes);
+    }
+
+    #[staticmethod]
+    fn has_read_pipe() -> bool {
+        pipes::has_read()
+    }
+
+    #[staticmethod]
+    fn written() -> Vec<(OsString, bool)> {
+        writes::list()
+    }
+
+    #[staticmethod]
+    fn note_image() {
+        writes::cut();
+        // One that is taken for nondeterminism is waited for.
+        (!is_noted()).then(output_gate::take_draw);
+        crate::files::handle_image(!is_noted());
+        SHOWN.lock().values_mut().for_each(|is_saved| *is_saved = true);
+    }
+
+    #[staticmethod]
+    fn cover_if_watched(path: OsString) {
+        crate::files::watched::cover(path.as_ref());
+    }
+
+    #[staticmethod]
+    fn note_writer_of_image() {
+        WRITES_IMAGE.set(true);
+    }
+
+    #[staticmethod]
+    fn forget_images() {
+        SHOWN.lock().clear();
+    }
+
+    #[staticmethod]
+    fn look_at_results(results: Vec<Bound<PyAny>>) -> Option<(Vec<u8>, Vec<u8>)> {
+        let sources: Vec<_> = results.iter().map(|it| Source::new(None, it).ok()).collect::<Option<_>>()?;
+        let payloads = || sources.iter().map(Source::outgoing);
+        let digests = |digest: fn(&Outgoing) -> Digest| payloads().flat_map(|it| digest(&it).0).collect();
+        let has_any = payloads().filter(note_addresses).count() > 0;
+        has_any.then(|| (digests(|it| it.digest()), digests(digest_without_addresses)))
+    }
+}

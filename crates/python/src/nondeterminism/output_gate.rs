@@ -1,0 +1,107 @@
+//! The *output gate*: a system call that could show something to the outside first waits until that can be recovered.
+//!
+//! As a rule that takes the log: the step's submission, and every input on the work item's input logs. A *draw* of
+//! entropy by native code is in no input log, so a change that lasts waits for a cut instead.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+
+use upwell_client::{Gate, Recorder, TaskContext, Worker};
+use upwell_interpose::{Excuse, Output, Syscall};
+
+use super::draws;
+use crate::files::{self, cutting};
+use crate::inputs;
+
+/// There has been one that neither a cut nor an image is sure to hold.
+static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
+/// No logged change has followed that yet.
+static IS_DRAW_NEW: AtomicBool = AtomicBool::new(false);
+static PASSED_FORKS: AtomicU32 = AtomicU32::new(0);
+
+pub fn note_draw() {
+    [&HAS_DRAWN, &IS_DRAW_NEW].iter().for_each(|flag| flag.store(true, SeqCst));
+}
+
+/// Gathers what the stubs and the net have seen.
+pub fn look_for_draws() {
+    let (is_nondeterministic, has_drawn) = draws::take();
+    is_nondeterministic.then(|| super::IS_NOTED.store(true, SeqCst));
+    (has_drawn | upwell_interpose::take_draw()).then(note_draw);
+}
+
+pub fn has_drawn() -> bool {
+    look_for_draws();
+    HAS_DRAWN.load(SeqCst)
+}
+
+/// If so, even a change that could be made twice needs a save.
+pub fn has_new_draw() -> bool {
+    has_drawn() && IS_DRAW_NEW.load(SeqCst)
+}
+
+/// For a request, which may hold an address or an unrecorded time as well. Returns whether there is any such
+/// nondeterminism.
+pub fn take_nondeterminism_for_draw() -> bool {
+    super::is_noted().then(note_draw).is_some()
+}
+
+/// For whoever is about to save the process, or has no more need to.
+pub fn take_draw() -> bool {
+    has_drawn() && HAS_DRAWN.swap(false, SeqCst)
+}
+
+/// By the time of its system call, the interpreter has taken locks that a cut needs. So it passes here instead.
+pub fn hold_pythons_fork() {
+    let excuse = upwell_interpose::set_excuse(Excuse::None);
+    upwell_interpose::set_excuse(excuse);
+    if upwell_interpose::is_up() && !upwell_interpose::is_claimed() && excuse <= Excuse::Inputs {
+        hold(&Syscall { number: libc::SYS_clone3, arguments: [0; 6], caller: 1, is_claimed: false }, Output::Lasting);
+        PASSED_FORKS.fetch_add(1, SeqCst);
+    }
+}
+
+/// For a call that nothing logs.
+pub fn hold(call: &Syscall, output: Output) {
+    let is_c_librarys_fork = call.caller == 0 && output == Output::Lasting;
+    if is_c_librarys_fork && PASSED_FORKS.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1)).is_ok() {
+        return;
+    }
+    let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
+    // Every process that went on from a cut just here would end at once.
+    if signals_itself(call) && Gate(session).is_armed() {
+        return;
+    }
+    let may_cut = !upwell_interpose::is_in_handler();
+    may_cut.then(|| super::servers::hold(call));
+    if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
+        HAS_DRAWN.store(true, SeqCst);
+    }
+    // Libraries read clocks between any two calls, and these show nothing of them for good.
+    let with_native_clocks = output != Output::Repeatable;
+    if Worker(session).has_unsaved_past(with_native_clocks) {
+        // A handler cannot give up the interpreter, which a cut would need.
+        (!may_cut).then(|| Gate(session).leave_behind());
+        if may_cut || !Recorder(Some(session)).awaits_cut() {
+            Worker(session).await_saved_past(&cutting::InSyscall);
+        }
+    }
+}
+
+fn signals_itself(call: &Syscall) -> bool {
+    [libc::SYS_kill, libc::SYS_tgkill].contains(&call.number) && call.arguments[0] as u32 == std::process::id()
+}
+
+/// Ahead of the save of a change that is logged. After a draw, that save is made to take a cut along.
+///
+/// Such a cut may be kept in reserve. A replay that has drawn otherwise then comes to a new change while logged ones
+/// lie ahead of it, and has its node turn to the cut.
+pub fn prepare_logged_change() {
+    let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return };
+    let recorder = Recorder(Some(session));
+    if has_drawn() && recorder.is_recording() {
+        IS_DRAW_NEW.store(false, SeqCst);
+        let may_turn = recorder.has_changes_ahead() && !super::Nondeterminism::may_have_secrets();
+        _ = may_turn.then(|| TaskContext(session).report_doubt());
+        cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
+    }
+}
