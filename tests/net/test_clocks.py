@@ -7,7 +7,7 @@ import time
 import pytest
 
 import upwell
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 
 NO_IMAGES = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "off"}}
 
@@ -21,9 +21,9 @@ class Timer:
 
     def call(self, name, *arguments):
         (function := getattr(self.native, name)).restype = ctypes.c_long
-        before = Noise.count()
+        before = Nondeterminism.count()
         self.results.append(function(*map(ctypes.c_long, arguments)))
-        assert Noise.count() == before, Noise.cause()
+        assert Nondeterminism.count() == before, Nondeterminism.cause()
         return self.results[-1]
 
     def all(self):

@@ -6,7 +6,7 @@ import subprocess
 import upwell
 from benchmarks.net_cost import refuse_dispatch
 from support import PATIENCE_S
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 
 NOTICE = "cannot watch their workers' system calls, since the kernel refuses"
 
@@ -19,7 +19,7 @@ class Drawer:
     def draw(self):
         ctypes.CDLL(None).getrandom(drawn := ctypes.create_string_buffer(8), 8, 0)
         self.draws.append(drawn.raw)
-        return Noise.has_net(), self.draws
+        return Nondeterminism.has_net(), self.draws
 
 
 def test_status_says_so_and_a_draw_is_still_noticed(own_cluster):

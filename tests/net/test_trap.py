@@ -13,19 +13,19 @@ from support import PATIENCE_S
 
 PRELUDE = """
 import ctypes, os, select, signal, socket, subprocess, sys, threading, time
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 native = ctypes.CDLL(sys.argv[1])
 native.raw.argtypes = ctypes.c_long, ctypes.c_char_p, ctypes.c_long, ctypes.c_long
-Noise.prepare_net([sys.prefix + "/lib", sys.base_prefix + "/lib"])
-Noise.start_net()
+Nondeterminism.prepare_net([sys.prefix + "/lib", sys.base_prefix + "/lib"])
+Nondeterminism.start_net()
 threads = []
-Noise.after_threads(lambda *_: threads.append(None))
+Nondeterminism.after_threads(lambda *_: threads.append(None))
 
 def take():
-    is_noisy = Noise.take_at_reply() or bool(threads)
+    is_noisy = Nondeterminism.take_at_reply() or bool(threads)
     threads.clear()
     return is_noisy
-assert Noise.has_net()
+assert Nondeterminism.has_net()
 
 def is_noted(act):
     take()
@@ -54,9 +54,9 @@ def run(library, tmp_path):
 def test_a_bare_call_is_noted_with_its_name_and_its_library(run):
     run("""
         assert is_noted(lambda: native.raw(83, b"made", 0o700, 0))
-        assert Noise.cause() == "the system call mkdir, from native.so" and os.path.isdir("made"), Noise.cause()
+        assert Nondeterminism.cause() == "the system call mkdir, from native.so" and os.path.isdir("made"), Nondeterminism.cause()
         assert is_noted(lambda: native.raw(500, None, 0, 0))
-        assert Noise.cause().startswith("system call number 500")
+        assert Nondeterminism.cause().startswith("system call number 500")
         assert native.keeps_registers()
     """)
 
@@ -80,7 +80,7 @@ def test_what_no_replay_minds_is_not_noted(run):
             lambda: open(os.devnull, "w").write("gone"), os.cpu_count, os.getpid,
             use_own_pipe, use_thread, use_event_loop,
         ]:
-            assert not is_noted(act), (act, Noise.cause())
+            assert not is_noted(act), (act, Nondeterminism.cause())
     """)
 
 
@@ -99,11 +99,11 @@ def test_files_sockets_children_and_pipes_that_a_child_may_have_are_noted(run):
 
 def test_a_claim_covers_only_its_own_thread(run):
     run("""
-        Noise.set_ignored(True)
+        Nondeterminism.set_ignored(True)
         assert not is_noted(native.draw)
         native.start_drawer()
         assert not take()
-        assert is_noted(native.tell_drawer) and "getrandom" in Noise.cause()
+        assert is_noted(native.tell_drawer) and "getrandom" in Nondeterminism.cause()
     """)
 
 
@@ -115,7 +115,7 @@ def test_a_call_that_was_waiting_when_the_flag_was_taken_sets_it_again(run):
         (reader := threading.Thread(target=os.read, args=[pipe, 1])).start()
         while not take():
             time.sleep(0.01)
-        Noise.set_ignored(True)
+        Nondeterminism.set_ignored(True)
         assert is_noted(lambda: (os.write(pipe, b"x"), reader.join()))
     """)
 
@@ -124,7 +124,7 @@ def test_a_native_pool_is_noted_only_when_it_has_had_work(run):
     run("""
         assert is_noted(native.start_pool) and settles()
         assert not is_noted(lambda: time.sleep(0.05))
-        assert is_noted(native.use_pool) and Noise.cause().startswith("a thread of native code") and settles()
+        assert is_noted(native.use_pool) and Nondeterminism.cause().startswith("a thread of native code") and settles()
     """)
 
 
@@ -162,7 +162,7 @@ def test_a_stack_too_small_for_a_signal_is_left_alone(run):
 def test_a_thread_that_cannot_be_caught_goes_on_and_is_always_noted(run):
     run("""
         if native.sets_smallest_signal_stack() == 0:
-            assert all(take() for _ in range(3)) and "cannot be caught" in Noise.cause()
+            assert all(take() for _ in range(3)) and "cannot be caught" in Nondeterminism.cause()
         assert os.listdir() == []
     """)
 
@@ -171,7 +171,7 @@ def test_children_and_programs_that_replace_it_are_left_as_they_would_be(run):
     program = """
         signal.signal(signal.SIGTERM, lambda *_: os._exit(7))
         if not (child := os.fork()):
-            assert not Noise.has_net()
+            assert not Nondeterminism.has_net()
             signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSYS])
             os.kill(os.getpid(), signal.SIGTERM)
             time.sleep(20)
@@ -212,9 +212,9 @@ def test_go_runs_under_it(run, tmp_path):
     subprocess.run(["go", "build", "-buildmode=c-shared", "-o", "work.so", "work.go"], cwd=tmp_path, env=variables)
     run("""
         go = ctypes.CDLL("./work.so")
-        assert is_noted(lambda: go.Work() == 5 or sys.exit(1)) and "cannot be caught" not in Noise.cause()
-        before = Noise.count()
-        assert go.Work() == 5 and Noise.count() >= before + 200
+        assert is_noted(lambda: go.Work() == 5 or sys.exit(1)) and "cannot be caught" not in Nondeterminism.cause()
+        before = Nondeterminism.count()
+        assert go.Work() == 5 and Nondeterminism.count() >= before + 200
     """)
 
 

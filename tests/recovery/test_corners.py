@@ -57,7 +57,7 @@ def test_a_replay_waits_only_once_for_items_that_its_queue_will_not_bring(testbe
     items, patience_s = 40, 0.5
 
     def program(sink):
-        queues._PATIENCE_S = patience_s
+        queues._TIMEOUT_S = patience_s
         work, is_first = queue.Queue(), attempt(folder / "tally") == 1
         for item in range(items):
             if is_first:

@@ -9,7 +9,7 @@ import random
 
 def main():
     ray.init(num_cpus=1)
-    sys.modules["upwell._core.ref_futures"]._IDLE_LIFE_S = 0  # As if the user paused for a second before each press.
+    sys.modules["upwell._core.ref_futures"]._IDLE_LIFETIME_S = 0  # As if the user paused before each press.
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     ref, deadline = ray.put(1), time.monotonic() + 15
     while time.monotonic() < deadline:

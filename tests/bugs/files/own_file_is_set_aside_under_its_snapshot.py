@@ -13,7 +13,7 @@ class Keeper:
 
         self.path = Path(tempfile.mkdtemp(), "model")
         self.path.write_text("weights")
-        return os.getpid(), self.path, owned.hidden_name(str(self.path), owned.job_name())
+        return os.getpid(), self.path, owned.hidden_name(str(self.path), owned.work_item_name())
 
     def read(self):
         return self.path.read_text()

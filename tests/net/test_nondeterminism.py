@@ -10,7 +10,7 @@ import pytest
 
 import upwell
 from support import PATIENCE_S
-from upwell._native import Noise
+from upwell._native import Nondeterminism
 
 SYS_WRITE, SYS_OPEN = 1, 2
 
@@ -68,7 +68,7 @@ class Stepper:
         self._step()
 
     def noted(self):
-        return Noise.cause()
+        return Nondeterminism.cause()
 
     def has_cuts(self):
         from upwell._core.process import process
@@ -76,7 +76,7 @@ class Stepper:
         return bool(process.actor._stage.snapshots.cuts.ident)
 
     def has_net(self):
-        return Noise.has_net()
+        return Nondeterminism.has_net()
 
 
 @pytest.mark.parametrize(
