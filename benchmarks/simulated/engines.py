@@ -25,7 +25,11 @@ ENGINES = {
     "top-down": [
         Cut("coordinator/src/plan/roles.rs", "FEWEST_SCHEDULERS: usize = 2", "FEWEST_SCHEDULERS: usize = 1"),
         Cut("coordinator/src/plan/roles.rs", "NODES_PER_SCHEDULER: usize = 8", "NODES_PER_SCHEDULER: usize = 1 << 20"),
-        Cut("node/src/shard/placement/placer.rs", "is_fresh && job.actor.is_some() &&", "is_fresh && needs.cpu > 0 &&"),
+        Cut(
+            "node/src/shard/placement/placer.rs",
+            "is_fresh && work_item.actor.is_some() &&",
+            "is_fresh && needs.cpu > 0 &&",
+        ),
     ],
     # Every reader fetches from the source, and the leader tells every member itself.
     "no-trees": [
@@ -36,7 +40,7 @@ ENGINES = {
     # Lineage is never cut, and neither recomputing nor the restoring of copies is rationed.
     "unrationed": [
         Cut("node/src/shard/upkeep/pricing.rs", "Duration::from_millis(250)", "Duration::from_secs(3600)"),
-        Cut("node/src/shard/upkeep/reruns.rs", "self.lane.charge(cx.now, cost, limits(cx, ledger.shard));", ""),
+        Cut("node/src/shard/upkeep/reruns.rs", "self.lane.charge(cx.now, cost, limits(cx, shard_log.shard));", ""),
         Cut("node/src/transfer/flow.rs", "PRICES: [u64; 3] = [1, 8, 8]", "PRICES: [u64; 3] = [1, 0, 8]"),
         Cut("node/src/transfer/repairs.rs", "BYTES: u64 = 16 << 20", "BYTES: u64 = u64::MAX"),
     ],

@@ -28,12 +28,12 @@ BUGS = {
     "guess-in-silence": ("node/src/shard/execution/divergence.rs", "= (&alike, question", "= (&None::<()>, question"),
     "repeat-a-call-that-has-other-values": (
         "node/src/shard/execution/matcher.rs",
-        "index.same_site(branch, site).filter(|_| !is_ignored).or(oldest)?",
+        "index.same_site(input_stream, site).filter(|_| !is_ignored).or(oldest)?",
         "oldest.filter(|_| false)?",
     ),
     "run-an-unsaved-call-with-no-history": (
         "node/src/shard/execution/actor.rs",
-        "!ledger.has_reached(Mark::Mirrored, basis)",
+        "!shard_log.has_reached(Mark::Replicated, basis)",
         "false",
     ),
     "splice-two-runs-of-a-stream": ("store/src/tables/streams.rs", "=> yielded.digest != so_far.digest", "=> false"),
@@ -44,57 +44,57 @@ BUGS = {
         "|background| &background.turns[..0])",
     ),
     "cut-what-follows-a-savepoint": (
-        "store/src/tables/job.rs",
+        "store/src/tables/work_item.rs",
         "history.drain(..covered.history)",
         "history.drain(..)",
     ),
     "free-what-follows-a-savepoint": ("store/src/tables/savepoints.rs", "(..covered.held,", "(..,"),
     "forget-the-void-call-s-holds": ("store/src/tables/cancel.rs", "objects.release_all(spec.holds());", ""),
-    "leave-luggage-unclaimed": ("store/src/tables/delivery.rs", "tables.luggage.claim(from, &mut job);", ""),
+    "leave-luggage-unclaimed": ("store/src/tables/delivery.rs", "tables.ref_batch.claim(from, &mut work_item);", ""),
     "forget-the-holds-that-were-put-off": ("store/src/tables/objects.rs", "self.put_off.extend(ids);", ""),
     "confirm-before-saving": (
-        "node/src/shard/log/ledger.rs",
+        "node/src/shard/log/shard_log.rs",
         "reached.of(mark) >= lsn.max(self.inherited)",
         "lsn <= self.appended",
     ),
     "show-an-unsaved-result": (
-        "node/src/shard/log/sight.rs",
-        "Sight::Undeclared => marks.copied",
-        "Sight::Undeclared => Lsn(0)",
+        "node/src/shard/log/visibility.rs",
+        "Visibility::Undeclared => marks.copied",
+        "Visibility::Undeclared => Lsn(0)",
     ),
     "post-an-unsaved-letter": (
         "node/src/shard/mod.rs",
-        "ledger.defer(Mark::Saved, lsn, Deferred::Post(to, count))",
-        "ledger.defer(Mark::Saved, Lsn(0), Deferred::Post(to, count))",
+        "shard_log.defer(Mark::Saved, lsn, Deferred::Post(to, count))",
+        "shard_log.defer(Mark::Saved, Lsn(0), Deferred::Post(to, count))",
     ),
     "read-advance-mail-without-witnesses": (
-        "node/src/attestations.rs",
+        "node/src/follower_acks.rs",
         "if advance.condition.witnesses.is_empty() {",
         "if true {",
     ),
     "forward-an-unsaved-value": ("node/src/shard/log/forwarding.rs", "&& is_final", ""),
     "attest-to-what-is-not-durable": ("store/src/copies/follower.rs", "|(at, _)| *at <= progress.durable", "|_| true"),
     "acknowledge-an-unsaved-letter": (
-        "node/src/shard/log/mailer.rs",
-        "ledger.defer(Mark::Saved, ledger.appended(), Deferred::Acknowledge",
-        "ledger.defer(Mark::Saved, Default::default(), Deferred::Acknowledge",
+        "node/src/shard/log/messenger.rs",
+        "shard_log.defer(Mark::Saved, shard_log.appended(), Deferred::Acknowledge",
+        "shard_log.defer(Mark::Saved, Default::default(), Deferred::Acknowledge",
     ),
-    "reserve-what-is-taken": ("scheduler/src/local/mod.rs", "!self.load.free.covers(&all) || ", ""),
+    "reserve-what-is-taken": ("scheduler/src/local/mod.rs", "!self.load.free.covers(&all)\n            ||", ""),
     "open-a-bundle-twice": (
-        "node/src/shard/placement/seats.rs",
-        "=> local.open(seats(group, &due)),",
-        "=> local.open(seats(group, &due).chain(seats(group, &due))),",
+        "node/src/shard/placement/bundle_slots.rs",
+        "=> local.open(bundle_slots(group, &due)),",
+        "=> local.open(bundle_slots(group, &due).chain(bundle_slots(group, &due))),",
     ),
     "forget-a-dead-nodes-bundles": ("store/src/tables/transitions.rs", "groups::lapse(d);", ""),
     "end-actors-while-their-program-runs": (
-        "node/src/shard/sessions/census.rs",
+        "node/src/shard/sessions/termination_check.rs",
         "if tally.all_long_quiet {",
         "if true {",
     ),
-    "take-a-letter-twice": ("node/src/shard/log/mailer.rs", ".skip((received - first) as usize)", ""),
+    "take-a-letter-twice": ("node/src/shard/log/messenger.rs", ".skip((received - first) as usize)", ""),
     "count-unsynced-writes-as-durable": (
         "store/src/copies/copy.rs",
-        "self.whole(self.scribe.durable(), ",
+        "self.whole(self.segment_writer.durable(), ",
         "self.whole(self.log.tip(), ",
     ),
     "save-on-one-copy": ("store/src/copies/primary/mod.rs", "!self.config.backups.is_empty()", "true"),
@@ -114,8 +114,8 @@ BUGS = {
         "|_| true ||",
     ),
     "name-a-blob-before-copying-it": (
-        "node/src/shard/upkeep/keeper.rs",
-        "|| self.attach(cx, ledger, blob))",
+        "node/src/shard/upkeep/blob_replicator.rs",
+        "|| self.attach(cx, shard_log, blob))",
         "| true)",
     ),
     "report-an-entry-without-its-attachment": (
@@ -128,18 +128,18 @@ BUGS = {
         "if self.blobs.attachments.mark(blob, true) {",
         "if self.blobs.attachments.mark(blob, true) && false {",
     ),
-    "trust-a-rebuilt-blob": ("node/src/shard/upkeep/keeper.rs", " if digest == blob.digest =>", " =>"),
+    "trust-a-rebuilt-blob": ("node/src/shard/upkeep/blob_replicator.rs", " if digest == blob.digest =>", " =>"),
     "forget-the-history": ("node/src/shard/execution/matcher.rs", "end: history.len(),", "end: 0,"),
     "answer-another-question": (
         "node/src/shard/execution/matcher.rs",
-        "(event.branch, event.question) == (branch, question)",
-        "event.branch == branch",
+        "(event.input_stream, event.question) == (input_stream, question)",
+        "event.input_stream == input_stream",
     ),
     "let-calls-overtake": ("store/src/tables/actor.rs", "if turn > *due {", "if false {"),
     "drop-the-barrier": ("store/src/tables/submissions.rs", ".chain(barrier));", ".chain(barrier.filter(|_| false)));"),
     "free-a-gone-drivers-refs": ("store/src/tables/leases.rs", "lease.driver && !id.is_actor()", "false"),
     "never-end-a-segment": ("store/src/copies/disk/wal.rs", "size >= self.limits.segment_bytes", "false"),
-    "preview-an-unsaved-result": ("node/src/shard/sessions/reads.rs", "at <= lsn || ledger.is_saved(at)", "true"),
+    "preview-an-unsaved-result": ("node/src/shard/sessions/reads.rs", "at <= lsn || shard_log.is_saved(at)", "true"),
     "show-a-reply-unsaved": ("store/src/tables/progress.rs", "!is_actor && step.history", "step.history"),
     "cancel-a-link-that-was-read": ("store/src/tables/chains.rs", "is_unsure_link = true", "is_unsure_link = false"),
     "show-a-shared-child-unsaved": ("node/src/shard/log/private.rs", "self.0.get(&task) == Some(&Unread)", "false"),
@@ -148,11 +148,11 @@ BUGS = {
         "shard, Some(at), tables",
         "shard, None, tables",
     ),
-    "never-delete-a-blob": ("node/src/shard/upkeep/keeper.rs", "cx.copies.drop_blob(cx.now, blob);", ""),
+    "never-delete-a-blob": ("node/src/shard/upkeep/blob_replicator.rs", "cx.copies.drop_blob(cx.now, blob);", ""),
     "delete-a-blob-before-that-is-saved": (
-        "node/src/shard/upkeep/keeper.rs",
-        "ledger.defer(Mark::Saved, needed_until, Deferred::DropBlob",
-        "ledger.defer(Mark::Saved, Default::default(), Deferred::DropBlob",
+        "node/src/shard/upkeep/blob_replicator.rs",
+        "shard_log.defer(Mark::Saved, needed_until, Deferred::DropBlob",
+        "shard_log.defer(Mark::Saved, Default::default(), Deferred::DropBlob",
     ),
     "never-delete-a-segment": (
         "store/src/copies/disk/wal.rs",
@@ -160,9 +160,9 @@ BUGS = {
         "",
     ),
     "delete-a-segment-in-use": ("store/src/copies/disk/wal.rs", "needed.unwrap_or(self.attested).min", "self.end.min"),
-    "keep-a-dead-actor": ("store/src/tables/errands.rs", "d.tables.jobs.remove(&actor.task);", ""),
+    "keep-a-dead-actor": ("store/src/tables/actor_messages.rs", "d.tables.work_items.remove(&actor.task);", ""),
     "keep-old-checkpoints": (
-        "store/src/tables/job.rs",
+        "store/src/tables/work_item.rs",
         "checkpoint, state).iter().flat_map(Value::holds)",
         "checkpoint, state).iter().flat_map(Value::holds).take(0)",
     ),
@@ -186,34 +186,42 @@ BUGS = {
 }
 # These can show only with `memory` durability, so they are looked for with `--memory`.
 MEMORY_BUGS = {
-    "show-a-driver-what-is-only-mirrored": ("node/src/shard/log/sight.rs", "if self == Sight::Driver {", "if false {"),
+    "show-a-driver-what-is-only-mirrored": (
+        "node/src/shard/log/visibility.rs",
+        "if self == Visibility::Driver {",
+        "if false {",
+    ),
     "post-a-letter-that-is-only-mirrored": (
         "node/src/shard/mod.rs",
-        "ledger.defer(Mark::Saved, lsn, Deferred::Post(to, count))",
-        "ledger.defer(Mark::Mirrored, lsn, Deferred::Post(to, count))",
+        "shard_log.defer(Mark::Saved, lsn, Deferred::Post(to, count))",
+        "shard_log.defer(Mark::Replicated, lsn, Deferred::Post(to, count))",
     ),
     "tell-a-driver-that-the-mirrored-is-saved": (
         "node/src/shard/sessions/requests.rs",
-        "lsn, confirmation(Mark::Mirrored))",
+        "lsn, confirmation(Mark::Replicated))",
         "lsn, confirmation(Mark::Saved))",
     ),
     "forget-what-is-only-mirrored": (
         "session/src/replies.rs",
-        "self.requests.handle_mirrored(number)",
+        "self.requests.handle_replicated(number)",
         "self.requests.handle_saved(number)",
     ),
-    "save-an-attachment-that-is-only-mirrored": ("store/src/copies/copy.rs", "Presence::Durable", "Presence::Mirrored"),
+    "save-an-attachment-that-is-only-mirrored": (
+        "store/src/copies/copy.rs",
+        "Presence::Durable",
+        "Presence::Replicated",
+    ),
     "mirror-in-the-process": ("store/src/copies/disk/wal.rs", "(DiskOp::Write {", "(DiskOp::Append {"),
 }
 # These can show only in programs that run ahead of the log.
 AHEAD_BUGS = {
     "show-a-driver-what-ran-ahead": (
-        "node/src/shard/log/sight.rs",
-        "        match self {\n            Sight::Ahead(own)",
-        "match self { Sight::Driver if marks.program.is_some() => Lsn(0), Sight::Ahead(own)",
+        "node/src/shard/log/visibility.rs",
+        "        match self {\n            Visibility::Ahead(own)",
+        "match self { Visibility::Driver if marks.program.is_some() => Lsn(0), Visibility::Ahead(own)",
     ),
     "show-another-program-what-ran-ahead": (
-        "node/src/shard/log/sight.rs",
+        "node/src/shard/log/visibility.rs",
         "marks.program == Some(own)",
         "marks.program.is_some()",
     ),
@@ -225,9 +233,10 @@ AHEAD_BUGS = {
     ),
     "drop-what-a-driver-sends-again": (
         "node/src/shard/sessions/requests.rs",
-        "let is_repeat = driver && is_repeat(self.ledger.tables(), caller, &request);",
-        "let is_repeat = driver && (is_repeat(self.ledger.tables(), caller, &request) || caller.epoch != "
-        "self.ledger.snapshots.epoch && matches!(&request.op, Op::Submit { spec, .. } if spec.runs_ahead));",
+        "let is_repeat = driver && is_repeat(self.shard_log.tables(), caller, &request);",
+        "let is_repeat = driver && (is_repeat(self.shard_log.tables(), caller, &request)"
+        " || caller.epoch != self.shard_log.snapshots.epoch"
+        " && matches!(&request.op, Op::Submit { spec, .. } if spec.runs_ahead));",
     ),
 }
 FLAGS = {name: ["--memory"] for name in MEMORY_BUGS} | {name: ["--run-ahead"] for name in AHEAD_BUGS}

@@ -54,7 +54,8 @@ def run(library, tmp_path):
 def test_a_bare_call_is_noted_with_its_name_and_its_library(run):
     run("""
         assert is_noted(lambda: native.raw(83, b"made", 0o700, 0))
-        assert Nondeterminism.cause() == "the system call mkdir, from native.so" and os.path.isdir("made"), Nondeterminism.cause()
+        assert Nondeterminism.cause() == "the system call mkdir, from native.so", Nondeterminism.cause()
+        assert os.path.isdir("made")
         assert is_noted(lambda: native.raw(500, None, 0, 0))
         assert Nondeterminism.cause().startswith("system call number 500")
         assert native.keeps_registers()
