@@ -21,10 +21,9 @@ nav:
       - CHANGELOG.md
   - Writing programs:
       - docs/ray-libraries.md
-      - Libraries and tools: docs/libraries.md
+      - docs/libraries.md
       - Editing your code: docs/your-code.md
-      - Placement: docs/placement.md
-      - docs/compatibility.md
+      - docs/placement.md
       - docs/api.md
   - When something is wrong:
       - docs/troubleshooting.md
@@ -34,29 +33,18 @@ nav:
       - docs/operating.md
       - docs/slurm.md
       - docs/kubernetes.md
-      - docs/backups.md
   - Recovery in detail:
       - docs/checkpoints.md
-      - docs/snapshots.md
-      - Inputs in a replay: docs/inputs.md
-      - Files and recovery: docs/files.md
-      - What native code does: docs/the-net.md
-      - Threads and coroutines: docs/threads.md
-      - docs/divergence.md
+      - docs/replay.md
+      - docs/files.md
   - Measurements:
       - docs/performance.md
       - docs/scale.md
-      - docs/full-size.md
-      - docs/climb.md
-      - docs/long-runs.md
   - Inside:
-      - docs/specification.md
-      - Promises: docs/promises.md
-      - Audit: docs/audit.md
-      - docs/fuzzing.md
-      - Stored formats: docs/formats.md
       - ARCHITECTURE.md
-      - docs/glossary.md
+      - docs/specification.md
+      - docs/testing.md
+      - Stored formats: docs/formats.md
       - journal/README.md
 
 markdown_extensions:

@@ -3,7 +3,7 @@
 **Problem.** [Cheaper saves](cost-of-a-save.md) left the undeclared main job at 59% of the cores, where the goal is 70%. Its steps
 lost 1.9 ms each, half of that in a save.
 
-All figures are *measured*, on the 32-core machine of [performance.md](../docs/performance.md). One run is switched between variants
+All figures are *measured*, on the 32-core machine of [the first comparison](first-comparison.md). One run is switched between variants
 four times a second, so that all meet the same neighbours, and each gets 2 to 4 s. Compare only within a table. Differences under
 about 0.7 points, or 1 ms of a p99, are noise. The switches and their script, `benchmarks/lab.py`, are in `d3ac0aa` in their last form,
 and the next commit removes them.

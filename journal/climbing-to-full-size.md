@@ -13,7 +13,7 @@ No run on real machines has had the leader among its dead.
 | 64 | The first run there had two faults of ours. Without them, is the start free of long turns and false alarms? |
 | 250 | Do fifty deaths at once still jam the leader? Is every answer right? |
 
-Every figure is of one run, each on other machines. [The results](../docs/full-size.md) are in the manual.
+Every figure is of one run, each on other machines. [The results](full-size-runs.md) have an entry of their own.
 
 ## What each run found
 

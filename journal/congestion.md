@@ -1,6 +1,6 @@
 # When the network is full
 
-**The problem.** The main job with 39,360 simulators [collapsed](../docs/climb.md#the-collapse). When 104 nodes were frozen, hundreds
+**The problem.** The main job with 39,360 simulators [collapsed](first-climb.md#the-collapse). When 104 nodes were frozen, hundreds
 of living ones were declared dead after them, in six hundred views.
 
 **How deaths spread.** The leader gave a suspect 600 ms, and after 150 also asked its neighbours, in case they had died with it. On a
@@ -27,6 +27,6 @@ The third row's two changes were tried by hand and never committed. They slow ev
 what. Large values have [connections of their own](connections-between-nodes.md), but share the machine's one queue with every save and letter. The next
 thing to build is a limit on the bytes of blobs that a machine has in flight, which shrinks as small messages slow down.
 That has since been [built](flow-control.md), and so have [paced checkpoints](pacing-checkpoints.md), [longer waits for the slow](failure-detection.md#slow-is-not-dead)
-and [push-back](backpressure.md#holding-a-caller-to-the-pace-of-its-work). The same sixteen capped machines now [keep 98%](../docs/climb.md#on-a-narrow-network) of their useful rate, with no false death.
+and [push-back](backpressure.md#holding-a-caller-to-the-pace-of-its-work). The same sixteen capped machines now [keep 98%](first-climb.md#on-a-narrow-network) of their useful rate, with no false death.
 
 **Why the simulators missed it.** Neither had a network that could fill. Both do now.

@@ -3,7 +3,7 @@
 **Problem.** A bare C program saves on three copies in 63 µs, or 259 µs with `fdatasync`. Upwell took 300 and 650, and the
 undeclared main job, whose every step waits for one, kept 52 to 55% of the cores useful.
 
-All figures are *measured*, on the 32-core virtual machine of [performance.md](../docs/performance.md), with four nodes on
+All figures are *measured*, on the 32-core virtual machine of [the first comparison](first-comparison.md), with four nodes on
 one disk. Each is one run unless it says otherwise.
 
 **The guess was the disk.** But on `tmpfs`, where a sync is free, the main job kept 56% against 52, and with `memory`

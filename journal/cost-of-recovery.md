@@ -5,7 +5,7 @@
 
 Measured on an otherwise idle virtual machine of 32 cores, as the median and range of three short runs in turn. Its host was busy at
 times, so only a large difference means anything. The main job is `python -m benchmarks.training --seconds 4 --seed 7`. The other rows are
-from the script outside this repository that [performance.md](../docs/performance.md) uses for its smaller measurements.
+from the script outside this repository that [the first comparison](first-comparison.md) uses for its smaller measurements.
 
 | | Before | After |
 |---|---|---|

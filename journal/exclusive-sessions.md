@@ -11,7 +11,7 @@ with four names: streak, booking, hotline and leash. They rested on one argument
   anything else. The process had a list of the requests that did *not* end one. Safety needed each list to contain the one
   before it, and nothing checked that.
 
-Bookings, hotlines and kept children had caused 12 of the [audit's](../docs/audit.md) first 28 findings.
+Bookings, hotlines and kept children had caused 12 of the [audit's](audits.md) first 28 findings.
 
 **Chosen,** in `9ebfc0b6`. There is one *exclusive session*, with one rule, in `crates/protocol/src/exclusive.rs`. Its `Speculation` holds the
 window and says which requests end the session. The node keeps one for each step, and marks calls by their records. A task with a

@@ -59,7 +59,7 @@ We considered slowing the coordinator's whole clock instead, since every timer r
 beats, and so made its healthy neighbours suspect it.
 
 **The price.** For 30 s after its link was slow, a node's silent death takes longer to find: up to 20 s for each wait, which an operator can
-[change](../docs/operating.md#timeouts). A crash is still found at once. One machine whose link alone fills within a second, with queues of
+[change](../docs/operating.md#slow-machines-and-timeouts). A crash is still found at once. One machine whose link alone fills within a second, with queues of
 seconds, looks just like one that is cut off, and is treated so.
 
 `crates/coordinator/tests/cluster/congestion.rs` fills every link at once, with round trips of up to 11 s, and nobody dies.
@@ -81,7 +81,7 @@ It was not enough. In the next run, with `upwell list` running beside the leader
 within 90 ms or not at all, and for two seconds the silent ones were neighbours of neighbours, to which it had no connection. Each silent one had its own neighbours
 asked, six deep.
 
-**The second cure** gave such a node 5.4 s, and put the handshakes that a node has itself begun ahead of its callers'. It failed [at 2,000 nodes](../docs/full-size.md). The fifty
+**The second cure** gave such a node 5.4 s, and put the handshakes that a node has itself begun ahead of its callers'. It failed [at 2,000 nodes](full-size-runs.md). The fifty
 real deaths were all found through their neighbours' reports. But the leader's new connections stalled for longer than 5.4 s, and before the partition it had convicted 287 nodes
 that nobody had reported, in waves six seconds apart. A longer timeout was the wrong kind of answer, twice.
 

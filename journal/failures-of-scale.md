@@ -1,24 +1,24 @@
 # The failures of scale, with and without their defences
 
-Every figure here is simulated. `make scale SCALE=full` makes the curves, and [docs/scale.md](../docs/scale.md) holds them
+Every figure here is simulated. `make scale SCALE=full` makes the curves, and [the entry on the first runs at scale](first-scale-runs.md) holds them
 against their targets. A defence is taken away by editing a copy of the source (`benchmarks/simulated/engines.py`), so
 the engine has no switches for it.
 
 ## One scheduler places every task
 
-![](../docs/scale/nodes.svg)
+![](../benchmarks/results/simulated/nodes.svg)
 
 Its thread is saturated from 20 nodes on, but it does not fail there: requests come in larger batches, and the p99 overhead
 goes from 21 ms at 20 nodes to 114 at 200. At 2,000 its credit comes too late to be used, and 59 tasks a second
 are done of 1.5 million. (It shows as 117% busy because a turn is charged when it begins, and its turns are long.)
 
-![](../docs/scale/hot.svg)
+![](../benchmarks/results/simulated/hot.svg)
 
 Without the two trees, the source's sends and the leader's messages both follow the number of nodes.
 
 ## Lineage is never cut, and nothing is rationed
 
-![](../docs/scale/disaster.svg)
+![](../benchmarks/results/simulated/disaster.svg)
 
 The guess was that new work would collapse. It does not: a chain is recomputed one link at a time, and these machines have
 idle cores. What fails is whoever waits for the chain, at 8 ms a link, and large values, which queue behind the copies that
@@ -26,7 +26,7 @@ are being restored. [The recovery lane](recovery-lane.md) is for a cluster whose
 
 ## Actors have no checkpoints
 
-![](../docs/scale/old-actors.svg)
+![](../benchmarks/results/simulated/old-actors.svg)
 
 This takes no edit, only an actor that cannot be pickled. Its whole log is moved and replayed, at 34 µs a call.
 

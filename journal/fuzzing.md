@@ -1,6 +1,6 @@
 # Fuzzing the decoders, and a look from outside
 
-[docs/fuzzing.md](../docs/fuzzing.md) has the targets and the counts.
+[The last section](#the-targets) has the targets and the counts.
 
 ## Choices
 
@@ -89,3 +89,44 @@ are still out of this fuzzer's reach, and are left to the simulator.
 libFuzzer then ran `requests` for 131,000 inputs without the scenes and found nothing. A later `make fuzz` found one thing with each
 target, both after about 26,000 inputs: the sixth overflow, and four billion results in a place that our first check of letters had
 not looked in. That check now stands where the results are counted out. No run has been long enough for coverage to stop growing.
+
+## The targets
+
+No input may cause a panic, take ten seconds, overflow a stack of 256 KiB, or take more memory than 4 MiB and 1 KiB for
+each of its bytes. Whatever decodes must also encode and decode to the same. `make test` runs some of the seeds, and the
+inputs in `fuzz/regressions`. Copy there whatever the fuzzer leaves in `build/fuzz/found`.
+
+| Target | Its input | Inputs | Edges | Seconds |
+|---|---|--:|--:|--:|
+| `wire` | A frame of any kind: hellos, nodes' messages with the Raft entries, records and letters in them, requests, replies | 10,000,000 | 11,247 | 355 |
+| `log` | A write-ahead log whose checksums are forged, down to its records and snapshots | 10,000,000 | 7,468 | 752 |
+| `records` | Records, snapshots, letters and shelved jobs | 10,000,000 | 7,324 | 583 |
+| `damage` | A real log that is torn, cut or flipped. It must give a prefix with all that was saved, or be refused. Only a cut through its last file may shorten it unnoticed | 1,000,000 | 1,816 | 520 |
+| `voter` | The coordinator's file, with a forged checksum and without | 10,000,000 | 1,670 | 357 |
+| `frames` | A stream, cut anywhere, which must give the same frames | 10,000,000 | 143 | 277 |
+| `blob` | The header before a blob on the wire | 10,000,000 | 62 | 87 |
+| `payload` | A value's layout, and the digest of its pickle | 10,000,000 | 520 | 498 |
+| `handshake` | TLS from a stranger, on either side, which must never get in | 10,000,000 | 3,630 | 770 |
+| `http` | A request to the dashboard or a probe | 10,000,000 | 287 | 94 |
+
+Measured on `b7291bf`, but `payload` and `handshake` and `http` on `307156c`, from the corpus that earlier runs had grown.
+Each was run on one core of a busy machine, with inputs of up to 16 KiB. Edges are libFuzzer's count, libraries included.
+`wire` and `log` had ten million more each on `3082ff7`. None of these runs found anything. Earlier ones found five bugs, and five planted ones.
+
+Two more targets act on their input. They read it as choices from which well-formed values of the protocol's own types are
+made, and give those to two real nodes, whose tables are checked for consistency before every record.
+
+| Target | Its input | What must hold |
+|---|---|---|
+| `requests` | Drivers and workers that come, go and ask anything, with pauses and restarts of shards | No shard panics, then or on replay, and the nodes come to rest |
+| `letters` | The same, with made-up letters between the shards | A shard may [panic](panics.md), but no node ends or stops answering |
+
+`make fuzz` gives these a twentieth as many inputs. `make test` runs each on 2,000 random inputs. This runs others, and prints every request and record:
+
+```sh
+FUZZ_TRACE=1 FUZZ_SEEDS=7..8 cargo test -p upwell-fuzz --test inputs no_requests -- --nocapture
+```
+
+**What this does not show.** Other messages are decoded, and not acted on. A node trusts whoever has the key, so a message
+of replication or of the coordinator that no Upwell would write can stop it at an assertion. Room for a blob is reserved on its sender's word. The 16-byte header of a blob's file is not fuzzed, nor is
+Python's unpickler. There is no address sanitizer, since that needs a nightly compiler.

@@ -1,6 +1,6 @@
 # Workloads of other shapes
 
-`python -m benchmarks.shapes` runs fourteen that are unlike the main job; [performance.md](../docs/performance.md) has the
+`python -m benchmarks.shapes` runs fourteen that are unlike the main job; [the first comparison](first-comparison.md) has the
 figures. Two were worth changing.
 
 **A loop of `wait` and `get` over 5,000 refs** was the only one that was no faster than Ray when embedded. Each turn sent the

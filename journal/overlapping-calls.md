@@ -86,4 +86,4 @@ with no turn at all. That gave up exactness for races in that stretch, and [has 
 ## Not solved
 
 Threads that libraries start take no turns, and nor do the callbacks of an event loop that the user runs in a thread. A call that never ends, or a loop
-that waits inside a `for` or a `with`, prevents checkpoints. [The page for users](../docs/threads.md) says how each shows.
+that waits inside a `for` or a `with`, prevents checkpoints. [The page for users](../docs/replay.md#threads-and-coroutines) says how each shows.

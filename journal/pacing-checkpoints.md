@@ -48,7 +48,7 @@ checkpoints. But no actor had replayed more than 19 steps. A rollout's brief chi
 thousand queued on one node behind its simulators, and a rollout that waited for them kept its actor [booked](bookings.md). Since `08777bd` the
 tasks that a replay submits go ahead of other work too, and the stall was 3.8 and 4.4 s.
 
-**Still short.** On [sixteen real machines](../docs/climb.md#on-a-narrow-network) the longest stall after a death was 14 s, with or without a cap, where it had been 9.7 with a
+**Still short.** On [sixteen real machines](first-climb.md#on-a-narrow-network) the longest stall after a death was 14 s, with or without a cap, where it had been 9.7 with a
 checkpoint each 2.5 s. That was with the floor at 5 s. Three earlier runs there, of 17 to 18 s, are not comparable: NumPy was installed in an unusual place, was taken for the user's own code,
 and made each checkpoint ten times dearer. We have not separated replay from the rest of that stall.
 

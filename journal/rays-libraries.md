@@ -47,7 +47,7 @@ only a driver's handle is weak, and it becomes an ordinary one when it is passed
 
 ## Measured
 
-`docs/ray-libraries.md` has the table for 2.61. With 2.53, on cores that were shared with a load of about 60, PPO's twenty returns were again
+[The first comparison](first-comparison.md) has the table for 2.61. With 2.53, on cores that were shared with a load of about 60, PPO's twenty returns were again
 exactly Ray's, but its median iteration took 1.99 s against Ray's 1.26 s, where on quiet cores with 2.61 it took 0.82 against 0.89 s. We did not
 look into whether that was the load. With a node lost, that pair ended at returns of 362 on Upwell and 192 on Ray.
 APPO, IMPALA, DQN with evaluation, PPO with two learners and PPO on the old API stack each ran three

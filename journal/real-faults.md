@@ -18,4 +18,4 @@ would hide both an early acknowledgement and an early collection.
 
 **A wrong guess.** Tasks with no retries at first took no arguments, since they were there to test the loss of machines.
 The first run passed, but a node's log showed that it had ended a session over a damaged blob. With arguments, the next
-run showed that this used up a retry. [The audit](../docs/audit.md) has the results, and [some failures came and went](failures-that-came-and-went.md).
+run showed that this used up a retry. [The audit](audits.md) has the results, and [some failures came and went](failures-that-came-and-went.md).

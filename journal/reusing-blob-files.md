@@ -1,7 +1,7 @@
 # A removed blob's file is used again
 
 **Problem.** The undeclared main job's slowest saves came from a slow disk, and the job writes only about a tenth of what the disk
-can take. All figures are *measured*, on the machine of [performance.md](../docs/performance.md), whose ext4 discards freed blocks.
+can take. All figures are *measured*, on the machine of [the first comparison](first-comparison.md), whose ext4 discards freed blocks.
 
 **The guess was the large writes.** One run was [switched between variants](a-busy-node.md), 2.5 s of each:
 

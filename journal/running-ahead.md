@@ -5,7 +5,7 @@ that left 43% of the cores useful in the main job, where declared code had 69%, 
 slower than on Ray. No design removes those waits and keeps the promises: a result that is not reproducible is safe only once another
 machine has it. `batch()` and `deterministic=True` both need an edit, and the second needs a claim that is often false.
 
-**Chosen.** One switch, never the default, by which a program [gives up two things](../docs/specification.md#running-ahead-of-the-log). Its
+**Chosen.** One switch, never the default, by which a program [gives up two things](../docs/guarantees.md#running-ahead-of-the-log). Its
 submissions are provisional, and its jobs read each other's unsaved results on their own node.
 
 Recovery needed no change. A worker dies with its primary, and whatever it does after a read comes later in the same log. So every

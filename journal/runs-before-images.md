@@ -5,7 +5,7 @@ These runs of `benchmarks.full_size` are of commits up to `d39d859`. Declared co
 Twenty simulators share each core. First one node freezes on each of a fifth of the machines, and then a fortieth of the machines freeze, rounded up. Then a tenth
 are cut off for 30 s. Where a cell has two figures, they are for the two kinds of death.
 
-![The rate through the faults](../docs/scale/climb/full-size.svg)
+![The rate through the faults](../benchmarks/results/climb/full-size.svg)
 
 | | Target | 128, declared | 128, ordinary | 480, declared | 480, ordinary | 128 slow, ordinary |
 |---|---|---|---|---|---|---|
@@ -25,5 +25,5 @@ are cut off for 30 s. Where a cell has two figures, they are for the two kinds o
 - In the partition, work lost was 1.8 to 3.2 s, the worst second was about half, and some simulators stood still for 20 s or for all of it.
 - A stall is a gap in a simulator's timings, so timings that were lost count too. Until the last column a frozen worker could hold back those of its whole machine.
 - The last column's machines were slower: their bare round trip under this load was 15 ms, and 12 in the second. We have not separated that from the changes to the code.
-- With twenty simulators to a core, a step mostly waits for the other nineteen, so overheads mean little here. [Performance](../docs/performance.md) has them for a job that fits.
+- With twenty simulators to a core, a step mostly waits for the other nineteen, so overheads mean little here. [Performance](first-comparison.md) has them for a job that fits.
 - Ray was not run through this script.

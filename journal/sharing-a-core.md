@@ -48,7 +48,7 @@ between its steps is woken behind other long slices. The rollout is confined onl
 pinned. With 40 simulators on the 32 cores, an earlier form of this changed utilisation from 85.6 to 85.4%, and the p99 of calls from 21 to 23 ms.
 
 As landed, in `e4d6acb6`, it took the whole job from 85.9 to 86.9% and the p99 of calls from 5.2 to 4.7 ms (medians of three runs in
-turn: [performance.md](../docs/performance.md)). On a busy host the `simulators` load had a median of 78% with it and 83% for an earlier
+turn: [the first comparison](first-comparison.md)). On a busy host the `simulators` load had a median of 78% with it and 83% for an earlier
 commit, but those runs also lost more time to the host, so the cause is not known. Starting all four nodes in one session,
 and so one scheduling group, gave 79 to 83% against 76 to 83% there, which shows nothing.
 

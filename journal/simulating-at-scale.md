@@ -43,7 +43,7 @@ the first fitting, on eight cores of a machine that was busy with other work. Th
 For each step, the model charges declared code a fifth to a third too little, and undeclared code within a tenth of what it
 took.
 
-**Separate machines disagreed with it**, and [docs/scale.md](../docs/scale.md#the-model-against-real-machines) has the figures
+**Separate machines disagreed with it**, and [the entry on the first runs at scale](first-scale-runs.md#the-model-against-real-machines) has the figures
 before and after. Four things changed, in `2bc0f6d4` and `3a501cdc`.
 
 - *Workers keep children*, by the engine's own nursery. Without that a declared producer cost its node fifty times too much.
@@ -58,7 +58,7 @@ before and after. Four things changed, in `2bc0f6d4` and `3a501cdc`.
 - *Rollouts can make rewards and batches* (`--rewards`), as the main job's do. A batch names every reward, so the node hears
   of them all in the end, a hundred in one write. That is why only the first request of a write pays for cold caches.
 
-**Cores and links that fill** came after [the climb](../docs/climb.md), in `742d8c3`, since the model could show neither of its failures.
+**Cores and links that fill** came after [the climb](first-climb.md), in `742d8c3`, since the model could show neither of its failures.
 
 - *Cores.* Workers book their host's cores in turn, a millisecond at a time while none is idle. A node books its turns too, and the tunnel
   its packets (`--tunnel-us`), but they wait for nobody, as under their real priorities. Giving each piece of work the first free core would
@@ -105,4 +105,4 @@ promotions, which a node does on its own thread, are charged only in that way.
   A smaller one was [real](failures-of-scale.md).
 
 **Left out.** The store never spills, no packet is lost, every machine is as fast as the next, and the dead stay dead. No driver follows the
-rollouts. The tables above and in [docs/scale.md](../docs/scale.md) were made before cores and links could fill.
+rollouts. The tables above and in [the entry on the first runs at scale](first-scale-runs.md) were made before cores and links could fill.

@@ -1,6 +1,6 @@
 # Overflow that lasts
 
-**The problem.** In [the climb](../docs/climb.md) a tenth of the nodes made 3,750 tasks of 0.5 ms a second on one core each. The
+**The problem.** In [the climb](first-climb.md) a tenth of the nodes made 3,750 tasks of 0.5 ms a second on one core each. The
 rate held, but the p99 overhead was 2.2 s on 100 nodes, and one node of 1,795 had 919 connections. Rules for a burst were being
 applied to a flow. Every parcel waited for a queue to build and for a global scheduler to answer, and then went to whichever node's
 turn it was. The aim was a p99 within five times the bare round trip's, and under 64 connections. **The second is met where the
@@ -38,7 +38,7 @@ In the first version, on 100 nodes, standing credit alone gave 109 ms, keeping n
 
 One run each, of declared code on 100 nodes of one core, on virtual machines of two cores whose traffic goes through tunnels on those
 cores. The machines differ from one cluster to the next, so the rows are grouped by cluster. The command is `python -m benchmarks.climb
-run skewed-rate --declared`, and `docs/scale/skew` has the summaries of the first and last groups. Every answer was right.
+run skewed-rate --declared`, and `benchmarks/results/skew` has the summaries of the first and last groups. Every answer was right.
 
 | Nodes on a machine | Engine | Seconds | Overhead p50, p99, ms | Bare round trip p50, p99 | Median machine busy | Connections: median, most |
 |---|---|---|---|---|---|---|

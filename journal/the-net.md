@@ -2,7 +2,7 @@
 
 **The problem.** Recovery assumed that whatever no stand-in had seen would repeat. Each library that did otherwise was a bug, and each fix was one more stand-in. Of 79 open bugs, 51 lay in this area, and 37 of the last 61 had come from a fix.
 
-**The decision.** Turn that round. The kernel shows a worker each of its system calls, and one that nothing accounts for is noise. `crates/interpose` does that, and [docs/the-net.md](../docs/the-net.md) says what users see.
+**The decision.** Turn that round. The kernel shows a worker each of its system calls, and one that nothing accounts for is noise. `crates/interpose` does that, and [the manual](../docs/replay.md#unrecorded-operations) says what users see.
 Figures are from a busy virtual machine with Linux 7.3, glibc 2.36 and Python 3.11, and vary by a third from run to run.
 
 ## How calls are caught
@@ -90,7 +90,7 @@ A cut would do in a few milliseconds. But one that is refused lets the output go
 ## What went, and what is left
 
 The first task's own filter went, with the four hooks on `send`, `unlogged.py`, and the counts of `/proc/self/io` for dormancy. The crate has 2,500 lines.
-[docs/patched.txt](../docs/patched.txt) has what is still replaced: **314 names in Python, 51 functions of C and 4 of the vDSO.** Most of those in C stay for nodes with no net, and for files that libraries lock. So does an actor's count of the bytes that its thread has read.
+[patched.txt](../tests/net/patched.txt) has what is still replaced: **314 names in Python, 51 functions of C and 4 of the vDSO.** Most of those in C stay for nodes with no net, and for files that libraries lock. So does an actor's count of the bytes that its thread has read.
 Some see what no system call shows: a pool of entropy that is used, and `std::random_device`.
 
 `getpid` is not virtual. A former PID is translated in each call that takes one. But OpenSSL asks for the PID to know when to seed itself again, and two restores of one image might then draw the same keys.

@@ -28,7 +28,7 @@ an operator.
 - **Blobs were at first on every disk before their record,** as with `disk`. Those of up to 2 MB are now
   [mirrored with it](attachments.md). Larger ones are slower than in the old mode.
 
-**What it still gives up** is in [the guarantees](../docs/specification.md#with-memory-durability). One case is easy to overlook. If
+**What it still gives up** is in [the guarantees](../docs/guarantees.md#with-memory-durability). One case is easy to overlook. If
 both backups lose power and the primary is declared dead before they are, the coordinator waits for the backups' disks alone, though
 the primary's has the tail. So the promise speaks of the copies that a shard has, and a node that is declared dead is not one.
 

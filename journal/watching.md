@@ -28,3 +28,6 @@ simulators that the fault spared was 20 ms. So the page says what it measures, a
   and moves as overflow, so a test with a real kill counted none. They are now counted when a shard resumes.
 - The timeline first had the newest event on top. In the first screenshot a death's own recoveries had pushed it out of sight.
   Events are now grouped in episodes, each under its cause.
+
+With 50,000 tasks queued, being watched cost each of three nodes 2 to 5 ms of processor time a second, and the watcher
+10 ms (`python -m benchmarks.watching`, one run on a busy machine, at about `4487148b`). The counting that goes on unwatched has not been measured.

@@ -13,7 +13,7 @@ from documents import PAGES, ROOT, Example, commands, examples
 from support import UPWELL, LocalCluster
 
 # The commands of other pages are benchmarks, or stand for a user's own files and machines.
-WALKTHROUGHS = ["docs/tutorial.md", "docs/from-ray.md", "docs/operating.md", "docs/backups.md"]
+WALKTHROUGHS = ["docs/tutorial.md", "docs/from-ray.md", "docs/operating.md"]
 pytestmark = pytest.mark.alone  # The examples use the default ports.
 
 

@@ -16,7 +16,7 @@ what has begun. The guard that waited for a newly forked worker is gone, and the
 ## Workers that are killed one after another
 
 Over some tenths of a second, that still cost a task or an actor several retries, since each retry began on a worker whose turn had yet to come.
-It is the likely cause of [the broken run](../../docs/audit.md#the-promise-check) on `6bd9f41`, where two such sweeps were charged as four deaths.
+It is the likely cause of [the broken run](../audits.md#the-promise-check) on `6bd9f41`, where two such sweeps were charged as four deaths.
 
 A job whose worker has died now gets only a worker that was asked for afterwards (`scheduler/src/pool.rs`), and so is on no earlier list. What is charged has
 not changed, so `max_retries` ends a task that is always killed just as soon. The test is `slow_kill_uses_up_all_retries.py`. It costs each retry a fork.

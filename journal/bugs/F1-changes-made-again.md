@@ -34,7 +34,7 @@ One that comes over half a second after the last waits too, since an attempt who
 At a load of 30, an append in a run takes 0.05 ms where it took 0.025. One that follows a reading of the clock takes 1 ms, and a call's first 1.4 ms.
 The main job, on three nodes of two cores for 8 s, had a median overhead of 2.7 ms for a step, and 2.1 ms before. Its 99th percentile was lost in the noise.
 
-[The documents](../../docs/inputs.md#changes-are-made-once) list what no engine can give. A `flock` is recorded too, and is taken again if its file was still open. Besides: a child that is waited for in a later call than
+[The documents](../../docs/replay.md#side-effects) list what no engine can give. A `flock` is recorded too, and is taken again if its file was still open. Besides: a child that is waited for in a later call than
 started it, or that may have been talked to in a way that is not recorded, is started again. And code that keeps ending its own process is at last made to forget
 its tape, changes included ([A2](A2-kills-redraw-inputs.md)). Keeping them would hand it back the very file that kills it.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Two tasks claimed jobs from a table. After a death four of 120 were never reported. Two that counted in a `diskcache` reported 148 totals for 120.
 
-**Found by** [the fifth audit of ordinary programs](../../docs/audit.md#ordinary-programs).
+**Found by** [the fifth audit of ordinary programs](../audits.md#ordinary-programs).
 
 **Cause.** SQLite reads and writes in C, so nothing was recorded. Only an actor's answered calls were safe, by a checkpoint with each reply.
 

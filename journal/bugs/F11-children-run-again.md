@@ -3,7 +3,7 @@
 **How it showed.** A task piped each shard through `sort` and `gzip` and removed it. Its replay ran the pipelines without their shards, and ruined the packed files in silence.
 A task that submitted jobs by `asyncio.create_subprocess_shell` submitted them twice. One whose pool of processes removed what it had converted raised `FileNotFoundError`.
 
-**Found by** [the fifth audit of ordinary programs](../../docs/audit.md#ordinary-programs).
+**Found by** [the fifth audit of ordinary programs](../audits.md#ordinary-programs).
 
 **Cause.** A child whose pipe was handed to another, or to asyncio, counted as a server, and so was always started again. Nothing of a pool's work was recorded.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task posted 60 losses by httpx, and the server had 79. So with aiohttp, and with a robot that was sent lines over TCP.
 
-**Found by** [the fifth audit of ordinary programs](../../docs/audit.md#ordinary-programs).
+**Found by** [the fifth audit of ordinary programs](../audits.md#ordinary-programs).
 
 **Cause.** Only `http.client` was recorded.
 

@@ -3,7 +3,7 @@
 **How it showed.** A task merged Parquet files into a table, and its replay wrote an old table over the new one, in silence. A task that edited a robot's XML was given the last
 version by MuJoCo in every round. And the replay of a `joblib.Memory` found hits where it had missed, and left out a call.
 
-**Found by** [the fifth audit of ordinary programs](../../docs/audit.md#ordinary-programs).
+**Found by** [the fifth audit of ordinary programs](../audits.md#ordinary-programs).
 
 **Cause.** Those libraries open a file by its name, in C++. joblib keeps its function's source in a `.py` file, and no package's reading of one was recorded.
 

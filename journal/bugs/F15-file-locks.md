@@ -2,7 +2,7 @@
 
 **How it showed.** Two tasks took numbers under the `filelock` package's lock. A replay raised `BlockingIOError` as it *released* one.
 
-**Found by** a later run of [the fifth audit's ordinary programs](../../docs/audit.md#ordinary-programs).
+**Found by** a later run of [the fifth audit's ordinary programs](../audits.md#ordinary-programs).
 
 **Cause.** `os.fstat` was not recorded, so it described the placeholder, which has no name. The package took the lock to be on a removed file, and tried again. And a lock's
 request did not say what was asked for, so the release was given a refusal that was meant for another.

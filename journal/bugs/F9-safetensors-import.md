@@ -2,7 +2,7 @@
 
 **How it showed.** `import safetensors` raised `AttributeError` in any task or actor, with no fault at all.
 
-**Found by** [the fifth audit of ordinary programs](../../docs/audit.md#ordinary-programs).
+**Found by** [the fifth audit of ordinary programs](../audits.md#ordinary-programs).
 
 **Cause.** The table of functions that change files named `safetensors.torch`, which was taken for an attribute of the package, as `os.path` is of `os`.
 

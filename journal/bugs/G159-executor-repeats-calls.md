@@ -7,7 +7,7 @@ So did one that had cancelled some calls, as `map` does after an error. That las
 
 **Cause.** A call that had waited for a place was submitted by the futures' thread, as part of no step.
 
-**Fix.** Each call is a branch of the step that asked for it, and whether it was made or cancelled is recorded. In an actor that [takes turns](../../docs/threads.md), the order of those is recorded instead.
+**Fix.** Each call is a branch of the step that asked for it, and whether it was made or cancelled is recorded. In an actor that [takes turns](../../docs/replay.md#threads-and-coroutines), the order of those is recorded instead.
 The answers of `ready` are recorded.
 
 **Test.** `tests/bugs/extras/executor_repeats_its_calls.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/checkpoints/listener_thread_logs_twice.py`.
 
-**Cost.** Such an actor takes turns, as any with a thread of its own does. Not measured. The writes of [other libraries' threads](../../docs/threads.md) can still be made again.
+**Cost.** Such an actor takes turns, as any with a thread of its own does. Not measured. The writes of [other libraries' threads](../../docs/replay.md#threads-and-coroutines) can still be made again.

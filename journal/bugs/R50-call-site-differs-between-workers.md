@@ -3,7 +3,7 @@
 A task sent an actor dicts that threads had filled, in another order each time. Its worker died after five, and the re-run applied those
 again, with a warning that it had left them out. It showed only under a mixed load.
 
-**Found by** [the promise check](../../docs/audit.md#the-promise-check).
+**Found by** [the promise check](../audits.md#the-promise-check).
 
 **Cause.** A call with other values is matched by its call site ([R2](R2-calls-applied-twice.md)), a hash of the stack as far as the worker's own
 first frame. But a worker wraps `Session.submit` for good once a step has mapped a file, read a huge one, or started threads that take turns.

@@ -9,7 +9,7 @@ So it did with a `SimpleQueue`, a `LifoQueue` or a `PriorityQueue`.
 
 **Fix.** From a task's first thread on, the order in which its own code takes locks and puts to a `SimpleQueue` is recorded, and a replay keeps to it (`_worker/inputs/locks.py`). The other two queues are recorded as `Queue` is.
 
-Threads that share memory with no lock, or only under a condition, still race, as [the documents](../../docs/inputs.md#what-is-not-recorded) say.
+Threads that share memory with no lock, or only under a condition, still race, as [the documents](../../docs/replay.md#unrecorded-operations) say.
 
 **Test.** `test_a_tasks_threads_take_locks_and_fill_queues_in_the_same_order_again`.
 

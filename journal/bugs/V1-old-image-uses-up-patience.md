@@ -4,7 +4,7 @@
 since its event loop "did not take its turn". That broke B7 and D9. An actor whose thread wakes every few milliseconds died nearly every time,
 if its image was over five seconds old.
 
-**Found by** [the promise check](../../docs/audit.md#the-promise-check).
+**Found by** [the promise check](../audits.md#the-promise-check).
 
 **Cause.** A replay is given up when a strand has not taken its turn for five seconds. The thread that watches for this is in the image too, with
 the time at which it began to wait, so the image's age counted as waiting. A freeze of the process during a replay counted likewise.

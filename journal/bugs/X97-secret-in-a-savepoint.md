@@ -6,7 +6,7 @@
 
 **Cause.** The nonce was [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and a savepoint has all of a worker's memory.
 
-**Fix.** A task or a script that has used `unrecorded` is not saved for noise. An actor still is, and so is a task that has worked for ten seconds, as [the documents](../../docs/inputs.md#secrets-reach-the-clusters-disks) say.
+**Fix.** A task or a script that has used `unrecorded` is not saved for noise. An actor still is, and so is a task that has worked for ten seconds, as [the documents](../../docs/replay.md#secrets) say.
 
 **Test.** `tests/bugs/security/secret_in_a_savepoint.py`.
 

@@ -1,4 +1,4 @@
-"""`docs/patched.txt` lists all that a worker puts something else in the place of. Run this file to write it again."""
+"""`patched.txt` lists all that a worker puts something else in the place of. Run this file to write it again."""
 
 import contextlib
 import importlib
@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-LIST = ROOT / "docs/patched.txt"
+LIST = ROOT / "tests/net/patched.txt"
 HEADING = """\
 # All that a worker replaces, on Python 3.11 with the tests' packages. tests/net/test_patched.py writes it.
 # It leaves out what only an actor's turns or a script replace, and what lies in built-in types: `datetime.now`,

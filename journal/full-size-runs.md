@@ -1,11 +1,11 @@
-# The run at full size
+# The runs on 128, 512 and 2,000 nodes with images
 
 The aim is a training run of 40,000 simulator actors on 2,000 nodes that goes on through fifty deaths. **It has not been shown.** At that size the cluster
 outlived every fault, but the driver never got past launching the job, so no answer was checked. On 128 and 512 nodes every answer was right, with the misses below.
 
 Every figure is measured, one run each, on virtual machines of eight cores, with eight nodes on each and `disk` durability. Their traffic goes through tunnels on
 their own cores, and their speed varies by the hour. [benchmarks/full_size](../benchmarks/full_size/README.md) repeats the run on any list of hosts, and
-`benchmarks/results/full_size` has the reports. [The climb](climb.md) has earlier runs.
+`benchmarks/results/full_size` has the reports. [The climb](first-climb.md) has earlier runs.
 
 ## The main job
 
@@ -29,10 +29,10 @@ are cut off for 30 s. Where a cell has three figures, they are for these three f
 | Bare round trip under this load, p50 and p99, ms | | 22, 141 | | |
 
 - Work lost and the later rate are measured against a time when first images were still being written, which flatters them. Both runs were a fifth faster once those were done.
-- On 512 nodes a simulator that had to move was back in 6.6 s at the median, and within 12 s after the first deaths. The longest stalls were of [a few that had not moved](known-issues.md#work-can-wait-for-ever-or-for-you).
+- On 512 nodes a simulator that had to move was back in 6.6 s at the median, and within 12 s after the first deaths. The longest stalls were of [a few that had not moved](../docs/known-issues.md#work-can-wait-for-ever-or-for-you).
 - On 2,000 nodes the deaths were known after 8 and 5 s, and the partition after 6 to 10. No shard lost all its copies. The median simulator's restore and replay then took 6.5 s, and 25 at p99.
-  We stopped that run after 115 s, since [one section of forty had not begun](known-issues.md#work-can-wait-for-ever-or-for-you). The false death was on that section's machine, which was overloaded.
-- With twenty simulators to a core, a step mostly waits for the other nineteen, so overheads mean little here. [Performance](performance.md) has them for a job that fits.
+  We stopped that run after 115 s, since [one section of forty had not begun](../docs/known-issues.md#work-can-wait-for-ever-or-for-you). The false death was on that section's machine, which was overloaded.
+- With twenty simulators to a core, a step mostly waits for the other nineteen, so overheads mean little here. [Performance](first-comparison.md) has them for a job that fits.
 - Ray was not run through this script.
 
 ## The rate

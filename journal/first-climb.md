@@ -1,16 +1,16 @@
 # The climb: real machines, up to 1,968 nodes
 
-The figures on this page are of commits up to `d39d859`. They were not taken again after the fixes that followed, which [cost some speed](../journal/cost-of-the-fixes.md)
-and made images the default checkpoint. Declared code then had two fast paths that are gone: it [ran brief children itself](../journal/kept-children.md), and stepped an actor with no save.
+The figures on this page are of commits up to `d39d859`. They were not taken again after the fixes that followed, which [cost some speed](cost-of-the-fixes.md)
+and made images the default checkpoint. Declared code then had two fast paths that are gone: it [ran brief children itself](kept-children.md), and stepped an actor with no save.
 So figures of its speed have been taken out, though the plots still have them. Where it is only the load under which something else is shown, the load would now be heavier for the nodes.
 
 **Every figure here is measured**, one run each, on virtual machines whose traffic goes through tunnels on their own cores. Their
 processors may differ twofold. Each node had one core and `disk` durability. [benchmarks/climb](../benchmarks/climb/README.md) repeats
-the runs on any list of hosts, and `docs/scale/climb` has the summaries. Those of the largest size are copied from what the runs printed, since the files were lost.
+the runs on any list of hosts, and `benchmarks/results/climb` has the summaries. Those of the largest size are copied from what the runs printed, since the files were lost.
 
 **In short.** 1,968 nodes joined and ran tasks, and the main job ran right
 on 1,795. **With 39,360 simulators it collapsed**, so neither deaths nor a partition were survived at that size. The cause is
-[mended on 128 nodes](#on-a-narrow-network), and [the run at full size](full-size.md) has what happened next. The promised 5 ms is not met.
+[mended on 128 nodes](#on-a-narrow-network), and [the run at full size](full-size-runs.md) has what happened next. The promised 5 ms is not met.
 
 | Nodes | Machines | Commit |
 |---|---|---|
@@ -20,14 +20,14 @@ on 1,795. **With 39,360 simulators it collapsed**, so neither deaths nor a parti
 
 The aim was 1,000 machines of two cores. They started at thirty a minute, which was too slow, so that was
 not tried. A start of 200 failed. On 260, where 520 nodes had joined in 38 s, a few machines kept losing their links to half of
-the rest, and neither of two runs ended in the time that it was given. [Nodes now go round such links](../journal/broken-links.md).
+the rest, and neither of two runs ended in the time that it was given. [Nodes now go round such links](broken-links.md).
 Of 250 larger machines four could not be set up. After the restart only 1,795 nodes joined, and we did not find out why. Restarting 128 loaded nodes in the same way did not repeat it.
 
 ## The rate
 
 Tasks on every node create 750 tasks of 0.5 ms a second. Every answer was right.
 
-![The rate at each size](scale/climb/rates.svg)
+![The rate at each size](../benchmarks/results/climb/rates.svg)
 
 | | Nodes | Seconds | Done a second | Overhead p50, p99, p99.9, ms | Bare round trip |
 |---|---|---|---|---|---|
@@ -37,12 +37,12 @@ Tasks on every node create 750 tasks of 0.5 ms a second. Every answer was right.
 | | 100 | 5 | 28,300 | 6,900, 26,000, 27,000 | 2.3, 18, 65 |
 
 - Under an even declared load, the median node's memory grew from 10 MB among 20 nodes to 19 MB among 1,968, and its connections from 17 to 26.
-  [The run at full size](full-size.md#the-rate) has the rate on 2,000.
+  [The run at full size](full-size-runs.md#the-rate) has the rate on 2,000.
 - With nothing declared the machines are full. Each task needs about seven packets, and a packet costs about 120 µs here.
 
 ## The main job, on three quarters of the cores
 
-Fifteen seconds each. Every answer was right. Beyond fifty nodes the job is [in sections](../journal/main-job.md#sections) under one learner.
+Fifteen seconds each. Every answer was right. Beyond fifty nodes the job is [in sections](main-job.md#sections) under one learner.
 
 | | Nodes | Useful, of a possible 78% | Tasks: p50, p99, p99.9, ms | Actors' calls | Bare round trip |
 |---|---|---|---|---|---|
@@ -59,7 +59,7 @@ A simulator shares its one core with its rollout, its rewards, its node and the 
 The job is declared. A twentieth of the machines, or one of ten, froze at the same instant and stayed silent. In other runs a tenth
 were cut off for 30 s, while a driver on each went on submitting.
 
-![The rate after a fault](scale/climb/faults.svg)
+![The rate after a fault](../benchmarks/results/climb/faults.svg)
 
 | | Target | 20 nodes | 100 nodes | 128 nodes | 1,968 nodes |
 |---|---|---|---|---|---|
@@ -72,7 +72,7 @@ were cut off for 30 s, while a driver on each went on submitting.
 | Cut-off drivers' submissions; dropped | none | 324; 0 | 1,670; 0 | | |
 
 Every answer was right in the runs that ended. The partitions were of the 18 and 94 nodes that were left, and came before
-[replays were favoured](../journal/crowded-replays.md) as much as now; deaths then gave stalls of 6.6 and 11.0 s.
+[replays were favoured](crowded-replays.md) as much as now; deaths then gave stalls of 6.6 and 11.0 s.
 Seen from outside, the median small machine averaged 48% of its CPU and 21% of its memory in the half minute before the deaths, and the
 median of the 250 had 76% and 16%. That includes the start. From inside, in an earlier run on ten machines, CPU was 99% busy and 1.7 GB was in use.
 
@@ -95,8 +95,8 @@ be a network that cannot carry the checkpoints, but did not measure that network
 
 ## On a narrow network
 
-[The causes](../journal/congestion.md) have since been mended. These runs are of `374b05f`, on sixteen machines of eight nodes with twenty simulators on each node, declared. One machine
-froze half way through 40 s. [250 machines were run later](full-size.md).
+[The causes](congestion.md) have since been mended. These runs are of `374b05f`, on sixteen machines of eight nodes with twenty simulators on each node, declared. One machine
+froze half way through 40 s. [250 machines were run later](full-size-runs.md).
 
 | | No cap | 300 Mbit/s each way | The same cap, before |
 |---|---|---|---|
@@ -109,7 +109,7 @@ froze half way through 40 s. [250 machines were run later](full-size.md).
 | Every answer was right | Yes | Yes | |
 
 The longest stall misses the target of 10 s, and is worse than the 9.7 s above, when every actor took a checkpoint each 2.5 s. Checkpoints have since been made
-[somewhat more frequent](../journal/pacing-checkpoints.md), which was not measured here.
+[somewhat more frequent](pacing-checkpoints.md), which was not measured here.
 
 [benchmarks/narrow](../benchmarks/narrow/README.md) does the like on one machine. With eight machines of two nodes at 30 Mbit/s, behind 1.5 s of queue, five runs ended right, two of them through a death.
 None had a false death or an eviction, and in the four where that was counted at most 0.01% of the bytes were sent twice.

@@ -1,6 +1,6 @@
 # Runs that last for days
 
-The figures on this page are of commits up to `d39d859`. They were not taken again after the fixes that followed, which [cost some speed](../journal/cost-of-the-fixes.md)
+The figures on this page are of commits up to `d39d859`. They were not taken again after the fixes that followed, which [cost some speed](cost-of-the-fixes.md)
 and made images the default checkpoint.
 
 Every figure here is *measured*, unless it says otherwise, on four real nodes that shared eight cores and one disk. **The machine was busy**, except
@@ -16,7 +16,7 @@ in the runs of an hour: other work kept its load between 20 and 200, on 32 cores
 An actor has 1 MB of state. Its node and workers fall silent just after its last call, and the clock stops at its next
 answer, which is checked. About 1.5 s of each figure is the wait before a silent node is taken for dead.
 
-![Seconds until an actor answers, by its age](long-runs/ages.svg)
+![Seconds until an actor answers, by its age](../benchmarks/results/endurance/ages.svg)
 
 | Calls behind it | 10,000 | 100,000 | 1,000,000 | 10,000,000 | `WHAT` |
 |---|---|---|---|---|---|
@@ -28,7 +28,7 @@ answer, which is checked. About 1.5 s of each figure is the wait before a silent
 - With checkpoints it replayed under 20,000 calls at every age.
 - Checkpoints took 0.9% of the time of an actor with empty methods, and 0.1% of one with 5 ms steps (`checkpoints`).
 
-**A task's history stays in memory until [a savepoint](snapshots.md) cuts it,** and some tasks can have none. The last row shows the price, as it was before there were any: the task's whole shard waits while
+**A task's history stays in memory until [a savepoint](../docs/checkpoints.md#snapshots) cuts it,** and some tasks can have none. The last row shows the price, as it was before there were any: the task's whole shard waits while
 that history is read back, which takes about 2 s for a million calls. With three million the actor was back in **8.7 s**. That and the 4.7 s
 are from `74a602b`, on three cores.
 The driver is warned when one run of a task has made 100,000 calls without a savepoint. Such a loop belongs in a driver, or in an
@@ -58,7 +58,7 @@ cargo run --release -p upwell-scale -- old-actors --nodes 8 --cores 128 --old-ac
 is never killed, so that restarts cannot hide a leak. Memory is that of all nodes, workers, object stores and the
 driver. A level is the mean over two minutes.
 
-![Memory and disk over time](long-runs/hour.svg)
+![Memory and disk over time](../benchmarks/results/endurance/hour.svg)
 
 | Minute | 10 | 20 | 30 | 40 | 50 | 60 |
 |---|---|---|---|---|---|---|
@@ -67,7 +67,7 @@ driver. A level is the mean over two minutes.
 
 That is `hour` on `fbd66f4`, with six simulators and an eight-core machine to itself. Against the
 tenth minute it ended 3% up in memory and 6% up on disk, which was the most on the way. All 39,000 episodes were right.
-Its checkpoints were pickles. An image takes [more of the disks](snapshots.md#what-they-cost), and the hour has not been run with those.
+Its checkpoints were pickles. An image takes [more of the disks](../docs/checkpoints.md#snapshots), and the hour has not been run with those.
 
 ## More than there is room for
 
@@ -79,7 +79,7 @@ Its checkpoints were pickles. An image takes [more of the disks](snapshots.md#wh
 
 The 480 bytes are those of a queue at rest. While it is being filled, or its snapshot made, it takes up to 730. Inline
 arguments are held up to three times: in the tables, in the log and in a snapshot. A slowed producer still adds 4 MiB a
-second, since stopping it could deadlock. It is stopped only when [memory and disk are both full](watching.md#when-work-comes-too-fast). When the queue's node was killed (`queue --kill`), all million results came,
+second, since stopping it could deadlock. It is stopped only when [memory and disk are both full](../docs/watching.md#the-dashboard). When the queue's node was killed (`queue --kill`), all million results came,
 right, in 79 s, though the shard stopped saving more than once on the way.
 
 Memory goes back to the operating system within about twenty seconds of being freed.

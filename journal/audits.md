@@ -1,16 +1,16 @@
-# An independent audit
+# Checking the promises from outside
 
-The audit judges Upwell from outside. It uses the Python API and the `upwell` command, and its checker imports neither.
-Its code is in `chaos/`, and was written apart from the engine's.
+**Problem.** The engine's own tests share its assumptions. So the checks in `chaos/` judge it from outside, through the Python API and the `upwell` command, with a checker that imports neither.
+This entry lists their runs and what they found. [Testing](../docs/testing.md) says how to run them.
 
-## What holds now
+## The runs since `d39d859`
 
 ### The promise check
 
-A second checker, which shares no code with `chaos/` and is not in this repository, judges a record against [the list of promises](promises.md).
+A second checker, which shares no code with `chaos/` and is not in this repository, judges a record against [the list of promises](../docs/specification.md).
 Five to seven nodes run as processes, each in a network namespace. Four clients write down what they send and get back, through 240 s of kills,
 freezes, partitions, drains, old and empty disks and blackouts. Then a new client reads everything again, and another does with one machine gone.
-Whoever ran it had written none of the fixes but the three below. Every run
+Every run
 is listed, and the machine was busy. Nothing was skipped, except that seeds 407, 411 and 412 left out the actors that 402 had shown to die.
 
 The *wider* load adds what lay behind known bugs: pickled actors, hooks, files, maps and SQLite, 10,000 results of one task, queues with timeouts, pools,
@@ -24,9 +24,9 @@ Its faults also empty `/dev/shm`, move folders, and bring back old watermarks wi
 |---|---|---|---|---|---|---|
 | `d39d859`, before the fixes | All three | 4, 6, 9, 21 | Usual | 30,070 to 43,417 | 57 to 73 | **B3, B5, B7, B9, D1, D8 and D10**, in each |
 | `c2520de` | Disk | 101 | Usual | 44,393 | 86 | None |
-| `c2520de` | Run ahead | 102 | Usual | 48,811 | 81 | **B3, D10**: [a file was moved twice](../journal/bugs/F1-changes-made-again.md). Fixed since |
+| `c2520de` | Run ahead | 102 | Usual | 48,811 | 81 | **B3, D10**: [a file was moved twice](bugs/F1-changes-made-again.md). Fixed since |
 | Just before `7bfa8d1` | Run ahead | 111 | Wider | 34,623 | 84 | None |
-| `7bfa8d1` | Memory | 112 | Wider | 35,794 | 77 | **B7, D9**: [an async actor died](../journal/bugs/V1-old-image-uses-up-patience.md). Fixed in `087bbb2` |
+| `7bfa8d1` | Memory | 112 | Wider | 35,794 | 77 | **B7, D9**: [an async actor died](bugs/V1-old-image-uses-up-patience.md). Fixed in `087bbb2` |
 | `7bfa8d1` | Disk | 113 | Widest | 27,719 | 74 | None |
 | `7bfa8d1` | Memory | 114 | Usual | 49,973 | 81 | None |
 | `087bbb2` | Disk | 115 | Widest, with an image every 2 s | 20,481 | 69 | None |
@@ -39,29 +39,29 @@ Its faults also empty `/dev/shm`, move folders, and bring back old watermarks wi
 | `9885486` | Disk | 124 | Usual | 46,373 | 88 | None |
 | **`6bd9f41`** | Disk | 201 | Usual, for 600 s | 104,295 | 193 | None |
 | **`6bd9f41`** | Memory | 202 | Usual, for 600 s | 119,256 | 193 | None |
-| **`6bd9f41`** | Run ahead | 203 | Usual, for 600 s | 122,754 | 197 | **B3, D1**: one task [spent its retries](../journal/bugs/A4-one-kill-counts-twice.md) on two sweeps of kills. Fixed since |
+| **`6bd9f41`** | Run ahead | 203 | Usual, for 600 s | 122,754 | 197 | **B3, D1**: one task [spent its retries](bugs/A4-one-kill-counts-twice.md) on two sweeps of kills. Fixed since |
 | `5afdabc` | Disk | 401 | Usual | 54,895 | 84 | None |
-| `5afdabc` | Disk | 402 | Outside | 43,675 | 88 | **B3, B5, B7**: [actors that reply with native entropy died](../journal/bugs/R8-actor-dies-of-its-replay.md), a threaded one [added to a map twice](../journal/bugs/F6-memory-maps.md), and [a task's bare appends went wrong](../journal/bugs/F1-changes-made-again.md) |
+| `5afdabc` | Disk | 402 | Outside | 43,675 | 88 | **B3, B5, B7**: [actors that reply with native entropy died](bugs/R8-actor-dies-of-its-replay.md), a threaded one [added to a map twice](bugs/F6-memory-maps.md), and [a task's bare appends went wrong](bugs/F1-changes-made-again.md) |
 | `03832f6` | Run ahead | 403 | Plain work, some with one retry, under slow sweeps of kills, for 150 s | 71,318 | 60 | None |
 | `c9721af` | Run ahead | 404 | Usual | 50,659 | 94 | None |
 | `ec88d65` | Memory | 407 | Outside | 36,820 | 82 | **B7**: the map again. Fixed in `cf02121` |
-| `7cd2938` | Run ahead | 411 | Outside | 39,768 | 79 | **B7**: [a retry wrote to a map before its log was saved](../journal/bugs/F1-changes-made-again.md). Fixed in `53f49c5` |
-| `0bdab08` | Disk | 412 | Outside | 40,928 | 92 | **B5**: [a thawed task appended again](../journal/bugs/F1-changes-made-again.md) |
+| `7cd2938` | Run ahead | 411 | Outside | 39,768 | 79 | **B7**: [a retry wrote to a map before its log was saved](bugs/F1-changes-made-again.md). Fixed in `53f49c5` |
+| `0bdab08` | Disk | 412 | Outside | 40,928 | 92 | **B5**: [a thawed task appended again](bugs/F1-changes-made-again.md) |
 | `b096eaf` | Memory | 413 | Usual | 46,940 | 83 | None |
-| `3c84b8a` | Disk | 421 | Outside, for 150 s | 30,079 | 61 | **B3, B7, D7**: the actors with native entropy again, and [a re-run applied its calls twice](../journal/bugs/R50-call-site-differs-between-workers.md), which is fixed in `2aafa2f` |
+| `3c84b8a` | Disk | 421 | Outside, for 150 s | 30,079 | 61 | **B3, B7, D7**: the actors with native entropy again, and [a re-run applied its calls twice](bugs/R50-call-site-differs-between-workers.md), which is fixed in `2aafa2f` |
 | `3c84b8a` | Run ahead | 422 | Usual, for 600 s | 124,506 | 201 | None |
 | **`c670c13`** | Disk | 431 | Usual, for 600 s | 112,142 | 202 | None |
 | **`c670c13`** | Memory | 432 | Usual, for 600 s | 103,600 | 197 | None |
 | **`c670c13`** | Run ahead | 433 | Usual, for 600 s | 107,951 | 198 | None |
-| **`2c30514`** | Disk | 601 | Usual, for 600 s | 106,957 | 204 | **B3, D1, D20**: [a restored task aborted in each attempt](../journal/bugs/K90-restored-task-miscounts-its-reads.md). Fixed in `c09e0f9` |
+| **`2c30514`** | Disk | 601 | Usual, for 600 s | 106,957 | 204 | **B3, D1, D20**: [a restored task aborted in each attempt](bugs/K90-restored-task-miscounts-its-reads.md). Fixed in `c09e0f9` |
 | **`2c30514`** | Memory | 602 | Usual, for 600 s | 126,159 | 222 | None |
 | **`2c30514`** | Run ahead | 603 | Usual, for 600 s | 95,071 | 199 | None |
-| `2c30514` | Disk | 611 | Further, without the actors that reply with native entropy | 46,743 | 83 | **B3, B7**: [async actors that use datagrams died](../journal/bugs/K13-async-actor-on-a-socket.md) |
+| `2c30514` | Disk | 611 | Further, without the actors that reply with native entropy | 46,743 | 83 | **B3, B7**: [async actors that use datagrams died](bugs/K13-async-actor-on-a-socket.md) |
 | `4842997` | Run ahead | 612 | Further, for 300 s | 53,141 | 101 | **B3, B7**: those again. Fixed by `ed6a397` |
 | `4842997` | Disk | 605 | Usual, for 600 s | 100,065 | 197 | None |
-| `3992bd9` | Memory | 613 | Further, for 270 s | 36,183 | 81 | **B3, B7**: those again, and [actors that reply with a hash of a `repr`](../journal/bugs/R8-actor-dies-of-its-replay.md). [Native writes were made twice](../journal/bugs/K12-library-keeps-a-locked-file.md): DuckDB's in a constructor, h5py's in a first call, and LMDB's on a node that was cut off. The last is fixed in `9f7eb2d`, but for a first call |
-| `ed6a397` | Disk | 614 | Further, for 300 s | 47,796 | 103 | **B3, B5, B7**: the `repr`s again. A task that died as it committed [made its table twice](../journal/bugs/F10-sqlite-in-a-replay.md), and [a child that was running](../journal/bugs/F11-children-run-again.md) appended twice |
-| `ed6a397` | Run ahead | 607 | Usual, for 600 s | 105,281 | 173 | **B7, D7**: [a replay drew other numbers from PyTorch](../journal/bugs/R81-import-shifted-the-clock.md). Fixed in `e0b223d` |
+| `3992bd9` | Memory | 613 | Further, for 270 s | 36,183 | 81 | **B3, B7**: those again, and [actors that reply with a hash of a `repr`](bugs/R8-actor-dies-of-its-replay.md). [Native writes were made twice](bugs/K12-library-keeps-a-locked-file.md): DuckDB's in a constructor, h5py's in a first call, and LMDB's on a node that was cut off. The last is fixed in `9f7eb2d`, but for a first call |
+| `ed6a397` | Disk | 614 | Further, for 300 s | 47,796 | 103 | **B3, B5, B7**: the `repr`s again. A task that died as it committed [made its table twice](bugs/F10-sqlite-in-a-replay.md), and [a child that was running](bugs/F11-children-run-again.md) appended twice |
+| `ed6a397` | Run ahead | 607 | Usual, for 600 s | 105,281 | 173 | **B7, D7**: [a replay drew other numbers from PyTorch](bugs/R81-import-shifted-the-clock.md). Fixed in `e0b223d` |
 | `d8abdc2` | Run ahead | 608 | PyTorch's kind alone, under kills and splits, for 150 s | 5,911 | 76 | None |
 | `d8abdc2` | Run ahead | 615 | Further, for 270 s | 30,825 | 72 | **B3, B5, B7**: the `repr`s and the children again. A constructor that was run again could not lock its DuckDB file |
 | `efa5f46` | Memory | 609 | Usual, for 170 s | 27,815 | 59 | None |
@@ -79,19 +79,19 @@ Its faults also empty `/dev/shm`, move folders, and bring back old watermarks wi
 | **`ff6e41f`** | Disk | 901 | Usual, for 600 s | 101,457 | 185 | None |
 | **`ff6e41f`** | Memory | 902 | Usual, for 600 s | 101,135 | 174 | None |
 | **`ff6e41f`** | Run ahead | 903 | Usual, for 600 s | 101,067 | 180 | None |
-| **`91695a8`** | Disk | 921 | Usual, for 600 s, run by the author of that commit | 89,828 | 184 | None |
+| **`91695a8`** | Disk | 921 | Usual, for 600 s, and not independently of that commit's change | 89,828 | 184 | None |
 | **`91695a8`** | Memory | 922 | The same | 104,043 | 188 | None |
 | **`91695a8`** | Run ahead | 923 | The same | 117,979 | 193 | None |
 | `07026bd` | Disk | 1001 | Usual, for 150 s | 12,739 | 40 | None |
-| `07026bd` | Memory | 1002 | Usual, for 150 s | 7,484 | 32 | **B9**: after a blackout the cluster [waits for a node that stays down](../journal/old-disks.md) |
+| `07026bd` | Memory | 1002 | Usual, for 150 s | 7,484 | 32 | **B9**: after a blackout the cluster [waits for a node that stays down](old-disks.md) |
 | `07026bd` | Run ahead | 1003 | Usual, for 150 s | 12,812 | 41 | **B9**, likewise |
 | `ffe94e6` | Disk | 1011 | Usual, for 120 s | 9,343 | 32 | **B9**, likewise |
 | `ffe94e6` | Memory | 1012 | Usual, for 110 s | 7,440 | 34 | None |
 | `ffe94e6` | Run ahead | 1013 | Usual, for 110 s | 6,729 | 27 | **B9**, likewise |
 
-The third fix was for B9: with `memory` durability, [a machine that stayed down after a blackout](../journal/bugs/S6-machine-never-returns.md) stopped its shards.
+It also led to a fix for B9: with `memory` durability, [a machine that stayed down after a blackout](bugs/S6-machine-never-returns.md) stopped its shards.
 
-**A run that holds does not show that a promise holds for every program.** The [known issues](known-issues.md) break some, and the usual load does
+**A run that holds does not show that a promise holds for every program.** The [known issues](../docs/known-issues.md) break some, and the usual load does
 not meet them. The async actor's bug showed in one run of the six that had it. Besides:
 
 - B10 is measured, and **is not met**: the p99 was between 6 and 184 ms, on nodes that shared their cores with other work.
@@ -158,29 +158,15 @@ The verdict counts them as `XFAIL`, by the name of the bug that had each symptom
 
 | Name | What goes wrong |
 |---|---|
-| [R8](../journal/bugs/R8-actor-dies-of-its-replay.md) | An actor that replies with such noise dies in its replay, unless it has `checkpoint="every_call"` |
-| [R9](../journal/bugs/R9-open-call-or-stream-ended.md) | A stream of it goes on with a second run's items |
-| [R2](../journal/bugs/R2-calls-applied-twice.md) | A rollout that sends it returns its second run's actions, where its actor has the first's. Attempts must have drawn both, at that step |
-
-## Running it
-
-```sh
-make chaos                                   # three minutes; also part of `make test`
-make chaos CHAOS_SECONDS=3600 CHAOS_SEED=2 CHAOS_FLAGS="--records /var/tmp/hour"
-make chaos CHAOS_FLAGS="--only old_disk kill_everything"
-make chaos CHAOS_FLAGS="--run-ahead"         # all five drivers run ahead of the log, where one is the default
-make chaos CHAOS_FLAGS="--durability memory" # the same faults and the same checker
-make chaos CHAOS_FLAGS="--cpus 1"            # nodes of one core, where two is the default
-```
-
-It needs root, for namespaces and loop mounts, and installs nftables and iproute2 if they are missing. A seed fixes the
-order of the faults and each client's choices, but not the timing, so a run does not replay exactly.
+| [R8](bugs/R8-actor-dies-of-its-replay.md) | An actor that replies with such noise dies in its replay, unless it has `checkpoint="every_call"` |
+| [R9](bugs/R9-open-call-or-stream-ended.md) | A stream of it goes on with a second run's items |
+| [R2](bugs/R2-calls-applied-twice.md) | A rollout that sends it returns its second run's actions, where its actor has the first's. Attempts must have drawn both, at that step |
 
 ## How it works
 
 Seven nodes on five machines run in private network, PID and mount namespaces. Each has its own network namespace on a
 bridge, and its own ext4 disk in an image. Four drivers of three threads each load them without pause: two beside a node,
-and two over TCP. A fifth, of one thread, [runs ahead of the log](guarantees.md#running-ahead-of-the-log), on the same node as one that does not. A driver writes down each operation before it sends it, and again when it is answered.
+and two over TCP. A fifth, of one thread, [runs ahead of the log](../docs/guarantees.md#running-ahead-of-the-log), on the same node as one that does not. A driver writes down each operation before it sends it, and again when it is answered.
 Every attempt of a rollout writes down each reply that it is shown, so those that die half way are judged too.
 
 Faults come in storms of one to three that overlap, dealt from a shuffled deck of thirty-six:
@@ -207,7 +193,7 @@ threads wait and, if `gdb` is installed, what its event loop is doing.
 
 ## The promises, and how each is checked
 
-P1 to P4 are the four numbered promises of [the specification](specification.md). The others are from the rest of that page, the README,
+P1 to P4 are the four numbered promises of [the specification](../docs/specification.md). The others are from the rest of that page, the README,
 the other documents and `ARCHITECTURE.md`. P5, a p99 overhead under 5 ms, is not met. `tests/test_training.py` checks it, and is expected to fail.
 
 | Promise | Check |
@@ -325,24 +311,24 @@ what a new program may expect.** None has had all thirty right. The machine was 
 The 120 programs of the first four audits gave 118 right and 2 warned on `c2520def`. `tagged_uploads` is warned because it sends the name of a
 pool's thread, which a replay does not repeat. The warning of `queue_pipeline` has a fix, in `100ab76d`.
 
-Each program of the fifth audit lost a node and then a worker. Its author knew which limits the documents admitted, and did not avoid them.
+Each program of the fifth audit lost a node and then a worker. It did not avoid the limits that the documents admitted.
 
 | Program | First | Why | Since |
 |---|---|---|---|
-| `safetensors_rounds` | **Silent**, with no kill | [No worker could import the package](../journal/bugs/F9-safetensors-import.md) | Fixed |
-| `piped_commands` | **Silent** | [Its pipelines ran again](../journal/bugs/F11-children-run-again.md), and ruined their files | Fixed |
-| `parquet_compaction` | **Silent** | [Native code wrote an old table over the new](../journal/bugs/F13-native-readers.md) | Fixed |
-| `threaded_histogram` | **Silent** | [An actor with threads added to its memory map twice](../journal/bugs/F6-memory-maps.md) | Fixed |
-| `committed_settings` | **Silent** | `git commit` ran twice, and failed. Probably the kill fell between that command and its record | [No engine can tell](inputs.md#changes-are-made-once) |
-| `sqlite_job_queue`, `diskcache_quota` | Loud | [Their statements ran again](../journal/bugs/F10-sqlite-in-a-replay.md) | Fixed |
-| `httpx_tracker`, `aiohttp_annotator` | Loud | [Their requests were sent again](../journal/bugs/F12-other-clients.md) | Fixed |
+| `safetensors_rounds` | **Silent**, with no kill | [No worker could import the package](bugs/F9-safetensors-import.md) | Fixed |
+| `piped_commands` | **Silent** | [Its pipelines ran again](bugs/F11-children-run-again.md), and ruined their files | Fixed |
+| `parquet_compaction` | **Silent** | [Native code wrote an old table over the new](bugs/F13-native-readers.md) | Fixed |
+| `threaded_histogram` | **Silent** | [An actor with threads added to its memory map twice](bugs/F6-memory-maps.md) | Fixed |
+| `committed_settings` | **Silent** | `git commit` ran twice, and failed. Probably the kill fell between that command and its record | [No engine can tell](../docs/replay.md#side-effects) |
+| `sqlite_job_queue`, `diskcache_quota` | Loud | [Their statements ran again](bugs/F10-sqlite-in-a-replay.md) | Fixed |
+| `httpx_tracker`, `aiohttp_annotator` | Loud | [Their requests were sent again](bugs/F12-other-clients.md) | Fixed |
 | `socket_robot` | Loud | So were its orders on a bare socket | **Open** |
 | `async_submitter`, `pooled_conversion` | Loud | Their child processes did their work again | Fixed |
 | `occupancy_grid` | Loud | A task added to a map of 32 MB twice | Fixed |
 | `edited_robot`, `memoised_features` | Loud, warned | MuJoCo and joblib read the present file | Fixed |
 
 After those fixes, on `90f331fc`, 26 were right. The other four were the two that are open, and two that had been right at first. Their kills fell
-elsewhere, and showed [a draw that was not repeated](../journal/bugs/F14-draw-before-a-change.md) and [a lock that went another way](../journal/bugs/F15-file-locks.md).
+elsewhere, and showed [a draw that was not repeated](bugs/F14-draw-before-a-change.md) and [a lock that went another way](bugs/F15-file-locks.md).
 With those fixed too, on `57604e8c`, **28 were right**, and the two that are open were not.
 
 Five of the thirty are in `make ordinary`. Most of those that showed a bug change the outside world in a way that no engine can repeat safely if the kill falls in the very act.
@@ -356,7 +342,7 @@ make ordinary ORDINARY_FLAGS="--libraries '*-actor-storm'"    # as root; not par
 ```
 
 Each workload in `chaos/ordinary/libraries` runs on four nodes with disks of their own, which die with them. A case is named `Workload-host-plan`, and takes about half a minute.
-The host is `actor`, `async`, `threaded`, `task` or `generator`. **Not all are right:** see [the known issues](known-issues.md) and [the runs](../journal/library-workloads.md).
+The host is `actor`, `async`, `threaded`, `task` or `generator`. **Not all are right:** see [the known issues](../docs/known-issues.md) and [the runs](library-workloads.md).
 
 | Plan | Faults |
 |---|---|
@@ -458,7 +444,7 @@ crashes may be missing, an actor with `max_restarts` may die, and a paced or uns
 
 ### After the fixes for those
 
-A second auditor repeated the check. Three runs went side by side, on five cores each.
+The check was repeated. Three runs went side by side, on five cores each.
 
 | Commit | Run | Faults | Operations | Longest wait | Verdict |
 |---|---|---|---|---|---|
@@ -484,15 +470,15 @@ On `761937d`, `python3 crates/sim/plant_bugs.py` caught all 43 planted bugs. Two
   through 26 kills and 10 freezes. All 16,312 reads had the right hash.
 - **A placement group that gives way** lost no actor's state and used no retry, with `max_restarts=0` and `max_retries=0`.
 
-**Four changes to tests** were read by someone other than their authors, and none hides a fault. `9284d15` lets the simulator wait
+**Four changes to tests** were read again afterwards, and none hides a fault. `9284d15` lets the simulator wait
 for a task that is still computing, within its old limit on work; all must be collected afterwards as before. The test that `ac2e36f`
 put in place of one for removed behaviour fails on the engine before it. `36a39a2` and `1b98564` change only how a test sets out.
 
 ### The closing audit
 
-A third auditor listed the promises afresh, added checks for the new ones, and repeated them all. Each run had five or six cores
-of a busy machine. `a293020` fixes finding 26, and has the leader wait longer on a slow network. A fourth auditor checked `c2d5d8f`,
-which fixes finding 25, and a fifth `e968b30`, which fixes finding 28.
+The promises were listed afresh, checks were added for the new ones, and all were repeated. Each run had five or six cores
+of a busy machine. `a293020` fixes finding 26, and has the leader wait longer on a slow network. Later runs checked `c2d5d8f`,
+which fixes finding 25, and `e968b30`, which fixes finding 28.
 
 | Commit | Run | Faults | Operations | Longest wait | Verdict |
 |---|---|---|---|---|---|
@@ -547,7 +533,7 @@ On `3082ff7` all 45 planted bugs were caught, and the 351 tests of the files nam
 One run that passes says little of a bug that strikes one run in ten. So `python -m chaos run` was repeated on seven machines of four cores, each
 running its own cluster, without PyTorch. About two runs in five had seed 1 and no flags. The rest had other seeds, or `--durability memory`.
 
-| Commit | Runs | Failed | Why: see [the journal](../journal/bugs.md) |
+| Commit | Runs | Failed | Why: see [the journal](bugs.md) |
 |---|---|---|---|
 | `a5b795d` and `3e964fe` | 23 | **3** | A shard panicked on a helper's negative window. Fixed in `405c4b5` |
 | `405c4b5` | 40 | **4** | Three re-runs forked on an argument that equalled a PID (`b45f9cc`). Cached code outlived its modules (`88d5fe7`) |
@@ -563,11 +549,11 @@ From `1e723d3` on, about seven runs in ten had seed 1 and no flags, and some of 
 runs that passed, so such a row does not show that nothing is left. Five more, with seed 1 on `a5b795d` and `b370eaa`, passed on one computer that had up to three
 times as much work as cores. There the longest wait was 41 s, and the long waits that we traced were nearly all for workers that import PyTorch.
 
-[The guessed causes were looked at again](../journal/failures-that-came-and-went.md).
+[The guessed causes were looked at again](failures-that-came-and-went.md).
 
 ### Tests and checkers that changed from `7f24c47` to `315139e`
 
-They were read by somebody who had written none of them.
+They were read again afterwards, for anything looser.
 
 | Change | Is it as strict as before? |
 |---|---|
@@ -686,11 +672,11 @@ machine was over 99.9% busy for ten minutes, none was declared dead, and every a
     The tests of 18, 21 and 22 are in `crates/sim`, and each fails with its fix taken out.
 23. **With `memory` durability, partitions can leave a shard waiting to be declared lost** (`1437ec9`, simulated; on `761937d` too).
     In seed 183743 a shard's last two copies were cut off before they heard that they were proven, so they did not offer their logs
-    as intact. No node was killed, and no wrong value was seen. Since fixed. [That mode has been replaced](../journal/two-marks.md).
+    as intact. No node was killed, and no wrong value was seen. Since fixed. [That mode has been replaced](two-marks.md).
 24. **One result can be read as a value and then as an error** (`0f22100`, tried by hand). A declared task read 42 from its declared
     child, and their node died before that was saved. The child was cancelled, and the task's re-run read `TaskAbortedError`. Only
     the lost run's side effects showed the 42, here a file. This broke P2, and for a while the promise was narrowed to allow it.
-    [Since fixed](../journal/overtaken-results.md): the simulator now compares what lost runs read too, and `hard_cases/overtaking.rs` stages nine such races.
+    [Since fixed](overtaken-results.md): the simulator now compares what lost runs read too, and `hard_cases/overtaking.rs` stages nine such races.
 25. **A starting node may keep the wrong one of two files of a value** (`3082ff7`, by reading). It keeps the last that it lists, and checks
     only that. A power cut can leave a damaged one beside the good one, and that copy of the value is then lost. Fixed in `c2d5d8f`, which
     brought finding 28. `of_several_files_of_a_blob_the_sound_one_is_kept` fails with the fix taken out. The simulator does not run this
@@ -709,7 +695,7 @@ machine was over 99.9% busy for ten minutes, none was declared dead, and every a
     really is damaged, the node loses its copy of that one value.
 
 Others found more between `4111625` and `3082ff7`, by reading, by denser simulated faults and on real machines. All are fixed, and told in
-[the journal](../journal/bugs.md). **No run of `make chaos` had shown any of them**, so a run that passes proves less than it may seem to.
+[the journal](bugs.md). **No run of `make chaos` had shown any of them**, so a run that passes proves less than it may seem to.
 
 | What went wrong | Fixed in |
 |---|---|
