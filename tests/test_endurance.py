@@ -1,4 +1,4 @@
-"""Small forms of what a long run depends on. They assert counts; docs/long-runs.md has the times."""
+"""Small forms of what a long run depends on. They assert counts; journal/long-runs.md has the times."""
 
 import json
 import os

@@ -12,7 +12,7 @@ TUNNEL_PACKET_US = 60
 HEADING = """# Simulated figures
 
 Written by `make scale`. **Every figure here is simulated.** [reports/](reports) has each run's command and counts.
-They need not be of one commit, or of one model: for those that are checked in, `docs/scale.md` says which.
+They need not be of one commit, or of one model: for those checked in, `journal/first-scale-runs.md` says which.
 Where a cell has two numbers, they are the median node's and the busiest node's."""
 
 

@@ -16,8 +16,8 @@ import psutil
 from .chart import draw
 
 ROOT = Path(__file__).parents[2]
-FIGURES = ROOT / "docs/comparison.json"
-CHART = ROOT / "docs/comparison.svg"
+FIGURES = ROOT / "benchmarks/results/versus/comparison.json"
+CHART = ROOT / "benchmarks/results/versus/comparison.svg"
 
 
 def measure(python: str, flags: list[str]) -> dict:

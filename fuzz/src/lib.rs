@@ -1,5 +1,5 @@
 //! Feeds any bytes to whatever reads a socket, shared memory or a disk, and any requests and shard messages to nodes.
-//! It panics if they misbehave. See docs/fuzzing.md.
+//! It panics if they misbehave. See docs/testing.md.
 
 pub mod generate;
 pub mod log;

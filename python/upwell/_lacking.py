@@ -1,4 +1,4 @@
-"""What a package answers when it is asked for a name that it does not have. See docs/compatibility.md."""
+"""What a package answers when it is asked for a name that it does not have. See docs/from-ray.md."""
 
 from __future__ import annotations
 

@@ -106,8 +106,8 @@ pub struct Up {
 #[derive(Args)]
 pub struct Mode {
     // Gains speed: on eight machines at ea776e26 the main job kept 70.3% of the cores useful, not 46.7%, and a plain
-    // loop made 53,900 tasks a second, not 559 (docs/performance.md). Off because it weakens two promises. Turn it on
-    // for a program that mostly waits for saves, and can bear both. See journal/running-ahead.md.
+    // loop made 53,900 tasks a second, not 559 (journal/first-comparison.md). Off because it weakens two promises.
+    // Turn it on for a program that mostly waits for saves, and can bear both. See journal/running-ahead.md.
     /// Let the whole program run ahead of the log. It is faster, but a driver that dies may lose its last submissions,
     /// and the side effects of a process that died may show what never came to pass
     #[arg(long)]
@@ -343,8 +343,8 @@ pub enum Durability {
     #[default]
     Disk,
     // Gains little: on eight machines at ea776e26 the main job kept 49.2% of the cores useful, not 46.7%
-    // (docs/performance.md). Off because confirmed submissions can then be lost. Choose it where syncs are slow and
-    // that loss is bearable. See journal/two-marks.md.
+    // (journal/first-comparison.md). Off because confirmed submissions can then be lost. Choose it where syncs are
+    // slow and that loss is bearable. See journal/two-marks.md.
     /// Once every copy has it in memory. Faster, but a power cut to all copies at once may lose the last submissions
     Memory,
 }

@@ -105,9 +105,9 @@ class _Batch(Batch, contextlib.ContextDecorator):
     pass
 
 
-# On eight machines at ea776e26 this made 138,000 tasks a second, where a plain loop made 559 (docs/performance.md). It
-# is not the default because a ref is then returned before it is saved. Use it round a loop of many submissions. See
-# journal/baseline.md.
+# On eight machines at ea776e26 this made 138,000 tasks a second, where a plain loop made 559
+# (journal/first-comparison.md). It is not the default because a ref is then returned before it is saved. Use it round a
+# loop of many submissions. See journal/baseline.md.
 def batch() -> _Batch:
     """Lets this thread's submissions share one wait for the log, at the end of the block.
 

@@ -193,7 +193,7 @@ def init(
         ignore_reinit_error: do nothing, rather than raise, if already connected.
         log_to_driver: show what tasks and actors print.
         local_mode: for debugging, run every task and actor in this process, whatever the address. So does setting
-            UPWELL_LOCAL_MODE. See docs/libraries.md.
+            UPWELL_LOCAL_MODE. See docs/debugging.md.
         on_divergence: that option of `remote`, for every function and class that lacks it. The default is the one in
             UPWELL_ON_DIVERGENCE.
         run_ahead: let this program and all its tasks and actors run ahead of the log. That is faster, but a driver that
@@ -302,8 +302,8 @@ def program_name(script: str) -> str:
 
 
 # Running ahead gains speed: on eight machines at ea776e26 the main job kept 70.3% of the cores useful, not 46.7%
-# (docs/performance.md). Off because it weakens two promises. Turn it on for a program that mostly waits for saves, and
-# can bear both. See journal/running-ahead.md.
+# (journal/first-comparison.md). Off because it weakens two promises. Turn it on for a program that mostly waits for
+# saves, and can bear both. See journal/running-ahead.md.
 def _is_run_ahead_configured() -> bool:
     setting = os.environ.get("UPWELL_RUN_AHEAD", "")
     if setting not in ("", "0", "1"):
