@@ -3,7 +3,7 @@
 **How it showed.** A supervisor's method replaced its helper, which had a CPU, and went on. It was then left out, for a crash with no retry left, or for a cancellation and a death. The supervisor came back with the old
 handle, and each call to that raised `ActorDiedError`.
 
-**Found by** a tester of the core.
+**Found by** programs written to test the core.
 
 **Cause.** An actor that has a name or resources ends as soon as its last handle is dropped ([C12](C12-dropped-actor-keeps-its-core.md)), though the call that dropped it may yet be undone.
 

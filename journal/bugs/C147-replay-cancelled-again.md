@@ -2,7 +2,7 @@
 
 **How it showed.** A child was in its `finally` when its parent's node died. The parent's replay cancelled it again, and it never finished cleaning up.
 
-**Found by** a tester of the core.
+**Found by** programs written to test the core.
 
 **Cause.** Each `cancel` interrupts a task, and is told from the last by a serial. That was the number of the worker's request, which differs in a replay.
 

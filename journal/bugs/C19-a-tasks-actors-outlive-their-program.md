@@ -3,7 +3,7 @@
 **How it showed.** A task made two actors that held each other, or pickled a handle. After the program had ended they kept their cores, for good or for
 the retention period, and the next program waited.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [Only the actors that the driver made](../ending-a-drivers-actors.md) were ended when its program was over. A driver's shard did not hear of the others.
 

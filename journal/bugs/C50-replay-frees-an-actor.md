@@ -2,7 +2,7 @@
 
 **How it showed.** A task had a child make an actor, and its worker was killed before it had read the result. Now and then its replay got `ActorDiedError`: "its last handle was dropped".
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Since [C12](C12-dropped-actor-keeps-its-core.md), a worker is told before a replay which values have actors inside, and names those to which it has no ref. The node ignores that until
 the last call has been replayed. But the worker has that call's ref only when the node has answered, and in between it named the value.

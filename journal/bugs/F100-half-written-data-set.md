@@ -3,7 +3,7 @@
 **How it showed.** A worker was killed amid `write_to_dataset`, or pandas' `to_parquet` with `partition_cols`. The next attempt wrote all again under other names. So some rows were there twice,
 or a torn file made the whole set unreadable. `write_dataset` raised instead, since its folder was no longer empty.
 
-**Found by** a tester of the promises.
+**Found by** programs written to test the promises.
 
 **Cause.** [F77](F77-parquet-data-sets.md) leaves out a write that had ended. One that had only begun was made again as it stood, and PyArrow draws new names for each.
 

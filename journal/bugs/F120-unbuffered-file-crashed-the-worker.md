@@ -3,7 +3,7 @@
 **How it showed.** With no fault, a task opened a file with `buffering=0`. The worker's next read of a file that is not recorded, the engine's own included, was a segmentation fault, and so was each retry's.
 On any Python, `open(path, "rb", buffering=0).seek(0, 2)` raised `EBADF`.
 
-**Found by** its author, while fixing F85.
+**Found** while fixing F85.
 
 **Cause.** The fix of [F71](F71-unbuffered-file-closed-too-soon.md) bound a built-in method by `__get__(raw)`, with no class. From 3.12 the methods of `FileIO` need theirs, and CPython does not check. That fix had also left out `seek` and `fileno`.
 

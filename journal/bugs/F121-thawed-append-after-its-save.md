@@ -2,7 +2,7 @@
 
 **How it showed.** Eight tasks appended lines in a loop, four of them by `os.write`, and their machine froze. They were finished elsewhere. When it thawed, four or five of the files gained a line.
 
-**Found by** its author, while writing a program for a known issue of [F1](F1-changes-made-again.md).
+**Found** while writing a program for a known issue of [F1](F1-changes-made-again.md).
 
 **Cause.** Such a loop spends most of its time waiting for the save ahead of an append. The answer lay waiting while the machine was frozen, and was believed. A bare append did look at the time, but before that wait.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor's method imported `cv2` and read an image. The file was rewritten, the node died, and the actor had the new pixels. Another read four batches by Polars, and came back with the last one three times. Nothing was said.
 
-**Found by** a tester of third-party libraries.
+**Found by** programs written to test third-party libraries.
 
 **Cause.** A native read was known only by the kernel's count of the bytes that the call's thread had read. That count was dropped whole if the call had imported anything. And Polars maps a file, or reads it in threads of its own.
 

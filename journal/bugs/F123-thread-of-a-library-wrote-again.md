@@ -2,7 +2,7 @@
 
 **How it showed.** Five calls each added one to a Zarr array. After a node's death it held ten. Five lines that were logged by loguru with `enqueue=True` became ten too. Nothing was said.
 
-**Found by** a tester of third-party libraries.
+**Found by** programs written to test third-party libraries.
 
 **Cause.** Each library starts a thread in the constructor, which outlives that step and so has no tape. [K23](K23-listener-logs-twice.md) had cured that for one class alone.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor kept an `np.memmap` of 800 bytes in a temporary folder. Its machine was drained, or died, and its checkpoint raised `FileNotFoundError` on the next one.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** A pickle held a writable map by its path alone.
 

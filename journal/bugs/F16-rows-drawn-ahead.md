@@ -3,7 +3,7 @@
 **How it showed.** With no fault, in any task or actor. A generator that reused a buffer stored its last value in every row. One that raised lost the rows before,
 and one that looked for duplicates found none. After an `IntegrityError` the rest of the iterator was gone. And a query that failed at a row gave none of those before it.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [F10](F10-sqlite-in-a-replay.md) took 10,000 rows from the iterator and ran them as one statement. An error in reading ahead was raised at once.
 

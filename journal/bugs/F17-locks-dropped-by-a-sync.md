@@ -3,7 +3,7 @@
 **How it showed.** With no fault. A pool's process kept a connection to a SQLite file in WAL mode, and two of its three committed rows could not be seen.
 So it was with a task that had a connection, and ran a command that changed the file.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** What a piece or a command has changed is synced before it is logged, by opening and closing it. To close any descriptor of a file gives up the process's POSIX locks on it.
 The next connection to close took itself for the last, and removed the log that the other was writing.

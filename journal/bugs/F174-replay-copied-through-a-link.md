@@ -2,7 +2,7 @@
 
 **How it showed.** A task moved a batch to an archive, by way of a link in its temporary folder. After its worker's death the next batch had been copied over it, in silence.
 
-**Found by** a tester of the fix for F351.
+**Found by** programs written to test the fix for F351.
 
 **Cause.** [That fix](F351-replay-moved-a-newer-file.md) gives a scratch target a copy of its source, and a path counted as scratch by its text alone.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task that posted 200 MB from a generator held about 800 MB.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [F12](F12-other-clients.md) knows a request by its body, and took one without `Content-Length` to be short.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task made `model.partial`, had a savepoint, had h5py write there, and renamed the folder. After its worker's death it raised `FileNotFoundError`.
 
-**Found by** a tester of the fixes to files.
+**Found by** programs written to test the fixes to files.
 
 **Cause.** A fix of [F95](F95-savepoint-loses-scratch-files.md) gave the savepoint a copy of the folder, so it was no longer passed over. But the move of a folder was not logged as a removal, so the copy was never put back.
 

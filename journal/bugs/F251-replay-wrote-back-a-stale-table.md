@@ -2,7 +2,7 @@
 
 **How it showed.** A task read a table, set its row and wrote it back. The driver later set another row. The worker died, and the driver's row was gone. Nothing was said.
 
-**Found by** a tester of the fixes to files.
+**Found by** programs written to test the fixes to files.
 
 **Cause.** [F122](F122-native-reads-unnoticed.md) recorded Polars's readers and not its writers. So a replay was given the old table, and wrote it again.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Once a task had opened a file by such a subclass, `subprocess.run` and `os.system` raised `AttributeError` in that worker, with no fault.
 
-**Found by** a tester of the fixes to files.
+**Found by** programs written to test the fixes to files.
 
 **Cause.** The fix of F79 replaces `io.FileIO.fileno`. The new one raised another error for what is no file, and the engine relied on the old one.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task sent a mail by `SMTP_SSL`, with a thread's native ID in its text. After its worker's death it raised. Before TLS was recorded (F12), it had returned, with the mail sent twice.
 
-**Found by** a tester of the fixes to files.
+**Found by** programs written to test the fixes to files.
 
 **Cause.** A replay that departs from the log connects after all, and needs the answers that it has already used to come again (`_worker/inputs/conversations.py`). A greeting with a session's number does not. Bare sockets had this already.
 

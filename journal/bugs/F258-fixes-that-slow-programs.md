@@ -1,6 +1,6 @@
 # F258: some fixes make programs many times slower, with no failure
 
-**Found by** testers of the fixes to files and checkpoints. They ran each program before and after, side by side on a crowded machine, so the figures are rough. The causes are from reading the code.
+**Found by** programs written to test the fixes to files and checkpoints. Each was run before and after, side by side on a crowded machine, so the figures are rough. The causes are from reading the code.
 
 | Program | Before | After | What it waits for |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 **How it showed.** Two nodes saw the same folder. One froze or was drained, and its actors died for good: their constructors raised `EADDRINUSE`.
 
-**Found by** a tester of the fixes to the cluster.
+**Found by** programs written to test the fixes to the cluster.
 
 **Cause.** A replay removed the socket of its lost attempt only if that refused connections. A frozen or leaving worker still listens.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task posted 24 results and looked at each status. After two deaths the server had 29.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A response was logged only if all of its body had come by the time that it was released, and that is a race.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor ran each trial in a folder of its own, by `os.chdir`, and cleared away the last. It died in its replay.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** `os.chdir` was not recorded, and raised `FileNotFoundError`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task wrote 24 reward functions to one file in turn, loaded each, and reported its score. After two deaths there were 49 reports.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** `importlib` and `runpy` read source without `open`, so that was not recorded.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A finished call had read both outputs of a command into one list, or read in chunks, or talked to it line by line. After its node's death the actor was dead.
 
-**Found by** a tester of recent fixes to the Python API.
+**Found by** programs written to test recent fixes to the Python API.
 
 **Cause.** A fix for [F11](F11-children-run-again.md) gave the replay a stand-in for the command, which prints everything at once and exits.
 An async actor's loop replays its pipes' events one by one, but reads the pipes live. So the first read took all, and the later events never came. `returncode` could be set too early, too.

@@ -2,7 +2,7 @@
 
 **How it showed.** A task joined a process that appended a line, and lost its worker. The line was there twice, and nothing was said.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A child had no session, so nothing in it was recorded. And it cannot be left out as a command is: it may answer by a queue, a pipe or shared memory.
 

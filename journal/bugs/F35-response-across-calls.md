@@ -2,7 +2,7 @@
 
 **How it showed.** An actor opened a stream in one call and read it in the next. Its replay posted again, had another answer, and was dead for good.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [F12](F12-other-clients.md) logged a response once it had been read, with the call that asked. If that call had ended by then, nothing was logged.
 

@@ -3,7 +3,7 @@
 **How it showed.** An actor read a table by `np.memmap`, and moved to a machine with another table at that path, which was replaced. And a shared file lost what tasks had written,
 since its folder was a local disk on the actor's first machine, which exported it.
 
-**Found by** a tester of the fixes to files.
+**Found by** programs written to test the fixes to files.
 
 **Cause.** [F124's fix](F124-map-on-a-lost-disk.md) wrote the checkpoint's bytes whenever the disk had another ID, whatever was there.
 

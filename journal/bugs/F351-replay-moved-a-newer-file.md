@@ -3,7 +3,7 @@
 **How it showed.** A task renamed `model` to `model.prev`, wrote a new `model`, and removed or archived the old one. After its worker's death the new one had gone. And after a reboot,
 an actor's replay took a new batch from an inbox to the temporary folder, and removed it unread.
 
-**Found by** a tester of the fixes to files.
+**Found by** programs written to test the fixes to files.
 
 **Cause.** A move was made again if its target was lost or scratch, and its source was on the same disk. That was taken to mean that the source was lost too. It never did for a scratch target,
 and F95's copies in savepoints and [an attempt at F125](F125-reboot-empties-temporary-folder.md), since undone, made more such targets.

@@ -2,7 +2,7 @@
 
 **How it showed.** With no failure, it raised `ValueError`.
 
-**Found by** a tester of the last fixes.
+**Found by** programs written to test the last fixes.
 
 **Cause.** F293's fix gave the whole path to `os.utime`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It opened a file to append, and called `os.setuid`. After a worker's or a node's death, or a drain, each write raised `PermissionError`.
 
-**Found by** a tester of the last fixes.
+**Found by** programs written to test the last fixes.
 
 **Cause.** It has not been traced. Likely the replay opens the real file only when that is next needed, and is no longer root by then. Nor could its image be written after `setuid`,
 so the case of another user in K291's test passes by a replay, and may never restore a user from an image.

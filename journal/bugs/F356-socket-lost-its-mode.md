@@ -2,7 +2,7 @@
 
 **How it showed.** An actor bound a path and gave it the mode `0o660`. After a recovery it had `0o755`, and nothing was said.
 
-**Found by** a tester of the last fixes.
+**Found by** programs written to test the last fixes.
 
 **Cause.** The replay made a new socket, and left out the `chmod` as done.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task held 300 files open, and forked two children, each of which used a socket of its own and appended to a file. A replay appended again.
 
-**Found by** a tester of the last fixes.
+**Found by** programs written to test the last fixes.
 
 **Cause.** F85's fix watches 256 inherited descriptors, and beyond that counts any socket as shared. It was given plain files too.
 

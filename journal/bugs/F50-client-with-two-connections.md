@@ -2,7 +2,7 @@
 
 **How it showed.** A task stored a file by `ftplib` and died with its client open. The replay left the server's file empty, if the port for data was the same again. With a closed client and a file of over 64 MB it raised `ConnectionRefusedError`.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Each closed conversation was logged by itself ([F12](F12-other-clients.md)). So one of FTP's two came from the log, and the other was sent again.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, a `multiprocessing.Process` that a call of a threaded actor started did its work, and then had an `exitcode` of 1.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Such a call runs on an executor's thread. As the child ended, Python joined each of those, and one of them was the child's own.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, `open(path, "rb", buffering=0).read()` raised `EBADF` in a task. So did a `write`.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The recorder's methods are set on the raw file, and do not refer to it, since a cycle would put off its closing. So it was garbage as soon as the method had been looked up.
 

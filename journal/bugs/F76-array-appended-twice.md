@@ -2,7 +2,7 @@
 
 **How it showed.** A task or an actor called `tofile` or `numpy.save` on a file that it had opened for appending, and died before closing it. The file had that array twice, or a second body with no header. Nothing was said.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** NumPy writes by the file's number, so only the closing was logged.
 

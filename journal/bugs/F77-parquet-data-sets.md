@@ -3,7 +3,7 @@
 **How it showed.** A task added to a partitioned data set and counted its rows. After one death the rows were there twice, and its earlier counts had changed. One that compacted the parts of a `ParquetWriter` got the removed parts back.
 An actor that did either died in its replay. And `torch.export.load` was given a later model.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Of PyArrow, only `read_table` and `write_table` of a single file were recorded ([F13](F13-native-readers.md)).
 

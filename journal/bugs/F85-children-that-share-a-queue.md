@@ -2,7 +2,7 @@
 
 **How it showed.** Three processes took 90 items from a queue, and each wrote its own to a file. Their task died between two joins. Some items were then in two files and some in none, in 5 runs of 10. Nothing was said.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [F34](F34-joined-process.md) gave each child that had ended a tape, so its file was left as it was. But the replay shared the items out in another way, and the others wrote theirs anew.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task with a thread read a file of 1.5 GB and made a call for each piece, on a node with a disk of 1 GB. Its next `put` waited for room until the run was given up.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [F5](F5-half-live.md) kept each read of a huge file until the next savepoint, up to 2 GB. A task that has threads, or much memory, takes none.
 

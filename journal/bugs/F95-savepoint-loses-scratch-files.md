@@ -3,7 +3,7 @@
 **How it showed.** A task wrote a scratch file by h5py, made a call, and read the file. After its worker's death it returned `[2, 1, 2]` for `[0, 1, 2]`, in silence.
 With the file in a `TemporaryDirectory` it raised `FileNotFoundError`. So did an actor's method, and DuckDB. All were right until [native updates](F13-native-readers.md) were noticed.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A replay from the beginning makes such a file again. The savepoint came between the write and the read, so the restored step found the file as it was at the death.
 And HDF5 opens even a new file as if to update it, so each `File(path, "w")` was noise.

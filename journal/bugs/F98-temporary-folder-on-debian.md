@@ -2,7 +2,7 @@
 
 **How it showed.** With Debian 12's own Python 3.11, a task that had used one raised `OSError: Cannot call rmtree on a symbolic link` after its worker's death.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Debian's `tempfile` takes `shutil.rmtree` under another name as it is imported, which is before that is replaced. So the removal was not one change. The real function compared
 the folder's recorded inode with that of the one which the replay had made again.

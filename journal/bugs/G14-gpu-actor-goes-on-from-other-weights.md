@@ -2,7 +2,7 @@
 
 **How it showed.** It was a documented limit: after a death such an actor replayed its calls, and went on with a warning if they differed.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A GPU adds in no fixed order, so a replay is not exact. PyTorch seeds its generators on a GPU from entropy that was not recorded.
 And an actor that used a GPU without reserving it, or that kept a `torch.cuda.Stream`, had no checkpoint.

@@ -2,7 +2,7 @@
 
 **How it showed.** A script died with its node. Its saved task read a queue that an actor's thread was filling. That actor was suspended, and the task waited. So was a detached actor's child, which does not end with the script.
 
-**Found by** a tester of the core.
+**Found by** programs written to test the core.
 
 **Cause.** An actor counted as idle if it had had no call. And only its own options were asked whether it was detached.
 

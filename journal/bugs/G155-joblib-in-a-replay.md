@@ -2,7 +2,7 @@
 
 **How it showed.** After `GridSearchCV(n_jobs=2)` and one death, its fifth call to `joblib_batch` was different.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** joblib makes each later batch as an earlier one ends, and sizes it by how long those took. That was on the futures' thread, where nothing is recorded.
 

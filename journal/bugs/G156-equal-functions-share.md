@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, three trials each defined a remote function around a fresh model. Each went on training the last one's, if it ran in the same worker.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** A worker keeps code by its content, since each process that submits a function stores its own copy.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, up to a third of such calls raised `ActorDiedError`, if they came within milliseconds of the last handle's going.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** The name is freed by a later letter than the one that ends the actor, and nothing checked that the new handle had come in time.
 

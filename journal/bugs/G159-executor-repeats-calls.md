@@ -1,9 +1,9 @@
 # G159: an `Executor`'s waiting calls were made again
 
 **How it showed.** After one death a task had applied 18 calls for 10, in silence. An actor died if it left calls waiting from one method to the next, or had polled a `Pool`'s result that has a callback.
-So did one that had cancelled some calls, as `map` does after an error. That last was found by its author, while fixing [G155](G155-joblib-in-a-replay.md).
+So did one that had cancelled some calls, as `map` does after an error. That last was found while fixing [G155](G155-joblib-in-a-replay.md).
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** A call that had waited for a place was submitted by the futures' thread, as part of no step.
 
@@ -15,4 +15,4 @@ The answers of `ready` are recorded.
 **Cost.** A record for each call. Not measured.
 
 **Later.** A plain actor still died in its replay if a method returned while calls waited for a place (`executor_leaves_calls_waiting.py`). From then on it now has [cuts](../state-with-outputs.md), unless [no cut can be had](R540-no-cut-can-be-had.md).
-To have an actor take turns once it uses an executor outside `with` was tried, and saved such an actor, unless it had entered the executor by an `ExitStack`, as a tester of recent fixes found. It was undone, since [other actors died of it](G331-executor-hides-noise.md).
+To have an actor take turns once it uses an executor outside `with` was tried, and saved such an actor, unless it had entered the executor by an `ExitStack`, as programs written to test recent fixes found. It was undone, since [other actors died of it](G331-executor-hides-noise.md).

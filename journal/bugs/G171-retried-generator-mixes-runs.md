@@ -2,7 +2,7 @@
 
 **How it showed.** One with `retry_exceptions` shuffled twenty items and raised half way. Its reader got the first of one order and the last of another, with a warning.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** A re-run after a crash is told which items were saved, so that it can give the others. A retry after an exception stays in its worker, and was told nothing.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A loop changed one `runtime_env` and made a variant of a function each time. All the variants ran with the last value, in silence.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** The dict was kept, and read at the first call.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `imap_unordered`, `close` and `join` ran one call of ten, in silence. Python's own pool runs them all.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** A chunk was submitted only when the reader had taken another.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, `join` deadlocked with a thread that read a throttled `imap`, or raised `ValueError` for a file that had been closed. A pool kept the input of each `imap` that was left early.
 
-**Found by** a tester of the fix for G173.
+**Found by** programs written to test the fix for G173.
 
 **Cause.** [That fix](G173-join-drops-an-unread-imap.md) kept every unfinished map, and read the rest of it in `join`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Now and then the next call found a batch with no `_result`.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A batch of the failed call was still running. If it ended just as the next call began, joblib counted it towards that one, which then
 read its last batch too soon.

@@ -2,7 +2,7 @@
 
 **How it showed.** Its call had returned, and its node died. The replay left out 32 of Tune's calls, or made Dask's in another order.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** These libraries' loops go by what is not recorded.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Tasks on three nodes shared a name, and dropped their handles. With no fault, one to three calls in a thousand raised `ActorDiedError`.
 
-**Found by** a tester of the fixes to the cluster.
+**Found by** programs written to test the fixes to the cluster.
 
 **Cause.** G157's ping went straight to the actor, while the asker's hold went to the owner through other shards. The last other handle could go in between.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A plain actor used an `Executor` outside `with`. A later method drew entropy in native code. After its node's death the actor was dead.
 
-**Found by** a tester of recent fixes to the Python API.
+**Found by** programs written to test recent fixes to the Python API.
 
 **Cause.** A fix for [G159](G159-executor-repeats-calls.md) had such an actor take turns for the rest of its life. One that does is saved after [noise](R8-actor-dies-of-its-replay.md) only by a pickle, and an `Executor` has none.
 

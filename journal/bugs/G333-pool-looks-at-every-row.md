@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, two maps of a closure over 100,000 rows took 14 s, where they had taken 2.3 s.
 
-**Found by** a tester of recent fixes to the Python API.
+**Found by** programs written to test recent fixes to the Python API.
 
 **Cause.** Since [G70](G70-pool-splits-a-sentinel.md), each chunk sorted all the objects in a closure and ran Python code for each, to see whether the process already had one of them.
 

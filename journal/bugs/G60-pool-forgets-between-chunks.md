@@ -3,7 +3,7 @@
 **How it showed.** With no fault, a counter, a cache or a random generator in a global started again with each chunk, unless the pool had an initialiser. So did a mutable default,
 or a decorator's variable, in any pool. And a result gave the driver's class the attributes of the pool's process, and methods with a copy of its globals.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** As in [G6](G6-pool-initialiser.md): each pickle had its own copy of all those.
 

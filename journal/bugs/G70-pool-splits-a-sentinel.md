@@ -3,7 +3,7 @@
 **How it showed.** With no fault, `default is MISSING` was false in a function whose default was `MISSING`, if an earlier function or the initialiser had used that global. So was `TABLE[key] is MISSING`. And a function
 that was read from the store had the globals with which an earlier one had come. Python and Ray agree on all of these.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [G6](G6-pool-initialiser.md) and [G60](G60-pool-forgets-between-chunks.md) keep each name's first value. What came later referred to its own pickle's copy.
 

@@ -3,7 +3,7 @@
 **How it showed.** Two groups took the GPU of a script whose machine was frozen, and gave it back ([G8](G8-waiting-work-takes-the-room.md)). Each had a bundle on another node. After 30 s one lost that too, and its actor
 with `recovery="restart"` died, though its program had met no failure.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Of groups that have lacked a bundle for 30 s, all but one give up the rest, since each may hold what another needs. These were waiting for the script, and not for each other.
 

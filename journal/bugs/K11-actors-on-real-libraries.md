@@ -1,6 +1,6 @@
 # K11: ordinary open files and connections kept an actor from having images
 
-Forty-three new actors were written on real libraries, by someone who had no part in the fixes. Eleven had threads or coroutines. Each ran with the default settings until it was listed as having a checkpoint,
+Forty-three new actors were written on real libraries, apart from the fixes. Eleven had threads or coroutines. Each ran with the default settings until it was listed as having a checkpoint,
 lost its worker, ran on, and lost its node, each time with a call in flight. Every reply was compared with that of a plain Python twin, and its constructor had to have run only once.
 
 | | At first | Now |
@@ -39,7 +39,7 @@ waits for is tried three times before a pickle takes its place.
 
 ## A second trial
 
-Forty-three more were written, again by someone who had no part in those fixes: about half plain, and the rest threaded or async. Each lost its worker, then its node, and then its node and its next worker
+Forty-three more were written, again apart from the fixes: about half plain, and the rest threaded or async. Each lost its worker, then its node, and then its node and its next worker
 in a row, each time with a call in flight and after it had had time for an image. Every reply was compared with that of a twin.
 
 | | At first | Now |

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor with DuckDB on a file was replayed from its constructor, found its own table, and was ended. So were actors with h5py, netCDF, LMDB and RocksDB.
 
-**Found by** [a trial of new actors](K11-actors-on-real-libraries.md), by someone who had no part in the fixes.
+**Found by** [a trial of new actors](K11-actors-on-real-libraries.md), written apart from the fixes.
 
 **Cause.** No image held a lock, or a file that native code both reads and writes, and such a library has no pickle.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An async actor asked a server by an asyncio stream, or by aiohttp. Its replay asked again, and was ended because the answers, or their order, differed.
 
-**Found by** [a trial of new actors](K11-actors-on-real-libraries.md), by someone who had no part in the fixes.
+**Found by** [a trial of new actors](K11-actors-on-real-libraries.md), written apart from the fixes.
 
 **Cause.** Its loop recorded which sockets were ready, and not what they brought. No checkpoint can go with a reply, since other calls are in the middle of their own conversations.
 

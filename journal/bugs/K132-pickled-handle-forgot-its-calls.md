@@ -2,7 +2,7 @@
 
 **How it showed.** An actor with pickles dropped work on `PendingCallsLimitExceeded`. Its replay made a call that had been refused, and it died for good.
 
-**Found by** a tester of the engine's core.
+**Found by** programs written to test the engine's core.
 
 **Cause.** A checkpoint pickled a handle as if it were being sent to another job, which begins a count of its own.
 

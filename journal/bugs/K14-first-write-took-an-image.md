@@ -3,7 +3,7 @@
 **How it showed.** On links of 100 Mbit/s the undeclared main job did half its work, and with a death it once did not end in time. The machine's load was 60 to 95. In its first half minute 80 simulators
 took 93 whole images, 880 MB, none of which waited for a turn.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The engine reads `/proc/self/mountinfo` to learn which disk a file is on. The kernel counted that as the call's own reading, so the call was taken to be unrepeatable.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor had 800 bytes of `multiprocessing.shared_memory`. After its machine died, or only its worker, its checkpoint could not be restored: `FileNotFoundError`.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** A segment's pickle holds only its name. No other machine has that, and Python's resource tracker removes it when its maker dies.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A constant in the user's module was changed, and each node was drained and started again. Actors that had been idle for a second died: the new code gave other replies in their replay.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** A worker passes over an order for a checkpoint while its history is not worth an image. The node counted those calls as covered, and did not ask again when the actor left.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A plain actor wrote files in its machine's own temporary folder, and worked for 26 s. Its machine then died. One file was missing, and another began again from nothing, with no warning.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** No other machine sees those files, so its images are refused. After a few refusals it turns to pickles. A pickle loads anywhere, and cuts off the history whose replay would have made the files again.
 

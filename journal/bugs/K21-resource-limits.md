@@ -2,7 +2,7 @@
 
 **How it showed.** An actor that had called `resource.setrlimit` came back with its machine's limits, and died of its replay.
 
-**Found by** [the second trial of new actors](K11-actors-on-real-libraries.md#a-second-trial), by someone who had no part in the fixes.
+**Found by** [the second trial of new actors](K11-actors-on-real-libraries.md#a-second-trial), written apart from the fixes.
 
 **Cause.** The kernel has them, so no image did.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor that used numexpr with three threads died of its replay. With nothing to replay, it would have gone on with wrong numbers.
 
-**Found by** [the second trial of new actors](K11-actors-on-real-libraries.md#a-second-trial), by someone who had no part in the fixes.
+**Found by** [the second trial of new actors](K11-actors-on-real-libraries.md#a-second-trial), written apart from the fixes.
 
 **Cause.** numexpr takes a new PID to mean a fork, which has no threads, so it started more. But an image brings the old ones back, and together they overran its barrier.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor logged through `logging.handlers.QueueListener`. After a death its file had every line since the last image twice.
 
-**Found by** [the second trial of new actors](K11-actors-on-real-libraries.md#a-second-trial), by someone who had no part in the fixes.
+**Found by** [the second trial of new actors](K11-actors-on-real-libraries.md#a-second-trial), written apart from the fixes.
 
 **Cause.** The listener's thread was a library's, so it took no turns, and once the constructor had ended nothing recorded what it wrote.
 

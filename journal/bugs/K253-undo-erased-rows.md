@@ -2,7 +2,7 @@
 
 **How it showed.** A task committed each CSV file of an inbox to DuckDB, and then removed it. Its node died after four of eight. The table then had no rows, and those four files were gone. With h5py nothing was said.
 
-**Found by** a tester of the fixes to checkpoints.
+**Found by** programs written to test the fixes to checkpoints.
 
 **Cause.** [The undo log](K12-library-keeps-a-locked-file.md) took for granted that a replay can make the writes again. But what native code reads is not recorded.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task kept DuckDB open, inserted rows with random IDs, and gave each ID to an actor. After its worker's death the rows had other IDs. Another task made an HDF5 file private, and it ended as readable by all.
 
-**Found by** a tester of the fixes to checkpoints.
+**Found by** programs written to test the fixes to checkpoints.
 
 **Cause.** [The undo log](K12-library-keeps-a-locked-file.md) outlasted a call if the file was still open. And an undo removes a new file, while a recorded `chmod` is not made again.
 

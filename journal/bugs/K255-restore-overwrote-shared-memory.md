@@ -2,7 +2,7 @@
 
 **How it showed.** Eight tasks filled an actor's segment. Its worker was killed, and the segment survived. After the restore it held only zeros. Nothing was said.
 
-**Found by** a tester of the fixes to checkpoints.
+**Found by** programs written to test the fixes to checkpoints.
 
 **Cause.** The fix of [K140](K140-own-shared-memory.md) always put back the pickle's contents.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor had a log open as descriptor 3, and `atexit.register(report, top=3)`. It had no pickle, and was replayed from its constructor.
 
-**Found by** a tester of the fixes to checkpoints.
+**Found by** programs written to test the fixes to checkpoints.
 
 **Cause.** The fix of [K77](K77-restored-cleanup-closes-a-file.md) took any number in a cleanup for a descriptor, if one was open under it.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A plain actor kept `load.remote().future()` between calls, and was pickled while that was pending. After its node died, `result()` waited for ever, and so did every later call.
 
-**Found by** a tester of the core's promises.
+**Found by** programs written to test the core's promises.
 
 **Cause.** The pickle held the future, but not that the process was waiting for its ref.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A callback was a method of an actor with `__upwell_save__`, so its pickle failed. Another asked for its futures again in `__setstate__`, and each callback ran twice. A third had no pickle for a future that a timed-out wait had left.
 
-**Found by** a tester of the first fix for [K270](K270-pending-future-in-a-pickle.md), which had caused it.
+**Found by** programs written to test the first fix for [K270](K270-pending-future-in-a-pickle.md), which had caused it.
 
 **Cause.** Every pending future of the process went into the pickle.
 

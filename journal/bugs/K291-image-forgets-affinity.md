@@ -2,7 +2,7 @@
 
 **How it showed.** An actor set these in its constructor. After a drain it ran on all cores and with group 0. Before K141's fix a light actor was replayed, and set them again.
 
-**Found by** a tester of the fixes to the cluster.
+**Found by** programs written to test the fixes to the cluster.
 
 **Cause.** The kernel holds them, and only resource limits were set again. And a second after a recovery, the node put back the niceness that the worker had had before.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor had taken its segment from Python's resource tracker, so that it would outlive it. After two deaths the segment was gone, with what others had written there.
 
-**Found by** its author, while checking the fix of [K255](K255-restore-overwrote-shared-memory.md).
+**Found** while checking the fix of [K255](K255-restore-overwrote-shared-memory.md).
 
 **Cause.** A restore gave every segment to the new process's tracker.
 

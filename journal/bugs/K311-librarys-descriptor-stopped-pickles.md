@@ -2,7 +2,7 @@
 
 **How it showed.** An actor had a SQLite database open, and gave `atexit` a number that happened to be that file's. It had no pickle.
 
-**Found by** its author, while checking the fix of [K256](K256-number-in-a-cleanup.md).
+**Found** while checking the fix of [K256](K256-number-in-a-cleanup.md).
 
 **Cause.** That fix left out only the descriptors that Python's file objects own.
 

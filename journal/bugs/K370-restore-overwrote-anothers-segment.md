@@ -12,7 +12,7 @@
 
 **Cost.** None with no failure. Whoever opens the old name finds the other segment, even if that is only what the actor had left on this machine before. One of the same size on the same machine is still taken for the actor's own.
 
-**What was left open.** This fix brought a lesser bug, which a tester of it found. A segment that the lost call had just made anew, with another size, is taken for somebody else's, and the call's second run raises `FileExistsError`
+**What was left open.** This fix brought a lesser bug, which programs written to test it found. A segment that the lost call had just made anew, with another size, is taken for somebody else's, and the call's second run raises `FileExistsError`
 (`extras/resized_segment_is_taken_for_anothers.py`). The fix is kept, since the old bug destroyed others' data. No other has been tried.
 
 **The later fix.** A segment has its maker's mark, so one that a lost attempt made is known, and is replaced.

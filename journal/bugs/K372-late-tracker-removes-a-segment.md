@@ -2,7 +2,7 @@
 
 **How it showed.** An actor with a `SharedMemory` of its own had its worker killed. In 2 runs of about 100 the test failed. In the one whose output was kept, the next call raised `FileNotFoundError` for the segment.
 
-**Found by** its author, while fixing [K370](K370-restore-overwrote-anothers-segment.md), whose test at first killed the actor twice.
+**Found** while fixing [K370](K370-restore-overwrote-anothers-segment.md), whose test at first killed the actor twice.
 
 **Cause.** A restore takes over a segment that is still there ([K255](K255-restore-overwrote-shared-memory.md)). Nothing made it wait for the dead worker's tracker, which may remove that just afterwards.
 

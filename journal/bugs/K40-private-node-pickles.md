@@ -2,7 +2,7 @@
 
 **How it showed.** In a script with no cluster, an actor whose worker died lost all that [a pickle misses](K4-pickle-is-trusted.md): a signal's handler, a time zone, a library's counter. Nothing was said.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A worker took no images if its cluster saves nothing to disk. But a private node does recover from a worker's death, and so it fell back on pickles.
 

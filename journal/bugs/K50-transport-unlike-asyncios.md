@@ -3,7 +3,7 @@
 **How it showed.** The same code ran in plain Python and in an async actor. `write` and then `abort` sent nothing. So did a wait for `get_write_buffer_size()` to reach 0, with 20 MB. A protocol that drops
 what finds no room sent 1,000 bytes of 5,000, and a `BufferedProtocol` that pauses received as few. A paused reader lost what had come before a reset. A protocol was made for a connection that was refused.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The transports of [K13](K13-async-actor-on-a-socket.md) guessed at the real buffer by counting what had been written. An abort overtook writes that had no reason to wait. All that had come was given in one go.
 

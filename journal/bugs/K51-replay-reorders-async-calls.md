@@ -2,7 +2,7 @@
 
 **How it showed.** An async actor asked a server by ZeroMQ, or by datagrams, and was given the same answers in its replay. Yet it replied with an empty list after three acknowledged appends.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Those sockets were not recorded ([K13](K13-async-actor-on-a-socket.md)), so the loop went another way. It then took in every call as soon as it could, though each had been made after the reply to the last.
 

@@ -3,7 +3,7 @@
 **How it showed.** An actor kept a DuckDB file. It died, or closed the file, and another process added a row. [The restore](K12-library-keeps-a-locked-file.md) put the file back, and the row was only in the copy that it sets aside.
 So it was, however long ago, if a library had unlocked its file and kept it open, since no image could follow that.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Every change since the image was taken for an unanswered call's.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After 240 MB of datagrams, three copies of its log took 1.3 GB, and it had no checkpoint. Each recovery took longer than the last.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** They are [recorded](K13-async-actor-on-a-socket.md) until the next checkpoint, and no image holds a socket.
 

@@ -3,7 +3,7 @@
 **How it showed.** An actor with a writable map of over 8 MB, and no pickle, has [an image with each reply](K4-pickle-is-trusted.md). If it died in a call that renamed or removed the map's file, or at any time after removing it
 while it was mapped, no node could restore it. If the call had put a new file at the old path, the image mapped that one.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The image knew the file by its path alone, no image could hold a map that had lost its file, and one that goes with a reply drops its fallback.
 

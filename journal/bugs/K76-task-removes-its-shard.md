@@ -2,7 +2,7 @@
 
 **How it showed.** A task read a large shard, made a call while that was open, removed it, and lost its node. No node could restore its savepoint, which "lacks the file".
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [The savepoint ahead of a call](F5-half-live.md) needs each open file of over 64 MB in place, or [a spare](K1-checkpoints-need-files.md) of it. There is none beyond 768 MB, or when the spares have overrun their room.
 The reads that the log keeps are far more than a fallback may hold. And a replay from the beginning opened such a file although the log had every read of it, and raised `FileNotFoundError`.

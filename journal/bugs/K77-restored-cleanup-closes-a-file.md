@@ -2,7 +2,7 @@
 
 **How it showed.** An actor had `weakref.finalize(lease, os.close, number)`. After a restore it dropped the lease, and a file that it had just opened was closed.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [A pickle now holds such cleanups](K4-pickle-is-trusted.md), but not the descriptor. One that is also in an attribute is noticed, and the actor then has images.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Its calls did `executor.map` of jobs that each did `asyncio.run`, with `to_thread`. Of 31 such actors, 29 were not back 7 s after one of two deaths, where a replay takes one.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A replay that has to wait [gives a thread's loop its next turn early](R65-calls-hand-work-to-a-threads-loop.md). It did so for an executor's threads too, whose order is recorded, and which share a queue of jobs.
 They were left waiting for jobs at places where they had not.

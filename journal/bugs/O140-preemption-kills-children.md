@@ -2,7 +2,7 @@
 
 **How it showed.** A lent job was preempted. A task raised `CalledProcessError` for good, another returned half of a command's output, and an actor that talked to its child died in its replay.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** Slurm sends SIGTERM to every process. Workers outlast it, and their children do not.
 

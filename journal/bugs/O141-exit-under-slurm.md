@@ -2,7 +2,7 @@
 
 **How it showed.** The method was run four times and raised `CallCrashedError`, and the actor lived on.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** An exit counts as a crash if the actor has a handler for SIGTERM, since its machine may be going down. Under Slurm every worker has one of the engine's.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It ended with "its worker has loaded the wrong modules".
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** The recording had the savepoint, and all the steps since the last checkpoint. A restored image wants the step in which it was taken.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A sweep called `init` and `shutdown` for each run. The second never got its placement group, or raised `ActorAlreadyExistsError`.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** A submitted script keeps its worker's session, and so is one program throughout.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, `os.close` did nothing for three of the pipes that a submitted script's bare threads made in eight seconds, so their readers saw no end.
 
-**Found by** its author, while fixing O17.
+**Found** while fixing O17.
 
 **Cause.** The fix of [O17](O17-script-ends-by-signal.md) took whatever had been opened during a snapshot for the engine's own. But threads that do not take turns run on until the snapshot is refused for them.
 

@@ -3,7 +3,7 @@
 Its output is sent twice a second, by a thread of its own. A segfault took the rest with it, and the stack that `faulthandler` had just
 written. A script that crashed at once showed nothing.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 A handler for fatal signals, whose turn comes after that of `faulthandler`, now sends the end of both streams to the follower.
 

@@ -2,7 +2,7 @@
 
 It was taken for a crash. A `KeyboardInterrupt` gave the status 1, and `os.closerange` crashed the job, since it closed the worker's session.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 A script that sends itself SIGTERM, SIGHUP, SIGINT or SIGQUIT, and has no handler for it, now ends with 128 plus the signal's number. So
 does an uncaught `KeyboardInterrupt`. One whose handler passes on a signal that came from outside is still recovered, since its machine may

@@ -2,7 +2,7 @@
 
 **How it showed.** A task or actor had kept a `Popen` and not waited for it. Its lent job was preempted. With `max_retries=0` or `max_restarts=0` it failed for good. Before O140's fix it was drained.
 
-**Found by** a tester of the fixes to the cluster.
+**Found by** programs written to test the fixes to the cluster.
 
 **Cause.** That fix counted a child that had ended, and had not been waited for, as one that the signal would end.
 

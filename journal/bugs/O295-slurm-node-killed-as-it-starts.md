@@ -2,7 +2,7 @@
 
 **How it showed.** The second machine's node was killed before it listened. The script waited five minutes for it, and the job failed.
 
-**Found by** a tester of the operator's tools.
+**Found by** programs written to test the operator's tools.
 
 **Cause.** A node that ended before it had an address was taken for one that cannot start.
 

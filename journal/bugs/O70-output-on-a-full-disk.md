@@ -2,7 +2,7 @@
 
 **How it showed.** A script filled the disk of the temporary folder, printed, and exited by the system call. The job had its status, and 5 of its 30,006 bytes. One that ended in the usual way waited until there was room.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** When `splice` failed, the spooler read the pipe into its memory, and tried to write that until it could. The node, which finishes such a step ([O11](O11-script-os-exit.md)), sees only the file and the pipe.
 

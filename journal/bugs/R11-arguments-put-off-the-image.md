@@ -2,7 +2,7 @@
 
 **How it showed.** A server with 8 MB of weights was sent 150 gradients of 8 MB. It had no checkpoint, so 3.4 GB stayed on the disks.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A first image waits 16 s for each GB of the process. That counted its resident pages, and so every stored value that it had read, though no image holds those.
 At over 60 MB a second the wait grew faster than time passed.

@@ -3,7 +3,7 @@
 **How it showed.** In the last turn of its loop one call drew a number and waited. Another then drew, and sent its number to a second actor. In the replay it sent another number.
 If that was a call, its reply and the second actor disagreed, with a warning. If it was a task of the actor's own, the actor was ended.
 
-**Found by** a reviewer of the fix for R75.
+**Found by** a second reading of the fix for R75.
 
 **Cause.** As in [R75](R75-fresh-seed-in-the-last-turn.md). That fix waited for answered calls only.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Its calls drew a random number, ran a command, drew another, and then kept both under a lock. The replay drew them in another order, and the actor was ended.
 
-**Found by** a reviewer of the fix for R75.
+**Found by** a second reading of the fix for R75.
 
 **Cause.** A method that had once been preempted before its first lock ran up to that lock with no turn from then on. That was a guess that its author locks all that is shared, and nobody locks `random`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task called `run` on an async or threaded actor, and later `stop`. Its node died in between. `stop` was never sent, and nothing was said.
 
-**Found by** a tester of the core's promises.
+**Found by** programs written to test the core's promises.
 
 **Cause.** A job that moves leaves a barrier behind its last call to each actor, which keeps its calls in order. That was lifted only when the call had *ended*.
 And the first call behind a barrier held up the later ones while it lacked an argument, though the actor was concurrent.

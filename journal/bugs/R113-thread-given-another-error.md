@@ -2,7 +2,7 @@
 
 **How it showed.** The thread did `get` of two refs that both failed, the second first. The replay found both finished and was given the first's error, and the actor was ended.
 
-**Found by** a tester of the core's promises.
+**Found by** programs written to test the core's promises.
 
 **Cause.** The node records that choice for a step, and not for an actor's background. The turns noted only whether a `get` was late.
 

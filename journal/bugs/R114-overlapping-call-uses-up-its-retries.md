@@ -3,7 +3,7 @@
 **How it showed.** An async actor's call counted itself and waited, and another call's reply showed the count. The first then crashed too often, or had `max_task_retries=0`.
 Its error said that the actor went on as if it had not been called. The replay left it out, the other's reply differed, and the actor was ended.
 
-**Found by** a tester of the core's promises.
+**Found by** programs written to test the core's promises.
 
 **Cause.** A call that has used up its retries is skipped, whoever has seen what it did.
 

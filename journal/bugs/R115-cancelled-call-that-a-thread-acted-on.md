@@ -2,7 +2,7 @@
 
 **How it showed.** A method put an item in the queue of the actor's thread, and ran on. It was cancelled, and the node died. The thread waited for that item in the replay, and the actor was ended.
 
-**Found by** a tester of the core's promises.
+**Found by** programs written to test the core's promises.
 
 **Cause.** A cancelled call that is not running was skipped, unless its actor was concurrent.
 

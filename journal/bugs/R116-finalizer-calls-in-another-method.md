@@ -2,7 +2,7 @@
 
 **How it showed.** Its methods made objects that were in cycles, and whose `__del__` made a call. The replay "left out" those calls, and the actor was ended.
 
-**Found by** a tester of the core's promises.
+**Found by** programs written to test the core's promises.
 
 **Cause.** When the collector runs depends on every allocation, the engine's too, and is not recorded.
 

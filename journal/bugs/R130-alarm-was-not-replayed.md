@@ -2,7 +2,7 @@
 
 **How it showed.** A call limited a `get` by `signal.alarm`, with a handler that raised. In the replay the result was ready at once, no alarm rang, and the reply differed.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** Nothing recorded a signal, and nothing can deliver one at the same instruction again.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After `cross_val_score(..., n_jobs=2)` and one death, its reply had other scores. A task returned other values than it had sent.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** Only the standard library's pools were recorded. joblib has its own, whose processes have other seeds and clocks in a replay. And whichever thread heard of a result drew the next piece from the caller's generator.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A method with `retry_exceptions` was cancelled, and then raised. After one kill its actor came back with three more attempts in its state, in silence, or died of a reply that differed.
 
-**Found by** a tester of the core.
+**Found by** programs written to test the core.
 
 **Cause.** Whether the call had been cancelled was asked afresh, and one that has ended is not cancelled in its replay.
 

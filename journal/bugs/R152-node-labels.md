@@ -2,7 +2,7 @@
 
 **How it showed.** Its replay, on another node, gave another reply. So it did with `gcs_address`.
 
-**Found by** a tester of the core.
+**Found by** programs written to test the core.
 
 **Cause.** Neither was recorded.
 

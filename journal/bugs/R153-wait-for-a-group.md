@@ -2,7 +2,7 @@
 
 **How it showed.** An actor polled a group, and died in its replay. One run had used up its timeout before it submitted its probe, and the other had not.
 
-**Found by** a tester of the core.
+**Found by** programs written to test the core.
 
 **Cause.** The engine's own readings of a clock are not recorded.
 

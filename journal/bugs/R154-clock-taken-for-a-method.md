@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, an insert raised `tzinfo argument must be None`. So it did with `utcnow`.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** The stand-in had a field called `__func__`, which a built-in method lacks. SQLAlchemy read its signature, and gave it an argument.
 

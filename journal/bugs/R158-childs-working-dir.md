@@ -2,7 +2,7 @@
 
 **How it showed.** A log grew in that folder, and a node died. The actor that had submitted the child died in its replay, and a task ran its finished children again.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** The folder's digest was part of what tells one call from another, and the folder is not recorded.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, four actors that deep-copied a SciPy distribution drew the same numbers. After their node's death they died in their replay.
 
-**Found by** a tester of the Python API.
+**Found by** programs written to test the Python API.
 
 **Cause.** The generator is seeded at its first use, and to copy or pickle it did not count as one. So the copy had the state of the node's template.
 

@@ -3,7 +3,7 @@
 **How it showed.** A method returned its peak memory, a line of its log with the time in it, its thread's ID, a free port, `id(self)` or `was_current_actor_reconstructed`.
 The replay's reply was different, so the actor was ended for good.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** None of these was recorded.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor with `max_concurrency=3` kept a generator for each thread in a `threading.local`. Its replay gave other replies, and it died.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Any free thread of the pool took the next call.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A thread did `asyncio.run` of a coroutine that slept and counted. A replayed call read another count, and the actor was ended.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Such a loop waits in `select`, which is no synchronisation point. So the thread was preempted once, and ran without turns from then on.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** One that stepped Gymnasium's `AsyncVectorEnv` died of its replay. One that kept only its end of a `multiprocessing.Pipe` came back with a closed pipe and no child.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A child's global generators were seeded from the record, but its `os.urandom` was the kernel's, and so was each new generator. And a pipe's end pickles as the number of its descriptor, so the checkpoint seemed whole.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor had a thread that ticked, and five calls that summed 1.5 million numbers each. They took 0.3 s, and their replay 51 s, which looked like a hang.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A replay traces a strand up to the place where it was preempted. It went into Python for every instruction, and hashed the whole stack at every pass.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** joblib's processes each made a temporary HDF5 file and returned its name. The task read and removed them. After its worker's death it raised `FileNotFoundError`, and new files were left behind.
 
-**Found by** a tester of the fixes to checkpoints.
+**Found by** programs written to test the fixes to checkpoints.
 
 **Cause.** Since [R131](R131-joblibs-processes.md) a replay does the work again, and is then given the first results.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A finished call had given a child a folder, which was then removed. The replay raised there, and left the child out.
 
-**Found by** a reviewer of the fix for [R158](R158-childs-working-dir.md).
+**Found by** a second reading of the fix for [R158](R158-childs-working-dir.md).
 
 **Cause.** Whether the folder was there was not recorded.
 

@@ -3,7 +3,7 @@
 **How it showed.** A plain actor's generator had given three items, and was cancelled. Its node died before it ended, and the actor came back without what those had shown.
 Another call had added to a second actor, and never took that from its own.
 
-**Found by** a tester of the core's promises, and the second case by its author.
+**Found by** programs written to test the core's promises, and the second case while fixing the first.
 
 **Cause.** A cancelled call that no worker has was taken not to have begun.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It had taken a lease from an actor, and so never gave that back.
 
-**Found by** a tester of the core's promises.
+**Found by** programs written to test the core's promises.
 
 **Cause.** A cancelled task is not run again. Or it is interrupted at the start of its replay, before its `try`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A thread reported progress by `call_soon_threadsafe` whenever that had changed, so a replay had fewer reports. Twenty runs took minutes, and not under a second.
 
-**Found by** a tester of the fix for [R22](R22-threads-own-loop.md), which had caused it.
+**Found by** programs written to test the fix for [R22](R22-threads-own-loop.md), which had caused it.
 
 **Cause.** The loop was held for the callback, and the thread waited for the loop. Each run began with its full patience.
 

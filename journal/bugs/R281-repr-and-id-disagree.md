@@ -2,7 +2,7 @@
 
 **How it showed.** An actor with a thread does `repr(x).replace(hex(id(x)), "")`, or looks up by `id` an address that it has parsed. After a death it goes on with a warning, and with another state.
 
-**Found by** a tester of the fix for [R8](R8-actor-dies-of-its-replay.md), which had caused it.
+**Found by** programs written to test the fix for [R8](R8-actor-dies-of-its-replay.md), which had caused it.
 
 **Cause.** A replay's `repr` has the first run's address, and `id` gives the present one.
 

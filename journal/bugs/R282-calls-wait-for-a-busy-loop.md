@@ -2,7 +2,7 @@
 
 **How it shows.** With no fault a call takes 9 to 25 ms, where it took 3 to 10 (*measured* at a load of 60). Many calls at once are hardly slower.
 
-**Found by** a tester of the fix for [R65](R65-calls-hand-work-to-a-threads-loop.md), which had caused it.
+**Found by** programs written to test the fix for [R65](R65-calls-hand-work-to-a-threads-loop.md), which had caused it.
 
 **Cause.** That loop now runs in turns, so each call waits for it to hand over.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Its handler had made a call, and its node died. The replay ran its body to the end.
 
-**Found by** a tester of a fix for [R273](R273-cancelled-task-skipped-its-finally.md), which had caused it.
+**Found by** programs written to test a fix for [R273](R273-cancelled-task-skipped-its-finally.md), which had caused it.
 
 **Cause.** That held the interruption back until the replay had repeated every call, including those that only the handler makes.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It had awaited a task that all calls share. That was cancelled with it, so every later call failed. Another had blocked its loop for good, and did so again after its worker was killed.
 
-**Found by** a tester of a fix for [R114](R114-overlapping-call-uses-up-its-retries.md), which had caused it.
+**Found by** programs written to test a fix for [R114](R114-overlapping-call-uses-up-its-retries.md), which had caused it.
 
 **Cause.** asyncio cancels what a task awaits. And the call's last turn was replayed, though it had never ended.
 

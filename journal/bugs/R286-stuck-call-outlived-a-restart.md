@@ -2,7 +2,7 @@
 
 **How it showed.** A plain actor's call had made a call, and was stuck. It was cancelled, and the actor was restarted. The call was run again.
 
-**Found by** a tester of the fix for [R272](R272-cancelled-call-was-rolled-back.md), which had caused it.
+**Found by** programs written to test the fix for [R272](R272-cancelled-call-was-rolled-back.md), which had caused it.
 
 **Cause.** That fix ran it again whatever had ended its worker.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no failure, an actor with 16 MB of state and an empty handler for `SIGCHLD` took 77 to 90 ms to run a command, and not 10 to 14. A task with a timer and an empty handler made its calls ten times as slowly.
 
-**Found by** a tester of the fixes to checkpoints.
+**Found by** programs written to test the fixes to checkpoints.
 
 **Cause.** [R130's fix](R130-alarm-was-not-replayed.md) took each run of the user's handler for noise.
 

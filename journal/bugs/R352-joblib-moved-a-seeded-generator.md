@@ -2,7 +2,7 @@
 
 **How it showed.** A task's side thread seeded `random` and drew, while its main thread waited for joblib. About half of its replays drew other numbers.
 
-**Found by** a tester of the last fixes.
+**Found by** programs written to test the last fixes.
 
 **Cause.** [R313's fix](R313-draw-after-joblib.md) set every generator that had become shared during the work to the first run's state. The side thread was by then at another draw.
 

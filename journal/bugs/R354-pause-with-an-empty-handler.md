@@ -2,7 +2,7 @@
 
 **How it showed.** After its worker's death it waited for a signal that did not come again.
 
-**Found by** a tester of the last fixes.
+**Found by** programs written to test the last fixes.
 
 **Cause.** [R312's fix](R312-empty-handler-cost-an-image.md) took an empty handler to change nothing. But it ends a pause.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It had a pool of processes, and its worker was killed. Its replay never ended.
 
-**Found by** a tester of recent changes.
+**Found by** programs written to test recent changes.
 
 **Cause.** [The net](../the-net.md) waits for a step's order to be saved ahead of a change to the outside, and a fork is one. That wait allocates, and glibc has locked the heap by the time of its system call.
 

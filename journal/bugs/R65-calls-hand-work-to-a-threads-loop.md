@@ -2,7 +2,7 @@
 
 **How it showed.** An actor kept a loop in a thread, and its calls did `run_coroutine_threadsafe(...).result()` for ten coroutines each. Of twenty such actors, two died in their replays if those only slept, and all did if they awaited refs.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The order of that loop's coroutines is not recorded ([R22](R22-threads-own-loop.md)). In a replay a call's turn came, and it waited for a coroutine that had first ended sooner. That one was waiting for a later turn.
 

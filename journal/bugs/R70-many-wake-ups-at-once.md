@@ -2,7 +2,7 @@
 
 **How it showed.** `asyncio.run` of 5,000 `to_thread`s took 7 s in a task, and 0.6 s in plain Python. The time grew with the square of the count, for sleeps and timers too.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Each [recorded wake-up](R22-threads-own-loop.md) says whether the loop had other work, and looked for that through the whole queue, where all the other wake-ups stood.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A call's own loop polled a child's output with `wait_for(stdout.readline(), ...)`. Its replay lacked lines, and the actor was ended. So it was with `wait_for(queue.get(), ...)`.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The input came sooner in the replay. The read succeeded, and was then told that it had timed out, as it first had.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A coroutine under `asyncio.run` called `nest_asyncio.apply()`. The first run was right, and its replay never ended.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** That replaces the loop's rounds with its own. A replay [holds wake-ups back](R22-threads-own-loop.md), and lets them go only as one of asyncio's rounds begins.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A call's own loop slept until a thread had set a flag, and then gathered some coroutines. Four such calls took 0.3 s, and their replay 13 s.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The replay polled less often. It knew that a [wake-up](R22-threads-own-loop.md) was left out only if the same task went on to wait for a later one. Otherwise it waited for each until its patience ran out.
 

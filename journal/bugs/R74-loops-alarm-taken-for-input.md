@@ -2,7 +2,7 @@
 
 **How it showed.** A plain actor with no checkpoint ran a loop that used `to_thread`. Now and then its replay was said to have received something else on a socket.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A thread wakes a loop by sending it a byte. Those were hashed with what the call had received, and how many are read before the loop stops is a matter of timing.
 

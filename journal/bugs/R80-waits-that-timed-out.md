@@ -3,7 +3,7 @@
 **How it showed.** A controller gave a future 50 ms and then fell back. Its replay had the result at once, and so took another way. A task that reported progress until an event was set, a thread had ended or a pool's result was ready
 remembered no reports. An actor that polled a pool died in its replay.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** `Future.done` was recorded, but not `result(timeout)`, `Event.wait(timeout)`, `is_set`, `is_alive`, or a pool's `ready` and `get(timeout)`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task logged by loguru, to files that are named by the time. Its first worker had that package already, and its second imported it. The replay gave its files other names, and wrote its lines twice. Nothing was said.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A reading of the clock is known by its line. The package read it while being imported, by the function that it always uses, and so took the first recorded time. A draw from a global generator shifted the stream likewise.
 

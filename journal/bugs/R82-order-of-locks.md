@@ -3,7 +3,7 @@
 **How it showed.** Four threads fetched episodes and appended them to a list under a lock. The replay had each result at once, so its list was in the order of the threads. The task returned another batch than it had sent to its buffer.
 So it did with a `SimpleQueue`, a `LifoQueue` or a `PriorityQueue`.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Of what a task's threads share, only a plain `queue.Queue` was recorded.
 

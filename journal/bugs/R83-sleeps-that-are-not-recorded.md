@@ -2,7 +2,7 @@
 
 **How it showed.** A threaded actor waited for a device inside `unrecorded`, by looking and sleeping. Its replay found the device ready, and the actor died, though no reply or call depended on how long it had waited.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Each sleep was a synchronisation point, and turns are found by the count of those. With fewer sleeps, later code took earlier turns.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task that had started a thread was interrupted by a signal as it looped over `with lock:`. The lock stayed held in 21 tries of 50, and in none in plain Python.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [R82](R82-order-of-locks.md) put Python code between the taking of a lock and the block that gives it back, and a signal's handler can raise there.
 

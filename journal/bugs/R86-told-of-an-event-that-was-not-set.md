@@ -3,7 +3,7 @@
 **How it showed.** A thread emptied a list until an event was set, which the task did once that list was empty. In a replay the list filled later. The thread used up its recorded answers, waited a minute, was told to stop, and left the task waiting for ever.
 And a task that had found a model loaded, or a thread running, in a warm worker was told the same in a cold one, and so did not set them up.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [R80](R80-waits-that-timed-out.md) gave the recorded answer whether or not it had come true.
 

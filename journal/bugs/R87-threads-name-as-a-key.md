@@ -2,7 +2,7 @@
 
 **How it showed.** A pool's initializer kept a buffer under each thread's name. In a replay the work raised `KeyError`. With buffers made on first use, two pieces of work filled one at the same time.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** For [R2](R2-calls-applied-twice.md), a piece of work is told the name of the thread that it first had. A replay may not have started that thread, or may be running another piece there.
 

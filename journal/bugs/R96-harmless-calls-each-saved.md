@@ -2,7 +2,7 @@
 
 **How it showed.** With no failure, a call took 70 ms and not 1 if it parsed XML, or gave away a `logging` record or its own `repr`. So did each call that a task made with one.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** All were taken for [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). Expat draws a salt for each parser, since a worker's hash seed is fixed. A record has its thread's ID,
 which is an address. And an address was noise each time that it was shown, though every replay from an image has the same one.

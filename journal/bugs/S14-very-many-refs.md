@@ -4,7 +4,7 @@
 on a busy machine, so the node was declared dead, and so was each that the driver turned to. Dropping one value that held them all kept
 the shard from saving too.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** One request, or one record, had no bound on its work.
 

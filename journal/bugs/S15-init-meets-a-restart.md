@@ -3,7 +3,7 @@
 **How it showed.** A script connected to a founder just as that gave up [its second cluster](S3-second-cluster.md), and got `ConnectionError`.
 Any node that has been taken for dead restarts in the same way.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A node hangs up on its callers between two lives. A new driver took that for nobody being there.
 

@@ -3,7 +3,7 @@
 **How it showed.** After a power cut four machines of five were back. `upwell status` printed an empty table. A running driver was told that it needed a
 majority of the voters, which was there, and not which node to forget. A new one was referred to `upwell status`.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** All three explained from a view, and the voters could make none.
 

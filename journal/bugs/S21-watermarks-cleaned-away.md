@@ -2,7 +2,7 @@
 
 **How it showed.** `/dev/shm` was emptied, as systemd does when a user logs out. After a later kill, two nodes of three waited for the third.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The node went on writing to the file that had been removed. So it did if `/dev/shm` had once been full.
 

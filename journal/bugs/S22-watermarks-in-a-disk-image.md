@@ -3,7 +3,7 @@
 **How it showed.** `/dev/shm` was a plain folder on the disk, as in a chroot. Two machines of three booted from old images, were
 [sure](S6-machine-never-returns.md) of them, and went on without the third. An actor with 100 confirmed calls was gone.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Whatever was in `/dev/shm` was taken to be from this boot.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Two clusters with the same key and node IDs were used in turn on one machine. The one with a single node did not start again.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** It found the other founder's watermarks, and so waited to hear from [that one's contacts](S1-old-founder-disk.md).
 

@@ -4,7 +4,7 @@
 started their nodes again. They went on without the third, and an actor with 100 confirmed calls was gone. One such folder does no harm, as the others
 know of the later view.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** [Watermarks](S6-machine-never-returns.md) know only of the lives on their own machine. Those two were as old as their folders.
 

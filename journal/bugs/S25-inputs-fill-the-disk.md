@@ -2,7 +2,7 @@
 
 **How it showed.** On disks with 200 MB free, two calls each drew 60 MB from `os.urandom`. All three nodes stopped with `No space left on device`.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** Values, submissions and checkpoints were held to the room that there is. What a step had read was not.
 

@@ -3,7 +3,7 @@
 **How it showed.** After a power cut three machines of five were back. `upwell forget` for the fourth failed after 30 s, saying that fewer than half of the voters were there.
 For the fifth it worked. But the shards with a copy on the fourth went on waiting for it.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The command waited for a view, and the voters could make none until they had been told of both. The second command then forgot only its own node.
 

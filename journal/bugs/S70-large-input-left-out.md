@@ -2,7 +2,7 @@
 
 **How it showed.** An actor's call read 60 MB from a command, and was answered. Its worker was killed. The replay ran the command a second time, gave another reply, and the actor was dead.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** A large input is a value of its own, and one that did not fit was left out, since a replay could read it anew. That holds only for a file which the step does not write. It does not hold for a command's
 output, a response, a child's inputs or the pages of a map.

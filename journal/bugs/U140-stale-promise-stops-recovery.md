@@ -2,7 +2,7 @@
 
 **How it showed.** Three nodes had restarted, and one link stayed broken. None ever got a view.
 
-**Found by** the reviewer of [U6](U6-broken-link-and-restart.md)'s fix, in seed 1,249 of its random test.
+**Found by** a second reading of [U6](U6-broken-link-and-restart.md)'s fix, in seed 1,249 of its random test.
 
 **Cause.** A convener decides nothing while a node that has promised is ahead of it, and waits for its news. That node had since restarted without the news, beyond the broken link, so no newer promise took that one's place.
 The third node kept giving way to the convener.

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, tasks of a deep chain that had appended a line by native code appended it twice. So did those that had sent a datagram or a signal.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The fix of [C5](C5-one-task-to-a-process.md) replays a blocked task, and its worker agreed to that unless it knew of a reason not to. Any program with over 256 blocked tasks on a node met it.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An actor with a `working_dir` was restored on a machine where another user had [taken that folder's name](G12-working-dir-path.md), and had put a module there. Its next import ran that.
 
-**Found by** its author, while trying to fix G12.
+**Found** while trying to fix G12.
 
 **Cause.** The restore left that folder alone, but an image has the old `sys.path`, and so has the pickle of an actor that has changed it.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task drew a key under `unrecorded`, had OpenSSL draw a nonce, and made a call. The key was then on three disks.
 
-**Found by** somebody who is not recorded, during the work on these fixes.
+**Found** during the work on these fixes. The check that showed it is not recorded.
 
 **Cause.** The nonce was [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed), and a savepoint has all of a worker's memory.
 
