@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, what was tried, and what failed. An entry's figures are those of its day, and
-[docs/performance.md](../docs/performance.md) has the present ones. [ARCHITECTURE.md](../ARCHITECTURE.md) explains the terms.
+[docs/performance.md](../docs/performance.md) has the present ones. [ARCHITECTURE.md](../ARCHITECTURE.md) explains the terms, and most entries use [older names](older-names.md).
 *The main job* is [a training run](../benchmarks/training/README.md), and P1 to P5 are [the five promises](../docs/guarantees.md).
 
 ## Begin with these

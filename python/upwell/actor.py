@@ -1,6 +1,6 @@
 """Classes that run as actors, and the handles through which they are called.
 
-An actor is saved by snapshots of its whole process. One that asks for pickles, or can have no snapshot, is saved as its
+An actor is saved by snapshots of its whole process. One that asks for pickles, or has a GPU, is saved as its
 instance, the globals and class attributes of your own code, the global generators, and what it has done to its process.
 
 To be pickled, a class can define `__upwell_save__(self)`, which returns something that pickles, and
