@@ -1,6 +1,6 @@
 # Needs Python, Rust and a C compiler. Packages are fetched into .venv.
 # `make test` also needs Debian or Ubuntu, and root: it installs programs, and makes namespaces.
-# It fetches other Pythons with micromamba, which must be on the path.
+# It needs 35 GB of free disk, and micromamba on the path, with which it fetches other Pythons.
 
 PYTHON ?= python3
 BIN := .venv/bin
@@ -16,7 +16,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build check test test-tools lint test-rust test-together test-alone test-deployment test-wheel chaos ordinary
-.PHONY: first-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools
+.PHONY: first-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
@@ -26,9 +26,11 @@ PYTEST = $(BIN)/python -m pytest -ra
 CORES := $(shell nproc)
 # Three builds run at once.
 test check: export CARGO_BUILD_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
+# With less disk free than a node keeps in reserve, tests would fail.
+test check: export CARGO_INCREMENTAL ?= 0
 
 # What only computes runs side by side. Each stage with real nodes has the machine to itself.
-test:
+test: micromamba
 	$(SIDE_BY_SIDE) test-tools lint test-rust site test-wheel
 	$(MAKE) --no-print-directory --keep-going test-together test-deployment test-alone chaos test-pythons
 
@@ -77,7 +79,7 @@ python-tools: .venv/dev-tools $(OTHER_PYTHONS:%=build/pythons/%/bin/python)
 		$(RECOVERY_PACKAGES) || exit; done
 
 # PyPI's PyTorch would take 5 GB for each.
-build/pythons/%/bin/python:
+build/pythons/%/bin/python: | micromamba
 	micromamba create --quiet --yes --prefix $(CURDIR)/build/pythons/$* --channel conda-forge python=$* \
 		"pytorch=*=cpu_generic*" jax "jaxlib=*=cpu*"
 
@@ -107,17 +109,17 @@ test-wheel: build
 	$(BIN)/maturin build --release --locked --out build/wheel
 	deploy/try-wheel $(BIN)/python build/wheel
 
-# Real faults under load: see docs/audit.md. It needs root, and installs nftables and iproute2 if they are missing.
+# Real faults under load: see docs/testing.md. It needs root, and installs nftables and iproute2 if they are missing.
 CHAOS_SECONDS ?= 180
 CHAOS_SEED ?= 1
 chaos: build
 	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
 
-# Ordinary programs, each through the deaths of nodes and workers: see docs/audit.md. It needs root.
+# Ordinary programs, each through the deaths of nodes and workers: see docs/testing.md. It needs root.
 ordinary: build .venv/dev-tools system-tools
 	$(BIN)/python -m chaos.ordinary $(ORDINARY_FLAGS)
 
-# See docs/fuzzing.md. Each target's corpus grows from one run to the next, in build/fuzz.
+# See docs/testing.md. Each target's corpus grows from one run to the next, in build/fuzz.
 FUZZ_RUNS ?= 1000000
 FUZZ_TARGETS ?= wire frames blob payload handshake http log damage records voter requests letters
 fuzz:
@@ -164,11 +166,11 @@ bench: build .venv-ray/tools
 # See docs/scale.md. The small size takes minutes. `make scale SCALE=full` takes about an hour on eight cores, and 35 GB.
 SCALE ?= small
 scale: .venv/plot-tools
-	$(BIN)/python -m benchmarks.simulated --size $(SCALE) --out $(if $(filter full,$(SCALE)),docs/scale,build/scale)
+	$(BIN)/python -m benchmarks.simulated --size $(SCALE) --out $(if $(filter full,$(SCALE)),benchmarks/results/simulated,build/scale)
 	$(MAKE) --no-print-directory endurance
 
-# See docs/long-runs.md. Real nodes, for about five minutes. With SCALE=full it takes an hour and a quarter.
-ENDURE = $(BIN)/python -m benchmarks.endurance $(1) --out $(if $(filter full,$(SCALE)),docs/long-runs,build/long-runs) \
+# See docs/scale.md. Real nodes, for about five minutes. With SCALE=full it takes an hour and a quarter.
+ENDURE = $(BIN)/python -m benchmarks.endurance $(1) --out $(if $(filter full,$(SCALE)),benchmarks/results/endurance,build/long-runs) \
 	$(if $(filter full,$(SCALE)),,$(2))
 endurance: build .venv/plot-tools
 	$(call ENDURE,ages,--calls 1000000 --calls-without 1000000)
@@ -179,6 +181,11 @@ endurance: build .venv/plot-tools
 	$(call ENDURE,producer)
 	$(call ENDURE,spill)
 	$(call ENDURE,hour,--minutes 2 --kill-every-s 20)
+
+# Debian 12 has no package of it.
+micromamba:
+	@command -v micromamba > /dev/null || { echo "The tests of other Pythons need micromamba. Put it on the path," \
+		"or run 'make check', which does without it." >&2; exit 1; }
 
 rust-tools:
 	@cargo nextest --version > /dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
@@ -211,7 +218,7 @@ pins: .venv/dev-tools
 	touch $@
 
 .venv/dev-tools: .venv/build-tools $(PINS)
-	$(BIN)/pip install --quiet --no-deps --requirement $(PINS)
+	$(BIN)/pip install --quiet --no-cache-dir --no-deps --requirement $(PINS)
 	touch $@
 
 build/ray/common/.done: benchmarks/ray_libraries/requirements.txt | .venv/build-tools
