@@ -4,6 +4,7 @@ A program's `main` returns true if its bug showed. `--control` leaves out the tr
 that needs no fault looks at `CONTROL`.
 """
 
+import functools
 import json
 import os
 import shutil
@@ -16,33 +17,24 @@ import traceback
 from pathlib import Path
 
 if not os.environ.get("ISOLATED"):
-    os.environ.update(ISOLATED="1", PYTHONDONTWRITEBYTECODE="1", PYTHONUNBUFFERED="1")
-    os.execvp(
-        "timeout",
-        [
-            "timeout",
-            "-s",
-            "KILL",
-            "240",
-            "unshare",
-            "-npf",
-            "--mount-proc",
-            "--kill-child",
-            "sh",
-            "-c",
-            'ip link set lo up; "$@"; exit $?',
-            "sh",
-            sys.executable,
-            *sys.argv,
-        ],
-    )
+    # Workers import this too, and a program may be killed, so only this outer process can remove all their folders.
+    prefix = f"cl{os.urandom(4).hex()}"
+    os.environ.update(ISOLATED=prefix, PYTHONDONTWRITEBYTECODE="1", PYTHONUNBUFFERED="1")
+    sandbox = ["timeout", "-s", "KILL", "240", "unshare", "-npf", "--mount-proc", "--kill-child"]
+    shell = ["sh", "-c", 'ip link set lo up; "$@"; exit $?', "sh"]
+    try:
+        sys.exit(subprocess.call([*sandbox, *shell, sys.executable, *sys.argv]))
+    finally:
+        for leftover in Path("/var/tmp").glob(f"{prefix}*"):
+            shutil.rmtree(leftover, ignore_errors=True)
 
 import numpy as np
 import psutil
 import upwell as ray
 
 CONTROL = "--control" in sys.argv
-DIR = tempfile.mkdtemp(prefix="cl", dir="/var/tmp")
+new_scratch = functools.partial(tempfile.mkdtemp, prefix=os.environ["ISOLATED"], dir="/var/tmp")
+DIR = new_scratch()
 UPWELL = os.path.join(os.path.dirname(sys.executable), "upwell")
 _pids = {}
 
@@ -133,6 +125,4 @@ def run(main):
         status = 2
     time.sleep(1)  # for the engine's warnings to arrive
     _kill_all(p for p in psutil.Process(1).children(recursive=True) if p.pid != os.getpid())  # only this namespace's
-    time.sleep(0.3)
-    shutil.rmtree(DIR, ignore_errors=True)
     os._exit(status)

@@ -8,7 +8,7 @@ import textwrap
 import time
 
 import harness
-from harness import DIR, cli, get, kill, node_of, psutil, ray, until
+from harness import DIR, cli, get, kill, node_of, psutil, ray, run, until
 
 _MODULES = f"{DIR}-modules"  # A cluster wants an empty folder.
 
@@ -83,13 +83,3 @@ def module(name, source, folder="site-packages"):
         file.write(textwrap.dedent(source))
     sys.path.append(folder)
     os.environ["PYTHONPATH"] = os.pathsep.join([os.environ.get("PYTHONPATH", ""), folder])
-
-
-def run(main):
-    def tidily():
-        try:
-            return main()
-        finally:
-            shutil.rmtree(_MODULES, ignore_errors=True)
-
-    harness.run(tidily)

@@ -7,7 +7,7 @@ from pathlib import Path
 import harness
 from harness import *
 
-WORK = Path(tempfile.mkdtemp(prefix="work", dir="/var/tmp"))
+WORK = Path(new_scratch())
 (WORK / "tmp").mkdir()
 os.environ.update(UPWELL_HOME=str(WORK / "home"), TMPDIR=str(WORK / "tmp"))
 os.environ.pop("PYTHONUNBUFFERED", None)
@@ -58,14 +58,3 @@ def srun_task(rank, machines, *words):
     )
     variables = {f"SLURM_{name}": str(value) for name, value in given.items()} | {"SLURMD_NODENAME": f"host-{rank}"}
     return launch(UPWELL, "slurm", *words, env=os.environ | variables)
-
-
-def run(main):
-    def cleared():
-        try:
-            return main()
-        finally:
-            harness._kill_all(p for p in psutil.Process(1).children(recursive=True) if p.pid != os.getpid())
-            shutil.rmtree(WORK, ignore_errors=True)
-
-    harness.run(cleared)

@@ -10,7 +10,7 @@ import harness
 from harness import *
 
 NOBODY = 65534
-WORK = Path(tempfile.mkdtemp(prefix="work", dir="/var/tmp"))
+WORK = Path(new_scratch())
 SHARED = WORK / "tmp"
 """Stands for /tmp."""
 SHARED.mkdir()
@@ -82,14 +82,3 @@ def node_sockets():
     """The names of the listening Unix sockets, which any user can read."""
     rows = [line.split() for line in Path("/proc/net/unix").read_text().splitlines()[1:]]
     return sorted({row[7].replace("@", "\0") for row in rows if len(row) > 7 and int(row[3], 16) & 0x10000})
-
-
-def run(main):
-    def cleared():
-        try:
-            return main()
-        finally:
-            harness._kill_all(p for p in psutil.Process(1).children(recursive=True) if p.pid != os.getpid())
-            shutil.rmtree(WORK, ignore_errors=True)
-
-    harness.run(cleared)
