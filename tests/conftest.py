@@ -2,6 +2,7 @@
 
 import collections
 import os
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -12,6 +13,11 @@ import upwell
 from support import CLUSTER_NODES, CPUS, LocalCluster
 
 USUAL_TEST_S = 2
+
+
+def pytest_configure():
+    """A shell has a command in the background ignore Ctrl-C, and every program under test would inherit that."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.hookimpl(tryfirst=True)
