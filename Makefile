@@ -15,7 +15,7 @@ PINS := tests/requirements.txt
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build check test test-tools lint test-rust test-together test-alone test-deployment test-wheel chaos ordinary
+.PHONY: build check test test-tools lint test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary
 .PHONY: first-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
 build: .venv/built
@@ -32,7 +32,7 @@ test check: export CARGO_INCREMENTAL ?= 0
 # What only computes runs side by side. Each stage with real nodes has the machine to itself.
 test: micromamba
 	$(SIDE_BY_SIDE) test-tools lint test-rust site test-wheel
-	$(MAKE) --no-print-directory --keep-going test-together test-deployment test-alone chaos test-pythons
+	$(MAKE) --no-print-directory --keep-going test-together test-heavy test-deployment test-alone chaos test-pythons
 
 # The linters and the quick tests. It needs no root.
 QUICK_TESTS := $(patsubst %,tests/test_%.py,actors cancel errors generators objects placement_groups replay retries tasks) \
@@ -90,7 +90,10 @@ first-release: .venv/build-tools
 # One queue for all that may share the machine: tests/conftest.py orders it.
 TEST_PROCESSES ?= $(shell echo $$(( ($(CORES) * 3 + 3) / 4 )))
 test-together: test-tools
-	$(PYTEST) --numprocesses $(TEST_PROCESSES) --durations 10 -m "not alone"
+	$(PYTEST) --numprocesses $(TEST_PROCESSES) --durations 10 -m "not alone and not heavy"
+
+test-heavy: test-tools
+	$(PYTEST) --numprocesses $(shell echo $$(( ($(CORES) + 3) / 4 ))) --durations 10 -m heavy
 
 test-alone: test-tools
 	$(PYTEST) --durations 10 -m alone

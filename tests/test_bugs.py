@@ -39,6 +39,8 @@ def programs():
         marks = [pytest.mark.program(seconds=90 if "\n# It takes a minute or so.\n" in source else 9)]
         if "\n# It runs alone.\n" in source:
             marks.append(pytest.mark.alone)
+        if "\n# It needs spare cores.\n" in source:
+            marks.append(pytest.mark.heavy)
         if "\n# It needs cgroup v1.\n" in source and not Path("/sys/fs/cgroup/memory").is_dir():
             marks.append(pytest.mark.skip(reason="It needs the memory controller of cgroup v1"))
         if state != "fixed":

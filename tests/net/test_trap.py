@@ -239,6 +239,7 @@ def test_a_java_machine_runs_under_it(run, path):
     """)
 
 
+@pytest.mark.heavy
 @pytest.mark.program(seconds=50)
 @pytest.mark.parametrize("module", ["test_signal", "test_threading", "test_os", "test_subprocess"])
 def test_pythons_own_tests_pass_under_it(module, tmp_path, library):

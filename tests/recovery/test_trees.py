@@ -220,7 +220,9 @@ def step(keeper, diary):
     return longer
 
 
-@pytest.mark.parametrize("subject", SUBJECTS)
+@pytest.mark.parametrize(
+    "subject", [pytest.param(it, marks=pytest.mark.heavy) if it == "Loader" else it for it in SUBJECTS]
+)
 def test_an_actors_children_come_back_as_they_were(on_cluster, tmp_path, subject):
     keeper, diary = Keeper.remote(subject, tmp_path), []
     for _ in range(2):

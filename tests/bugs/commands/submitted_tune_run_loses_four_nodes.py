@@ -1,5 +1,6 @@
 # Bug O9: fixed.
 # It takes a minute or so.
+# It needs spare cores.
 """A submitted search, in a namespace of its own, loses its machine four times, each within a minute. That is taken for
 a script that keeps crashing, and the job ends. It should finish. Needs Ray's libraries."""
 

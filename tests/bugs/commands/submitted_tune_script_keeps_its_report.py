@@ -1,5 +1,6 @@
 # Bug O9: fixed.
 # It takes a minute or so.
+# It needs spare cores.
 """A submitted script charges an account, and writes a compressed report before, during and after a search. It loses its
 process in the search, after it, and after closing the report. That should be whole, and the account charged once. Needs
 Ray's libraries."""

@@ -1,5 +1,6 @@
 # Bug O9: fixed.
 # It takes a minute or so.
+# It needs spare cores.
 """A submitted script charges an account before and after each of two searches. Its node dies in each, so it is started
 afresh, and charges again. Each charge should be made once. Needs Ray's libraries."""
 

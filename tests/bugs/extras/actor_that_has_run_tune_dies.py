@@ -1,4 +1,5 @@
 # Bug G240: fixed.
+# It needs spare cores.
 """An actor has run `Tuner.fit`, or Dask on Ray, and has replied. Its node dies. Its replay differed, so it died too."""
 
 from _tools import *

@@ -1,4 +1,5 @@
 # Bug F100: fixed.
+# It needs spare cores.
 """A worker dies while it writes a partitioned data set. The next attempt gives its files other names, so the rows that
 were written are there twice, or a torn file makes all unreadable. Or it raises, since the folder is not empty."""
 

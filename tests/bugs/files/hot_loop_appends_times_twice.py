@@ -1,4 +1,5 @@
 # Bug F1: fixed.
+# It needs spare cores.
 """Two tasks append numbers to one file by bare descriptors, as fast as they can, and some lines hold the time. One
 loses its node, and its last appends are made again. Right: the file has each number once from each."""
 

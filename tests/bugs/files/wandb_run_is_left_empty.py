@@ -1,5 +1,6 @@
 # Bug F510: fixed.
 # It takes a minute or so.
+# It needs spare cores.
 """A job logs to Weights & Biases offline, and its node dies. The replay gave the run its old name, so wandb's new
 service found the run's file there and wrote nothing. Right: the files that `wandb sync` would send have each step
 once. So it is for an actor, for an async one, for one that is old enough for checkpoints, and for a task."""

@@ -1,4 +1,5 @@
 # Bug F355: fixed.
+# It needs spare cores.
 """An actor opens its log and then gives up root. After its worker's death its writes raise. They should not."""
 
 from _tools import *

@@ -1,4 +1,5 @@
 # Bug R8: fixed.
+# It needs spare cores.
 """An async actor's coroutine makes 300 MB of noise in a `for` loop, and then waits for more work. After a node kill
 the actor is dead for good, since its record has overflowed. It should come back with its count."""
 

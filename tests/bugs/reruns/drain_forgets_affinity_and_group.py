@@ -1,4 +1,5 @@
 # Bug K291: fixed.
+# It needs spare cores.
 """An actor pins itself to some cores, lowers its priority, or gives up root in its constructor. Its node is drained.
 It comes back on all cores, at the usual priority, as root. It should keep what it set."""
 
