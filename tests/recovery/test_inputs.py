@@ -323,13 +323,7 @@ def from_coroutines(sink):
     ],
 )
 def test_calls_that_race_within_a_task_take_effect_once(testbed, program):
-    try:
-        _, sent = run_through_a_death(testbed, 40, program)
-    except upwell.exceptions.NondeterminismError as error:
-        if program is from_coroutines and "asked for a future over a minute later" in str(error):
-            testbed.warnings()
-            pytest.xfail("R932 is a known issue")
-        raise
+    _, sent = run_through_a_death(testbed, 40, program)
     assert len(sent) == 60
 
 
