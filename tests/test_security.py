@@ -167,12 +167,17 @@ def test_another_version_is_told_so_and_passes_that_on(cluster):
 @pytest.mark.alone  # It compares all of /dev/shm, where other tests make files.
 def test_another_user_cannot_reach_the_sockets_the_memory_or_the_files(cluster):
     source = """
-        import os, socket, sys
+        import contextlib, os, socket, sys
         name, *paths = sys.argv[1:]
         os.setgroups([]), os.setgid(65534), os.setuid(65534)
         with socket.socket(socket.AF_UNIX) as line:
             line.connect("\\0" + name)
             assert socket.recv_fds(line, 100, 1)[:2] == (b"", [])
+        with socket.socket(socket.AF_UNIX) as line:
+            line.connect(f"\\0{name}-keys")
+            with contextlib.suppress(ConnectionError):
+                line.sendall(bytes(64))
+                assert line.recv(100) == b""
         for path in paths:
             try:
                 os.open(path, os.O_RDONLY)
