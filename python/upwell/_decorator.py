@@ -6,6 +6,7 @@ import functools
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar, overload
 
+from upwell._core import upcalls
 from upwell._core.code import Code
 from upwell._remote.option_parsing import ACTOR, TASK
 from upwell.actor import ActorClass, ActorHandle
@@ -83,3 +84,6 @@ def _make_remote(target: Any, options: dict[str, Any]) -> RemoteFunction | Actor
     if callable(target) and not isinstance(target, RemoteFunction | ActorClass):
         return RemoteFunction(Code(target), TASK.merge({}, options))
     raise _MisuseError(f"The @remote decorator must be applied to either a function or a class, not {target!r}.")
+
+
+upcalls.remote = remote

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from upwell import _launch
+from upwell._core.process import current_address
 from upwell._driver import connection
 from upwell._driver.embedded import Size
 
@@ -129,7 +130,7 @@ class Cluster:
 
     def shutdown(self) -> None:
         """Also disconnects this process, if it is a driver of this cluster."""
-        if self.address and connection.is_initialized() and connection.current_address() == self.address:
+        if self.address and connection.is_initialized() and current_address() == self.address:
             connection.shutdown()
         self._cleanup.close()
         self.head_node, self.worker_nodes, self._storage_nodes = None, set(), []

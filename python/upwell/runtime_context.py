@@ -9,9 +9,8 @@ from typing import TYPE_CHECKING, Any
 from upwell._core import cluster
 from upwell._core.code import name_of
 from upwell._core.ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
-from upwell._core.process import attached, process, thread
+from upwell._core.process import attached, current_address, process, thread
 from upwell._core.recording import locate, replayed, site_of
-from upwell._driver import connection
 from upwell._native import Nondeterminism, Recorder, Run, adopt
 from upwell.actor import ActorHandle
 from upwell.runtime_env import RuntimeEnv
@@ -111,7 +110,7 @@ class RuntimeContext:
         """An address that `init()` takes. An old one would not do, so a call that asks is not replayed."""
         if process.actor and not process.is_script and Recorder.is_recording():
             Nondeterminism.note()
-        return connection.current_address()
+        return current_address()
 
     @property
     def should_capture_child_tasks_in_placement_group(self) -> bool:

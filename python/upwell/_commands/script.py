@@ -22,6 +22,7 @@ import weakref
 from typing import IO, TYPE_CHECKING, Any, NoReturn
 
 import upwell
+from upwell._commands import submitted_folders
 from upwell._commands.script_output import Output
 from upwell._core.errors import user_traceback
 from upwell._core.high_descriptors import FIRST_OF_ENGINE
@@ -82,6 +83,9 @@ class SubmittedScript:
 
 class Script:
     """Each way for the script to end makes its status the call's result. Its node does that for a last crash."""
+
+    as_submitted = staticmethod(submitted_folders.as_submitted)
+    read = staticmethod(submitted_folders.read)
 
     def __init__(self, run: Run, path: str, source: str, argv: list[str], brief_lives: int) -> None:
         assert process.actor is not None

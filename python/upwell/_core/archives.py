@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import io
 import os
 import zipfile
@@ -27,15 +26,6 @@ def path_of(source: Any) -> Path:
     if "://" in text.removeprefix("file://"):
         raise NotImplementedError(f"Upwell does not support remote URIs in runtime_env, such as {text}.")
     return Path(os.path.abspath(os.path.expanduser(text.removeprefix("file://"))))
-
-
-def place_of(path: str) -> object:
-    """It is equal on two machines only if the path leads to the very same file or folder."""
-    from upwell._worker.replay.disks import disk_of  # Few programs have a use for a worker's modules.
-
-    with contextlib.suppress(OSError):
-        return disk_of(os.path.join(os.path.realpath(path), "_")), os.stat(path).st_ino
-    return None
 
 
 def build(

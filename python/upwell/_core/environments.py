@@ -7,10 +7,10 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from upwell._core import upcalls
 from upwell._core.process import Attachment, Environment, Package, Program, process
-from upwell._core.recording import recall, record, replayed, site_of, unrecorded
+from upwell._core.recording import recall, record, replayed, site_of
 from upwell._core.serialization import dumps
-from upwell._core.sources import importer
 from upwell._native import Recorder, digest
 
 # `config` holds time limits for installers, of which there are none.
@@ -78,8 +78,8 @@ def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment:
     from upwell._core import archives  # Its imports are slow, and few programs need them.
 
     path, job, sent = archives.path_of(source), attachment.program.job, None
-    if process.is_script:
-        path, sent = _as_submitted(path, source, is_module, excludes, attachment.program)
+    if process.script:
+        path, sent = process.script.as_submitted(path, source, is_module, excludes, attachment.program)
     if not replayed(site_of("runtime_env", str(path)), lambda: bool(sent) or path.exists()):
         raise ValueError(f"runtime_env names {path}, which must be an existing directory or file, and is not.")
     for stale in [key for key in list(uploaded) if key[0] != job]:
@@ -93,58 +93,21 @@ def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment:
             if not path.exists():
                 # It was there in the run that is being replayed, whose calls keep their files. Any new one is told.
                 return store(f"{path} was gone when the code that names it was run again after a failure.", attachment)
-            archive = archives.build(path, is_module, excludes, _read)
+            archive = archives.build(
+                path, is_module, excludes, process.script.read if process.script else Path.read_bytes
+            )
             _record_archive(site, archive)
         uploaded[key] = store(archive, attachment)
     return uploaded[key]
 
 
-def _as_submitted(
-    path: Path, source: Any, is_module: bool, excludes: tuple[str, ...], program: Program
-) -> tuple[Path, Package | None]:
-    """What a submitted script means by this path, and the submitter's files if this machine has others there."""
-    from upwell._core.archives import place_of
-    from upwell._worker.replay import made
-
-    if process.stray_directory == os.getcwd() and not made.is_recent(str(path)):
-        is_relative = isinstance(source, str | os.PathLike) and not os.path.isabs(os.path.expanduser(source))
-        if is_relative or path == Path.cwd():
-            path = Path(os.path.abspath(os.path.join(program.directory, os.path.relpath(path))))
-    with unrecorded():
-        place = program.submitter and program.submitter.places.get(str(path))
-        if not program.submitter or place is None or place == place_of(str(path)):
-            return path, None
-    sent = program.submitter.packages.get((str(path), is_module, excludes))
-    if sent is None and not Recorder.is_replaying():
-        raise ValueError(
-            f"runtime_env names {path}, and the node that runs this script does not have the submitter's folder there. "
-            'To have it sent with the script, spell it out, as in {"working_dir": "."}. It must be within the limit '
-            "of size."
-        )
-    return path, sent
-
-
-def _read(file: Path) -> bytes:
-    """A submitted script may begin long after it was submitted."""
-    if process.is_script:
-        from upwell._worker.replay import made
-
-        if not made.is_recent(str(file)) and (source := importer.kept_source(str(file))) is not None:
-            return source
-    return file.read_bytes()
-
-
 def _past_archive(site: int) -> bytes | None:
     if not Recorder.is_recording() or not (past := recall(site)):
         return None
-    from upwell._worker.replay import outside
-
-    return outside.fetch(past[0])
+    return upcalls.fetch_file(past[0])
 
 
 def _record_archive(site: int, archive: bytes) -> None:
     if Recorder.is_recording():
-        from upwell._worker.replay import outside
-
-        record(site, outside.keep(archive, is_file=True))
+        record(site, upcalls.keep_file(archive))
         Recorder.save()  # The folder may be edited long before the step's next call.

@@ -12,7 +12,7 @@ from upwell._core import unread
 from upwell._core.process import process, thread
 from upwell._core.serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads
 from upwell._native import Failure
-from upwell.exceptions import RayError, RayTaskError
+from upwell.exceptions import RayError, RaySystemError, RayTaskError
 
 if TYPE_CHECKING:
     from upwell._native import Incoming, Outgoing
@@ -45,6 +45,15 @@ _FAILURES: dict[str, type[RayError]] = {
 
 def is_error(payload: Incoming) -> bool:
     return isinstance(payload, Failure) or (isinstance(payload, tuple) and payload[0] == ERROR_TAG)
+
+
+def value_of(payload: Incoming) -> Any:
+    if type(payload) is not bytes and is_error(payload):
+        raise exception_of(payload)
+    try:
+        return loads(payload)
+    except Exception as error:
+        raise RaySystemError(f"A value could not be unpickled: {error!r}") from error
 
 
 def exception_of(payload: Incoming) -> RayError:

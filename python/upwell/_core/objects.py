@@ -5,17 +5,17 @@ from __future__ import annotations
 import math
 from typing import TYPE_CHECKING, Any, TypeVar, overload
 
-from upwell._core.errors import exception_of, is_error
+from upwell._core.errors import value_of
 from upwell._core.generators import ObjectRefGenerator
 from upwell._core.ids import TaskID
 from upwell._core.process import attached
-from upwell._core.serialization import dumps, loads, unpicklable
+from upwell._core.serialization import dumps, unpicklable
 from upwell._core.submission import note_put
 from upwell._native import ObjectRef, unpickle_all
-from upwell.exceptions import GetTimeoutError, RaySystemError
+from upwell.exceptions import GetTimeoutError
 
 if TYPE_CHECKING:
-    from upwell._native import Incoming
+    pass
 
 T = TypeVar("T")
 
@@ -93,15 +93,6 @@ def _wait_with_generators(waitables: list[Any], count: int, timeout: float | Non
     ready, rest = attached().session.wait(refs, count, timeout)
     meant = dict(zip(refs, waitables, strict=True))
     return [meant[ref] for ref in ready], [meant[ref] for ref in rest]
-
-
-def value_of(payload: Incoming) -> Any:
-    if type(payload) is not bytes and is_error(payload):
-        raise exception_of(payload)
-    try:
-        return loads(payload)
-    except Exception as error:
-        raise RaySystemError(f"A value could not be unpickled: {error!r}") from error
 
 
 def _seconds(timeout: float) -> float | None:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from upwell import _native
+from upwell._core import upcalls
 
 if TYPE_CHECKING:
     from collections import Counter
@@ -63,7 +64,7 @@ class Submitter(NamedTuple):
     packages: dict[tuple[str, bool, tuple[str, ...]], Package]
     """For the `runtime_env`s that its source spells out: by path, whether that is a module, and what is excluded."""
     places: dict[str, object]
-    """Where each of those paths led, and the submitter's directory, as `_archives.place_of` has it."""
+    """Where each of those paths led, and the submitter's directory, as `submitted_folders.place_of` has it."""
 
 
 class Membership(NamedTuple):
@@ -204,10 +205,14 @@ def attached() -> Attachment:
 
 
 def _attach() -> Attachment:
-    from upwell._driver.connection import init_at_first_use  # It imports this module.
-
-    init_at_first_use()
+    upcalls.init_at_first_use()
     return attached()
+
+
+def current_address() -> str:
+    """What another driver would connect to. A worker knows only its own node's socket."""
+    attached()
+    return process.address or f"unix:{os.environ['UPWELL_SOCKET']}"
 
 
 class _Forking(threading.local):

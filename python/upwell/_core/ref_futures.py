@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
 
-from upwell._core.objects import value_of
+from upwell._core.errors import value_of
 from upwell._core.process import attached, process
 from upwell._core.recording import recall, record, site_of
 from upwell._native import ObjectRef, Recorder, SessionLost

@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell._core import base, environments, node_labels
+from upwell._core import base, environments, node_labels, upcalls
 from upwell._core.code import planters
 from upwell._core.process import Attachment, Environment, Package, Program, attached, process
 from upwell._core.sources import importer, storing
@@ -146,12 +146,6 @@ def _check_python(session: Session) -> None:
 def _address_info(address: str, attachment: Attachment) -> dict[str, Any]:
     node_id = attachment.session.node_id
     return {"address": address, "gcs_address": address, "redis_address": None, "webui_url": None, "node_id": node_id}
-
-
-def current_address() -> str:
-    """What another driver would connect to. A worker knows only its own node's socket."""
-    attached()
-    return str(_driver["address"]) if _driver else f"unix:{os.environ['UPWELL_SOCKET']}"
 
 
 started_here: list[str] = []
@@ -401,3 +395,4 @@ def _forget_parent() -> None:
 importer.watch()
 atexit.register(_at_exit)
 os.register_at_fork(after_in_child=_forget_parent)
+upcalls.init_at_first_use = init_at_first_use

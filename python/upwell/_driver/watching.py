@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from typing import Any, TypeVar
 
 from upwell._core.objects import get, wait
-from upwell._driver.connection import current_address
+from upwell._core.process import current_address
 from upwell._native import ObjectRef, sampled_spans
 
 T = TypeVar("T")

@@ -11,7 +11,7 @@ import time
 from typing import Any
 
 from upwell._as_ray import is_library_calling
-from upwell._core import names, node_labels
+from upwell._core import names, node_labels, upcalls
 from upwell._core.errors import exception_of
 from upwell._core.ids import PlacementGroupID
 from upwell._core.objects import get, wait
@@ -272,6 +272,4 @@ def _identity(group: PlacementGroup) -> PlacementGroup:
 
 @functools.cache
 def _probe() -> Any:
-    from upwell._decorator import remote  # It imports this module.
-
-    return remote(num_cpus=0, name="PlacementGroup.ready")(_identity)
+    return upcalls.remote(num_cpus=0, name="PlacementGroup.ready")(_identity)

@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Iterable
 
-from upwell._core.objects import value_of
+from upwell._core.errors import value_of
 from upwell._core.process import Attachment, Package, Sources, attached, process
 from upwell._core.serialization import dumps
 from upwell._core.sources import importer, ownership, writes

@@ -12,7 +12,8 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
-from upwell._core.objects import get, value_of
+from upwell._core.errors import value_of
+from upwell._core.objects import get
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import dumps
 from upwell._native import ObjectRef, Session, TaskContext, memory_file

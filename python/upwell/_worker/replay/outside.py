@@ -6,6 +6,7 @@ log is never performed again. A change is saved as begun before it is made, and 
 
 from __future__ import annotations
 
+import functools
 import os
 import pickle
 import sys
@@ -16,7 +17,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
-from upwell._core import recording
+from upwell._core import recording, upcalls
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder, TaskContext
@@ -375,3 +376,6 @@ def report_changed_file(path: str) -> None:
         TaskContext(attached().session).report_read_afresh()
         if has_changes_ahead:
             report_change(f"the file {path}")
+
+
+upcalls.keep_file, upcalls.fetch_file = functools.partial(keep, is_file=True), fetch

@@ -9,7 +9,7 @@ from __future__ import annotations
 import os
 import sys
 
-import upwell
+from upwell._core.sources.ownership import ENGINE_FOLDER
 from upwell._worker import own_source
 
 
@@ -17,7 +17,7 @@ class Preloaded:
     """The packages that the template has imported, apart from Python's own. To install one is to rewrite its files."""
 
     def __init__(self) -> None:
-        own_source.keep(os.path.dirname(upwell.__file__))  # Upwell's own can then never be outdated.
+        own_source.keep(os.path.dirname(ENGINE_FOLDER))  # Upwell's own can then never be outdated.
         packages = {name: _file_of(name) for name in list(sys.modules) if "." not in name and name != "__main__"}
         self._stamps = {
             name: (file, _stamp(file))

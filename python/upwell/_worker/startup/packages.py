@@ -17,7 +17,7 @@ import zipfile
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from upwell._core.objects import value_of
+from upwell._core.errors import value_of
 from upwell._core.process import attached, process
 from upwell._native import Capturer, TaskContext, make_private_folder, scratch_folder
 from upwell.exceptions import RuntimeEnvSetupError

@@ -1,0 +1,13 @@
+"""What a lower layer needs of a higher one, which it may not import. Each is set as its own module is imported."""
+
+from collections.abc import Callable
+from typing import Any
+
+init_at_first_use: Callable[[], None]
+"""From `_driver/connection.py`."""
+remote: Callable[..., Any]
+"""From `_decorator.py`."""
+keep_file: Callable[[bytes], object]
+"""What to record in place of a file's bytes. From `_worker/replay/outside.py`, which whoever records has imported."""
+fetch_file: Callable[[Any], bytes | None]
+"""The bytes again, if they were kept. From the same."""
