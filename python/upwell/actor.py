@@ -19,11 +19,11 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell._as_ray import has_own_recovery, is_library_calling
 from upwell._core import environments, names
 from upwell._core.code import Code
 from upwell._core.ids import ActorID
 from upwell._core.process import Engine, attached, process, thread
+from upwell._core.ray_libraries import has_own_recovery, is_library_calling
 from upwell._core.sources.storing import attached_for_new_job
 from upwell._core.submission import Remote, pack
 from upwell._core.weak import WeakRef, strong

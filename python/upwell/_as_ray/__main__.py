@@ -3,7 +3,7 @@
 import os
 import sys
 
-from upwell._as_ray import FOLDER
+from upwell._core.ray_libraries import FOLDER
 
 if __name__ == "__main__":
     clock = os.environ.get("UPWELL_CLOCK") and os.path.join(os.path.dirname(FOLDER), "clock")

@@ -10,7 +10,7 @@ import sys
 from importlib.machinery import PathFinder
 from typing import NamedTuple
 
-from upwell import _as_ray
+from upwell._core import ray_libraries
 
 OLDEST, NEWEST = (2, 53), (2, 61)
 """The ends of the range of releases that are tested."""
@@ -35,7 +35,7 @@ class Installed(NamedTuple):
 
 @functools.cache
 def find() -> Installed | None:
-    spec = PathFinder.find_spec("ray", [entry for entry in sys.path if not _as_ray.is_folder(entry)])
+    spec = PathFinder.find_spec("ray", [entry for entry in sys.path if not ray_libraries.is_folder(entry)])
     if spec is None or spec.origin is None:
         return None
     folder = os.path.dirname(spec.origin)

@@ -18,7 +18,8 @@ from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import ModuleType
 from typing import Any, NoReturn
 
-from upwell._as_ray import FOLDER, absent, installed, resuming
+from upwell._as_ray import absent, installed, resuming
+from upwell._core.ray_libraries import FOLDER
 
 # Each name here stands for all the modules below it too.
 _EMPTY = """

@@ -11,10 +11,9 @@ from collections.abc import Callable
 from typing import Any
 
 import upwell
-from upwell import _as_ray
 from upwell._commands import script, submitted_folders
 from upwell._commands.script_output import OUTPUT_TOPIC, Ending, Follower
-from upwell._core import marks, script_files
+from upwell._core import marks, ray_libraries, script_files
 from upwell._core.process import Attachment, attached, process
 from upwell._core.sources import importer, storing
 from upwell._driver.connection import program_name
@@ -37,7 +36,7 @@ def submit(argv: list[str]) -> str:
     with tokenize.open(path) as file:
         source = file.read()
     # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
-    sys.path[:0] = os.path.dirname(path), _as_ray.FOLDER
+    sys.path[:0] = os.path.dirname(path), ray_libraries.FOLDER
     session, program = attached()
     session.name_program(program_name(path))
     storing.sources_for(attached(), [source.encode(), *(os.fsencode(f'"{word}"') for word in argv[1:])])

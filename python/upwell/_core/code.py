@@ -11,7 +11,7 @@ import sys
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell import _as_ray
+from upwell._core import ray_libraries
 from upwell._core.process import Attachment, Program, process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import VALUE_TAG, Pickler, dumps, loads, unpicklable
@@ -185,7 +185,7 @@ class Parcel(NamedTuple):
         path = [entry for entry in path if planters(entry) <= {os.geteuid(), *owners}]
         assert isinstance(payload, tuple)
         stream, *buffers = payload[2]
-        return Parcel(program, _as_ray.localised(path), (VALUE_TAG, stream, buffers))
+        return Parcel(program, ray_libraries.localised(path), (VALUE_TAG, stream, buffers))
 
     def unpack(self) -> tuple[Any, list[Any]]:
         """The function or class, and every class and function that came with it by value."""

@@ -11,8 +11,8 @@ import threading
 import time
 from collections.abc import Callable
 
-from upwell._as_ray import bars
 from upwell._core import unread
+from upwell._driver import ray_bars
 from upwell._driver.bars import Bars
 
 _WINDOW_S = 5.0
@@ -46,7 +46,7 @@ class Printer:
             if listener := listeners.get(source):
                 listener(text)
         elif self._shows_output:
-            text = bars.draw(text)
+            text = ray_bars.draw(text)
             with self._lock, contextlib.suppress(AttributeError, OSError, ValueError):  # The script may have no stream.
                 lines = self._bars.sift(source, text, sys.stderr)
                 if lines := [line for line in lines if self._admits(stream, line)]:

@@ -6,11 +6,11 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from upwell._as_ray import calling_module
 from upwell._core import environments, node_labels
 from upwell._core.code import name_of
 from upwell._core.node_labels import Constraint
 from upwell._core.process import Attachment, Membership, attached, process
+from upwell._core.ray_libraries import calling_module
 from upwell._core.recording import is_own
 from upwell.util.placement_group import PlacementGroup
 from upwell.util.scheduling_strategies import (

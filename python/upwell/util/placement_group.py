@@ -10,12 +10,12 @@ import sys
 import time
 from typing import Any
 
-from upwell._as_ray import is_library_calling
 from upwell._core import names, node_labels, upcalls
 from upwell._core.errors import exception_of
 from upwell._core.ids import PlacementGroupID
 from upwell._core.objects import get, wait
 from upwell._core.process import Membership, attached, process, thread
+from upwell._core.ray_libraries import is_library_calling
 from upwell._core.recording import replayed, site_of
 from upwell._core.submission import pack
 from upwell._native import Failure, ObjectRef, Recipe, Recorder, adopt

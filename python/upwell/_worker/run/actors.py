@@ -13,9 +13,9 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any
 
-from upwell._as_ray import has_own_recovery
 from upwell._core import ref_futures
 from upwell._core.process import process, thread
+from upwell._core.ray_libraries import has_own_recovery
 from upwell._core.recording import excused, unrecorded
 from upwell._core.serialization import forwarded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder, Restore, Run, TaskContext

@@ -7,7 +7,7 @@ import importlib
 import os
 import sys
 
-from upwell import _as_ray
+from upwell._core import ray_libraries
 from upwell._core.code import planters
 from upwell._core.marks import Mark
 from upwell._core.process import Attachment, Package, process
@@ -80,8 +80,10 @@ class Surroundings:
             entries = [*folders, *filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))]
             os.environ["PYTHONPATH"] = os.pathsep.join(entries)
             sys.path[:] = dict.fromkeys([*(os.path.normpath(os.path.join(directory, it)) for it in entries), *sys.path])
-        if _as_ray.FOLDER in sys.path and _as_ray.FOLDER not in (inherited := os.environ.get("PYTHONPATH", "")):
-            os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [_as_ray.FOLDER, inherited]))
+        if ray_libraries.FOLDER in sys.path and ray_libraries.FOLDER not in (
+            inherited := os.environ.get("PYTHONPATH", "")
+        ):
+            os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [ray_libraries.FOLDER, inherited]))
         gpus.show()
 
 
