@@ -149,9 +149,9 @@ class _Stream:
 
     def descriptors(self) -> list[int]:
         """Those that a snapshot is to leave out."""
-        from upwell._worker.effects.processes import leftovers
+        from upwell._worker.replay.children import has_children
 
-        self._is_pipe_carried = leftovers.has_children()
+        self._is_pipe_carried = has_children()
         return [self.file] if self._is_pipe_carried else [self.descriptor, self.pipe, self.file]
 
     def list_pieces(self) -> None:

@@ -18,7 +18,7 @@ from upwell._worker.concurrency.positions import Trap
 from upwell._worker.concurrency.schedule import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
 from upwell._worker.patching.user_code import users_frames
 from upwell._worker.replay.spawning import here
-from upwell._worker.replay.timeouts import WakingClock
+from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
 
 if TYPE_CHECKING:
     from upwell._worker.concurrency.eventloop import Loop
@@ -27,8 +27,6 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-# How long a replay waits for what an earlier run found ready, beyond twice the time that that waited for it.
-TIMEOUT_S = 5.0
 # How often a logical thread looks at what it waits for, in case that was freed by a means that tells nobody.
 _LOOK_S = 1.0
 # How long a replay waits for a lock that a loop may be holding outside the turns.

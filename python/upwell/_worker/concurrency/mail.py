@@ -16,11 +16,11 @@ from typing import Any
 
 from upwell._core import ref_futures
 from upwell._worker.concurrency import datagrams
-from upwell._worker.concurrency.logical_threads import TIMEOUT_S, LogicalThread
+from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.precedence import Mark
 from upwell._worker.concurrency.schedule import MAIL
 from upwell._worker.concurrency.transports import Connections
-from upwell._worker.replay.timeouts import WakingClock
+from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
 
 # A round of the loop takes in fewer calls if the last took longer than this, since timers wait for it to end.
 _ROUND_S = 0.01

@@ -19,14 +19,14 @@ from upwell._core.process import process
 from upwell._native import CoveredChanges, Recorder, SessionLost, TaskContext
 from upwell._worker.concurrency import blocking
 from upwell._worker.concurrency.activity import Activity
-from upwell._worker.concurrency.logical_threads import TIMEOUT_S, LogicalThread, lock_for_real, unlock_for_real
+from upwell._worker.concurrency.logical_threads import LogicalThread, lock_for_real, unlock_for_real
 from upwell._worker.concurrency.positions import position_of
 from upwell._worker.concurrency.schedule import PREEMPTION, RETURN, Entry, Lane, Script
 from upwell._worker.effects.files import maps
 from upwell._worker.patching.user_code import Origin, origins, users_frames
 from upwell._worker.replay import unwinding
 from upwell._worker.replay.spawning import here
-from upwell._worker.replay.timeouts import WakingClock
+from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
 
 if TYPE_CHECKING:
     from upwell._native import PastTurns, Run, Session

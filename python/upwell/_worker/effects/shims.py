@@ -9,7 +9,7 @@ from upwell._native import Recorder
 from upwell._worker.effects import clocks, gauges, hashes, numpy_clock, signal_handlers
 from upwell._worker.effects.files import native_files, opening, sources
 from upwell._worker.effects.identity import locations
-from upwell._worker.effects.network import http_clients, responses, sockets
+from upwell._worker.effects.network import binding, http_clients, responses, sockets
 from upwell._worker.effects.processes import child_changes, commands, forks, parallel, pools, process_groups, wandb_runs
 from upwell._worker.effects.sqlite import databases
 from upwell._worker.replay import appends, completions, entropy, importing, input_streams, queues, thread_names, wakeups
@@ -28,6 +28,7 @@ def install() -> None:
         queues,
         *outside,
         locations,
+        binding,
         thread_names,
     ):
         source.install()

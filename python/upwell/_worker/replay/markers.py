@@ -20,7 +20,7 @@ from typing import Any
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, recall, record, site_of
 from upwell._native import InputStream, Recorder
-from upwell._worker.replay import repeats
+from upwell._worker.replay import notices
 
 _MARKER = site_of("marker")
 _MAX_PATHS = 100_000
@@ -115,7 +115,7 @@ def is_shown(path: str | None) -> bool:
         return step.does_all_again
     if step.ahead == (path := _name_of(path)):
         if step.is_followed:
-            repeats.warn("marker", f"keeps ending its own process, so it repeats what followed its look at {path}.")
+            notices.warn("marker", f"keeps ending its own process, so it repeats what followed its look at {path}.")
         if step.is_followed and Recorder.is_replaying():
             step.does_all_again = True
         elif step.is_followed:

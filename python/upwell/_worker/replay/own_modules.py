@@ -16,7 +16,7 @@ from upwell._core.sources.late import LateModules
 from upwell._native import Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import made, repeats
+from upwell._worker.replay import made, notices
 
 if TYPE_CHECKING:
     from types import ModuleType
@@ -144,7 +144,7 @@ def _as_rewritten(file: str, first: bytes, late: LateModules) -> bytes:
     # A declared task has what its driver had written when it was submitted, and a re-run must have the same.
     if not late.is_written(file, counts_driver=Recorder.is_recording()) and _compiles(first):
         trouble = f"imports {file} as this program first had it, though it has changed. `reload` takes the new version."
-        repeats.warn(file, trouble)
+        notices.warn(file, trouble)
         return first
     assert now is not None
     record(site, zlib.compress(now, 1))

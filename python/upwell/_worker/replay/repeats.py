@@ -6,7 +6,6 @@ told, unless its step has asked for no retries. See journal/unknown-outcomes.md.
 
 from __future__ import annotations
 
-import os
 from collections.abc import Callable
 from typing import Any
 
@@ -14,7 +13,7 @@ from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._remote.interface import decode
-from upwell._worker.replay import outside
+from upwell._worker.replay import notices, outside
 from upwell.exceptions import OutcomeUnknownError
 
 
@@ -90,21 +89,7 @@ def tell(what: str) -> None:
     if not process.is_script:
         option = "max_task_retries" if process.actor else "max_retries"
         text += f" With {option}=0 it raises OutcomeUnknownError instead."
-    warn(what, text)
-
-
-def warn(topic: str, trouble: str) -> None:
-    """The trouble follows the name of the task or the actor."""
-    if "UPWELL_REPLAY" in os.environ:
-        return
-    if process.actor:
-        subject, driver = process.actor.cls.__name__, thread.run.driver if thread.run else process.actor.driver
-    elif process.task:
-        subject, driver, _ = process.task
-    else:
-        return
-    subject = "The script" if process.is_script else subject
-    attached().session.warn_once(driver, f"repeated:{subject}:{topic}", f"{subject} {trouble}")
+    notices.warn(what, text)
 
 
 def has_no_retries() -> bool:

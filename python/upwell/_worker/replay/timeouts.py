@@ -2,6 +2,8 @@
 
 import time
 
+# How long a replay waits for what an earlier run found ready, beyond twice the time that that waited for it.
+TIMEOUT_S = 5.0
 # Whoever waits looks much more often than this.
 _LONGEST_GAP_S = 0.5
 

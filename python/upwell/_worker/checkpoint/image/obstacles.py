@@ -9,7 +9,7 @@ from typing import Any
 
 from upwell import _native
 from upwell._native import Nondeterminism, SnapshotDeclined
-from upwell._worker.replay import repeats
+from upwell._worker.replay import notices
 
 
 class Obstacles:
@@ -33,7 +33,7 @@ class Obstacles:
     def warn(self) -> None:
         """In a restored process."""
         if self.left_out:
-            repeats.warn(
+            notices.warn(
                 "left out", f"has been recovered without something that no snapshot holds: {self.left_out[0]}."
             )
 

@@ -756,3 +756,6 @@ def _is_mapped(inode: int) -> bool:
         text = regions.readall()
     outside.touch(len(text))
     return b" %d " % inode in text
+
+
+maps.descriptor_methods += (Handle, "write"), (Handle, "lock")

@@ -49,6 +49,8 @@ put_back: set[str] = set()
 
 has_cuts: Callable[[], bool] = bool
 """Whether the work item's outputs go with cuts."""
+descriptor_methods: list[tuple[type, str]] = []
+"""The methods that write to a file, or lock it, by its descriptor."""
 
 _views: list[_View] = []
 _in_stretch: list[_Region] = []
@@ -534,8 +536,6 @@ overlapping = _Overlapping()
 
 @functools.cache
 def _intercept() -> None:
-    from upwell._worker.effects.files.handles import Handle  # That imports this.
-
     def showing(request: Callable[..., Any], *args: Any, **keywords: Any) -> Any:
         _catch_up()
         if not _views and _is_in_call() and not Nondeterminism.has_net():
@@ -575,8 +575,8 @@ def _intercept() -> None:
         wrap(Session, name, waiting)
     for owner, name in (Session, "submit"), (TaskContext, "yield_item"), (outside.Request, "carry_out"):
         wrap(owner, name, showing)
-    for name in "write", "lock":
-        wrap(Handle, name, by_descriptor)
+    for method in descriptor_methods:
+        wrap(*method, by_descriptor)
     wrap(outside, "save", saving)
     if not overlapping.is_in_use:
         clocks.sleep_instead = sleeping

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import os
 import re
@@ -12,11 +11,10 @@ from typing import Any
 
 from upwell._core.recording import locate, told
 from upwell._native import Nondeterminism, Recorder
-from upwell._worker.effects.identity import addresses, pids, thread_ids
-from upwell._worker.effects.network import datagrams, sockets
+from upwell._worker.effects.identity import pids, thread_ids
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import outside, owned
+from upwell._worker.replay import owned
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
 _SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
@@ -47,7 +45,6 @@ def install() -> None:
     when_imported("psutil", _translate_process)
     thread_ids.install()
     _record_own_address()
-    _translate_bound_host()
 
 
 def note_former_pid(pid: int) -> None:
@@ -140,26 +137,3 @@ def _record_own_address() -> None:
         return locate("gethostbyname", sites.at(frame, "gethostbyname", depth=1), ask)
 
     sites.replace(socket, "gethostbyname", resolve)
-
-
-def _translate_bound_host() -> None:
-    real = socket.socket.bind
-
-    def bind(self: socket.socket, address: Any, /) -> None:
-        if told and type(address) is tuple and address and type(host := address[0]) is str:
-            if ("address", host) in told:
-                from upwell._core import cluster
-
-                address = cluster.node_address(), *address[1:]
-            elif any((name, host) in told for name in ("gethostname", "getfqdn", "node")) or (
-                ("gethostbyname", host) in told and not host.startswith("127.")
-            ):
-                address = _real_host(), *address[1:]
-        path = os.fsdecode(address) if self.family == socket.AF_UNIX and isinstance(address, str | bytes) else ""
-        path = path.partition("\0")[0]  # An abstract address begins with one.
-        asker = outside.asker() if path else None
-        with sockets.binding(asker[0], path) if asker else contextlib.nullcontext():
-            datagrams.note_listening(self)
-            addresses.bind(address, lambda: real(self, address))
-
-    sites.replace(socket.socket, "bind", bind)

@@ -21,10 +21,9 @@ from typing import Any, TypeVar
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder
-from upwell._worker.effects.processes import commands
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import entropy, outside, repeats
+from upwell._worker.replay import children, entropy, outside, repeats
 from upwell._worker.replay.outside import Request, Summary
 
 T = TypeVar("T")
@@ -45,7 +44,7 @@ def install() -> None:
 
 
 def may_be_helper(host: str) -> bool:
-    return commands.has_helpers() and (host in _THIS_MACHINE or host.startswith("127.") or host == socket.gethostname())
+    return children.has_helpers() and (host in _THIS_MACHINE or host.startswith("127.") or host == socket.gethostname())
 
 
 class _NoSocket:

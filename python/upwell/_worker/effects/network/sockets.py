@@ -18,10 +18,9 @@ from upwell._core.process import process
 from upwell._core.recording import replayed, site_of, unrecorded
 from upwell._native import Recorder
 from upwell._worker.effects.network import conversations, tls, waits
-from upwell._worker.effects.processes import commands
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import disks, outside
+from upwell._worker.replay import children, disks, outside
 from upwell._worker.replay.spawning import here
 
 _RECEIVED = site_of("received")
@@ -83,7 +82,7 @@ def _check_sockets(socket: Any) -> None:
             reader = reader.f_back
         is_talking = Recorder.is_recording() and reader.f_code.co_name != "_read_from_self"
         if is_talking:
-            commands.note_conversation()
+            children.note_conversation()
         if actor and not actor.overlap and (input_stream := Recorder.input_stream()) and not input_stream.id:
             outside.touch_unrecorded()
             if is_talking:  # How much of its own alarm an event loop reads before it stops is a matter of timing.
@@ -109,7 +108,7 @@ def _check_sockets(socket: Any) -> None:
 
     def connecting(self: Any, address: Any) -> None:
         if Recorder.is_recording():
-            commands.note_conversation()
+            children.note_conversation()
         asker = outside.asker()
         conversations.connect(asker[0], self, address) if asker else real_connect(self, address)
 

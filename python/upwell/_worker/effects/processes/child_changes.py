@@ -16,7 +16,8 @@ from upwell import _native
 from upwell._core.process import thread
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import ChildChanges, OwnFiles, Recorder
-from upwell._worker.replay import disks, input_streams, owned, repeats
+from upwell._worker.replay import disks, input_streams, notices, owned
+from upwell._worker.replay.children import has_children
 
 _SUPERVISOR = """import _imp, sys, _frozen_importlib as it
 spec = it.ModuleSpec("_native", None, origin=sys.argv[1])
@@ -54,7 +55,7 @@ def _note_change(may_be_repeat: bool) -> None:
     """The first change is logged, so that an attempt which has had to start the child again can say so."""
     if may_be_repeat or (_starter and (_starter[1] or input_streams.run_as(_starter[0], _was_logged))):
         trouble = "was recovered with no cut of its child processes, so they may change files twice."
-        repeats.warn("children", trouble)
+        notices.warn("children", trouble)
 
 
 def _was_logged() -> bool:
@@ -90,8 +91,6 @@ class Command:
 @contextlib.contextmanager
 def with_scratch(token: int | None) -> Iterator[None]:
     """Around a command and the logging of its end. One that makes only scratch files then needs no cut at all."""
-    from upwell._worker.effects.processes.leftovers import has_children
-
     if is_alone := token is not None and not has_children() and _scratch_lock.acquire(blocking=False):
         ChildChanges.set_scratch_token(token)
     try:

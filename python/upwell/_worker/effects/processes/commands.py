@@ -27,10 +27,12 @@ from upwell._native import ChildChanges, Recorder
 from upwell._worker.effects.files import handles
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.processes import child_changes, wandb_runs
+from upwell._worker.effects.processes.following import Follower
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.user_code import users_request
 from upwell._worker.replay import (
+    children,
     disks,
     entropy,
     input_streams,
@@ -46,7 +48,6 @@ from upwell._worker.replay.outside import Request, Summary
 from upwell._worker.replay.spawning import here
 
 if TYPE_CHECKING:
-    from upwell._worker.concurrency.following import Follower
     from upwell._worker.concurrency.logical_threads import LogicalThread
 
 _WORDS = re.compile(r"""[^\s'"<>|&;=()]+""")
@@ -60,13 +61,10 @@ _ECHO = "cat /dev/fd/{} & cat /dev/fd/{} >&2 & cat > /dev/null; wait; {}"
 _MAX_ECHO_BYTES = 64 << 20
 _FEEDER_EXIT_S, _TICK_S = 0.2, 0.001
 
-_helpers: weakref.WeakSet[Any] = weakref.WeakSet()
 after_exit: Callable[[FrameType | None], None] | None = None
 """Is told where the thread stands, when a command has just ended."""
 save_soon: Callable[[FrameType], None] | None = None
 """Takes a savepoint at the next moment that allows one."""
-is_child = False
-"""This process is a step's child, and any server on this machine may be its parent or another of those."""
 
 
 def install() -> None:
@@ -75,12 +73,8 @@ def install() -> None:
     when_imported("asyncio.base_subprocess", _adapt_transports)
 
 
-def has_helpers() -> bool:
-    return is_child or any(helper.returncode is None for helper in list(_helpers))
-
-
 def note_snapshot() -> None:
-    for helper in list(_helpers):
+    for helper in list(children.helpers):
         if helper.returncode is None:
             helper._upwell_child.note_snapshot()
 
@@ -91,15 +85,6 @@ def save_past_child(paths: list[str]) -> None:
         made.note(path)
     if save_soon:
         save_soon(sys._getframe())
-
-
-def note_conversation() -> None:
-    """The step talks to something in a way that is not recorded. If that is a child, a replay will need it."""
-    Recorder.note_unrecorded()
-    if here.logical_thread:
-        here.logical_thread.pay_debt()
-    for helper in list(_helpers):
-        helper._upwell_child.is_exposed = True
 
 
 def _adapt(subprocess: Any) -> None:
@@ -359,7 +344,7 @@ class _Child:
                 request.carry_out(start_for_real, lambda _: token)
             self._upwell_child, child.pid = child, self.pid
             if not child.is_idler:
-                _helpers.add(self)
+                children.helpers.add(self)
             if asker[0].f_globals.get("__name__") == "asyncio.unix_events" and input_streams.has_own_loop():
                 child.received = bytearray(), bytearray()
                 return
@@ -593,8 +578,6 @@ class _Pipe:
         request = Request(self._site)
         is_owed = request.is_logged and not self._child.is_idler
         if logical_thread := _following_logical_thread():
-            from upwell._worker.concurrency.following import Follower
-
             self._follower = self._follower or Follower()
             act = read if request.is_logged else functools.partial(request.carry_out, read)
             present = self._follower.read(logical_thread, act, is_logged=request.is_logged, is_owed=is_owed)

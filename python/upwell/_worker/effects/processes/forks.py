@@ -28,7 +28,7 @@ from upwell._worker.effects.processes import child_changes, commands, siblings
 from upwell._worker.effects.sqlite import databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import disks, entropy, input_streams, made, outside
+from upwell._worker.replay import children, disks, entropy, input_streams, made, outside
 
 _INPUT_LOG = site_of("process")
 _END = b"end of tape"
@@ -130,7 +130,7 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         disks.remade().update(remade)
     if path:
         siblings.begin()
-    commands.is_child, saves, pid = True, outside.count_saves(), os.getpid()
+    children.is_child, saves, pid = True, outside.count_saves(), os.getpid()
     handles.has_left_a_map = False
     Recorder.mount(input_log := InputLog(past))
     try:

@@ -24,6 +24,7 @@ from upwell._native import ChildChanges, Leftovers
 from upwell._worker.effects.processes import commands, forks, pools, segments
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import disks
+from upwell._worker.replay.children import has_children
 
 has_started = False
 """A process has been started since the last task or checkpoint."""
@@ -129,14 +130,6 @@ class _Snapshots:
         for number, reference in list(_running.items()) if is_restored else ():
             if popen := reference():
                 Leftovers.mark_restored(popen.pid, number)
-
-
-@unrecorded()
-def has_children() -> bool:
-    with contextlib.suppress(ChildProcessError):
-        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        return True
-    return False
 
 
 @unrecorded()

@@ -20,8 +20,7 @@ from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._decorator import remote
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.files import questions
-from upwell._worker.effects.processes import commands
-from upwell._worker.replay import contents, outside
+from upwell._worker.replay import children, contents, outside
 from upwell.exceptions import RayError
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -39,7 +38,7 @@ def install() -> None:
 def _adapt(real: Any, _name: str) -> Any:
     def init_process_group(*args: Any, **keywords: Any) -> Any:
         Nondeterminism.excuse_connections()
-        if not Recorder.is_recording() or commands.is_child:
+        if not Recorder.is_recording() or children.is_child:
             return real(*args, **keywords)
         if past := recall(_SITE):
             _refuse_if_others_live(*past[0])

@@ -20,9 +20,8 @@ from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, memory_file
 from upwell._worker.effects.files import maps
-from upwell._worker.effects.processes import commands
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import disks, owned
+from upwell._worker.replay import children, disks, owned
 
 _FOLDER = os.path.realpath("/dev/shm")
 _TRACKER_WAIT_S = 1
@@ -96,7 +95,7 @@ def _note_creations(module: Any) -> None:
             owned.mark(file, work_item)
         owned.note(file)
         maps.note_segment(file, is_afresh=True)
-        if not commands.is_child:
+        if not children.is_child:
             ProtectedMaps.carry(file)
         return descriptor
 

@@ -11,10 +11,12 @@ import collections
 import contextlib
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from upwell._worker.concurrency.logical_threads import TIMEOUT_S, LogicalThread
-from upwell._worker.replay.timeouts import WakingClock
+from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
+
+if TYPE_CHECKING:
+    from upwell._worker.concurrency.logical_threads import LogicalThread
 
 _LOOK_S = 0.001
 
