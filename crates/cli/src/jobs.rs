@@ -45,7 +45,7 @@ fn clock_of(target: &Target) -> Option<String> {
 fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Python) -> Result<(), Error> {
     // Whatever fits on a private node must fit on one of these.
     let cpus = cpus.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from) as f64);
-    let mut command = python.command("upwell._drill");
+    let mut command = python.command("upwell._commands.drill");
     command.envs(environment_of(mode)).arg(format!("--cpus={cpus}"));
     command
         .args(gpus.map(|gpus| format!("--gpus={gpus}")))

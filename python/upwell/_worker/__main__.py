@@ -23,10 +23,11 @@ from upwell._core.high_descriptors import out_of_the_way
 from upwell._worker.checkpoint.pickle import origins
 from upwell._worker.effects import class_ids, nondeterminism, randomness, shims
 from upwell._worker.effects.processes import leftovers, segments
-from upwell._worker.run import cores, exits, lineage
+from upwell._worker.run import cores, exits
 from upwell._worker.run.serving import Worker
 from upwell._worker.run.surroundings import Surroundings
 from upwell._worker.startup.fork_server import REQUEST, VARIABLE, ForkServers, Origin
+from upwell._worker.steps import lineage
 
 _FORK_RETRY_S = 0.1
 _SIGNAL_CHECK_S = 2.0

@@ -6,9 +6,10 @@ import sys
 
 from upwell._worker.__main__ import preload
 from upwell._worker.effects import nondeterminism
-from upwell._worker.run import debugger, sandbox
+from upwell._worker.run import sandbox
 from upwell._worker.run.serving import Worker
 from upwell._worker.run.surroundings import Surroundings
+from upwell._worker.steps import debugger
 
 
 def main() -> None:

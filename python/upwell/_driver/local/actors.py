@@ -19,7 +19,7 @@ from upwell._driver.local.running import enter, perform
 from upwell._driver.local.steps import Step, once_done
 from upwell._remote.extras import DEFAULT_GROUP, Concurrency, Manner, is_async
 from upwell._remote.interface import ActorExit, ActorSettings, description_of, method_of
-from upwell._worker.run.task_context import complete
+from upwell._worker.steps.task_context import complete
 from upwell.exceptions import ActorDiedError
 
 _ONE_AT_A_TIME = Concurrency(is_async=False, limits={DEFAULT_GROUP: 1})

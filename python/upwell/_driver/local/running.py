@@ -7,7 +7,7 @@ from typing import Any
 
 from upwell._core.process import Attachment, thread
 from upwell._driver.local.steps import Step, current
-from upwell._worker.run.task_context import TaskRun
+from upwell._worker.steps.task_context import TaskRun
 
 
 class TaskContext:

@@ -23,7 +23,7 @@ from upwell._driver.local.actors import LocalActor
 from upwell._driver.local.running import TaskContext, perform
 from upwell._driver.local.steps import Recipe, Step, Values, current, give_way, once_done
 from upwell._native import ObjectRef, Session
-from upwell._worker.run.task_context import complete
+from upwell._worker.steps.task_context import complete
 from upwell.exceptions import ActorAlreadyExistsError, WorkerCrashedError
 
 _LOOK_FOR_ERRORS_AFTER_S = 0.1

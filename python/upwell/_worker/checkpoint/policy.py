@@ -11,9 +11,9 @@ from upwell._worker.effects.files import maps
 from upwell._worker.replay import outside
 
 if TYPE_CHECKING:
-    from upwell._drill.probe import Probe
     from upwell._native import Outgoing, Run
     from upwell._worker.checkpoint.image.imaging import Snapshotter
+    from upwell._worker.drill.probe import Probe
     from upwell._worker.run.actors import ActorInstance
 
 _is_worth_a_look, _take_nondeterminism = Recorder.is_worth_a_look, Nondeterminism.take_at_reply

@@ -15,7 +15,7 @@ from upwell._worker.concurrency.lulls import Lulls
 from upwell._worker.effects.files import maps
 from upwell._worker.replay import markers, unwinding
 from upwell._worker.replay.spawning import here
-from upwell._worker.run.task_context import TaskRun
+from upwell._worker.steps.task_context import TaskRun
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing, Run, Session
@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     from upwell._worker.checkpoint.image.imaging import Snapshotter
     from upwell._worker.checkpoint.policy import CheckpointPolicy
     from upwell._worker.concurrency.turns import Turns
-    from upwell._worker.run.task_context import Outcome
+    from upwell._worker.steps.task_context import Outcome
 
 # How long an actor that ends itself gives its other calls to finish.
 _EXIT_GRACE_S = 10.0

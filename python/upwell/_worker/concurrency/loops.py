@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from upwell._native import Run, Session
     from upwell._remote.extras import Concurrency
     from upwell._worker.concurrency.turns import Turns
-    from upwell._worker.run.task_context import Outcome, TaskRun
+    from upwell._worker.steps.task_context import Outcome, TaskRun
 
 
 class Loops(Overlap):

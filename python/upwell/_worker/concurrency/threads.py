@@ -19,7 +19,7 @@ from upwell._worker.concurrency.calls import Call, Overlap, Stage
 from upwell._worker.concurrency.schedule import Lane
 from upwell._worker.replay import unwinding
 from upwell._worker.replay.spawning import here
-from upwell._worker.run.task_context import TaskRun, complete
+from upwell._worker.steps.task_context import TaskRun, complete
 
 if TYPE_CHECKING:
     from upwell._native import Run, Session

@@ -27,6 +27,9 @@ Disk = tuple[int, ...]
 """Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique.
 A bind mount has a fourth number, for the folder that it shows."""
 
+REPLAY_VARIABLE = "UPWELL_REPLAY"
+"""Set by `upwell replay`: how to debug, and the ID of the step."""
+
 _UNIQUE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
 _LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
 _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
@@ -168,7 +171,7 @@ def is_lost(path: str, disk: Disk) -> bool:
 
 def is_debugging() -> bool:
     """This is `upwell replay`, and the work item itself may be alive."""
-    return "UPWELL_REPLAY" in os.environ
+    return REPLAY_VARIABLE in os.environ
 
 
 def remade() -> dict[str, str]:

@@ -24,8 +24,8 @@ _ENTRIES = {
     for file, function in (
         ("_worker/run/serving.py", "_run"),
         ("_worker/run/actors.py", "construct"),
-        ("_worker/run/task_context.py", "perform"),
-        ("_worker/run/task_context.py", "take"),
+        ("_worker/steps/task_context.py", "perform"),
+        ("_worker/steps/task_context.py", "take"),
         ("_commands/script.py", "_execute"),
     )
 }

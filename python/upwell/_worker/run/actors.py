@@ -31,7 +31,7 @@ from upwell._worker.replay import finalizers, made, queues, unwinding
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
 from upwell._worker.run import identities
 from upwell._worker.run.exits import has_users_handler
-from upwell._worker.run.task_context import complete
+from upwell._worker.steps.task_context import complete
 from upwell.exceptions import ActorUnavailableError
 
 if TYPE_CHECKING:

@@ -68,7 +68,7 @@ class Background:
         return False
 
     def _rest_of(self, instance: Any) -> Rest:
-        rest = Rest.of(self.turns, instance)
+        rest = Rest.of(self.turns, instance, _rest_of_loop)
         self._has_frames = any(logical_thread.frames for logical_thread in rest.logical_threads)
         return rest
 
@@ -98,3 +98,9 @@ class Background:
     def restore(self, rest: Rest) -> None:
         self.turns.is_restoring = True
         rest.restore(self.turns)
+
+
+def _rest_of_loop(loop: Any) -> object:
+    from upwell._worker.checkpoint.pickle.resting_tasks import RestingLoop  # No other actor needs asyncio.
+
+    return RestingLoop.of(loop)

@@ -9,7 +9,6 @@ import sys
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell import _drill
 from upwell._core import errors
 from upwell._core.process import process, thread
 from upwell._core.recording import Excuse, told
@@ -30,6 +29,7 @@ from upwell._native import (
     adopt,
 )
 from upwell._remote.interface import ActorExit
+from upwell._worker import drill
 from upwell._worker.checkpoint.image import restoring
 from upwell._worker.checkpoint.image.imaging import Snapshotter
 from upwell._worker.checkpoint.pickle import actor_state
@@ -38,18 +38,19 @@ from upwell._worker.effects import gpus, nondeterminism, randomness
 from upwell._worker.effects.files import maps
 from upwell._worker.effects.processes import leftovers
 from upwell._worker.replay import appends, owned, queues, races, unwinding
-from upwell._worker.run import failures, interruptions, lineage
+from upwell._worker.run import interruptions
 from upwell._worker.run.actors import ActorInstance
 from upwell._worker.run.library import Library
 from upwell._worker.run.output import Output
-from upwell._worker.run.results import FAILED, results_of
 from upwell._worker.run.surroundings import Surroundings
-from upwell._worker.run.task_context import TaskRun, complete
+from upwell._worker.steps import failures, lineage
+from upwell._worker.steps.results import FAILED, results_of
+from upwell._worker.steps.task_context import TaskRun, complete
 
 if TYPE_CHECKING:
-    from upwell._drill.probe import Probe
     from upwell._native import Failure, Incoming, Outgoing
-    from upwell._worker.run.task_context import Outcome
+    from upwell._worker.drill.probe import Probe
+    from upwell._worker.steps.task_context import Outcome
 
 
 _take_nondeterminism, _take_races, _set_excuse = Nondeterminism.take_at_reply, Races.take, Nondeterminism.set_excuse
@@ -70,10 +71,10 @@ class Worker:
         self._orders: Session | Probe = self._session
         """Gives the orders, and takes their answers."""
         self._probe: Probe | None = None
-        if drill := os.environ.pop(_drill.VARIABLE, None):
-            from upwell._drill import probe
+        if logbook := os.environ.pop(drill.VARIABLE, None):
+            from upwell._worker.drill import probe
 
-            self._orders = self._probe = probe.Probe(self._session, drill)
+            self._orders = self._probe = probe.Probe(self._session, logbook)
         self.snapshots = Snapshotter(self._session)
         if self._probe:
             self._probe.cuts = self.snapshots.cuts

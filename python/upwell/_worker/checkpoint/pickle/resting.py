@@ -103,7 +103,7 @@ class Rest(NamedTuple):
     logical_threads: list[Any]
 
     @staticmethod
-    def of(turns: Turns, instance: Any) -> Rest:
+    def of(turns: Turns, instance: Any, rest_of_loop: Callable[[Any], object]) -> Rest:
         """Freezes the turns."""
         if not turns.freeze():
             raise NotAtRestError("it is always busy")
@@ -112,9 +112,7 @@ class Rest(NamedTuple):
         resting = [each for each in turns.logical_threads.values() if each is not turns.frozen_by]
         for logical_thread in sorted(resting, key=lambda each: each.blocked_at):
             if logical_thread.loop:
-                from upwell._worker.checkpoint.pickle.resting_tasks import RestingLoop  # No other actor needs asyncio.
-
-                logical_threads.append(RestingLoop.of(logical_thread.loop))
+                logical_threads.append(rest_of_loop(logical_thread.loop))
             else:
                 logical_threads.append(
                     RestingThread(Place.of(logical_thread), logical_thread.thread, _frames_of(logical_thread, tops))

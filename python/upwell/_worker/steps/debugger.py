@@ -14,7 +14,7 @@ from upwell._core import errors
 from upwell._core.process import thread
 from upwell._core.recording import unrecorded
 from upwell._worker.patching.sites import Author, is_by
-from upwell._worker.run.failures import REPLAY_VARIABLE
+from upwell._worker.replay.disks import REPLAY_VARIABLE
 
 if TYPE_CHECKING:
     from upwell._native import Run

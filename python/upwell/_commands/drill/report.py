@@ -5,7 +5,7 @@ from __future__ import annotations
 import collections
 from typing import NamedTuple
 
-from upwell._drill.logbook import Entry
+from upwell._worker.drill.logbook import Entry
 
 _DIVERGED = "diverged:"
 """With a name, the key of the warning that the engine gives when a replay differs."""

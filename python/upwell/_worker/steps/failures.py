@@ -10,13 +10,10 @@ from upwell._core import errors, unread
 from upwell._core.process import Engine, process
 from upwell._core.recording import excused
 from upwell._native import TaskContext
-from upwell._worker.replay import entropy
+from upwell._worker.replay import disks, entropy
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing, Run, Session
-
-REPLAY_VARIABLE = "UPWELL_REPLAY"
-"""Set by `upwell replay`: how to debug, and the ID of the step."""
 
 _BURST = 8
 """So many errors of one kind are recorded in a row, since some programs raise as a matter of course..."""
@@ -54,8 +51,8 @@ def cause_of_death(session: Session, run: Run, error: BaseException) -> str:
 @excused
 def _report(session: Session, run: Run, error: BaseException, kind: str, text: str) -> str:
     """Returns what to tell the user of how to debug it."""
-    if REPLAY_VARIABLE in os.environ:
-        from upwell._worker.run import debugger
+    if disks.is_debugging():
+        from upwell._worker.steps import debugger
 
         debugger.handle_error(run, error)
         return ""

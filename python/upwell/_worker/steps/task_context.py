@@ -20,9 +20,9 @@ from upwell._native import Recorder
 from upwell._remote.extras import Manner
 from upwell._worker.effects import nondeterminism
 from upwell._worker.replay import appends
-from upwell._worker.run import failures
-from upwell._worker.run.items import SavedItems, Streamed
-from upwell._worker.run.results import FAILED, results_of
+from upwell._worker.steps import failures
+from upwell._worker.steps.items import SavedItems, Streamed
+from upwell._worker.steps.results import FAILED, results_of
 from upwell.exceptions import TaskCancelledError
 
 if TYPE_CHECKING:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._core.process import attached, thread
 from upwell._core.serialization import detached, dumps, unpicklable
 from upwell._native import Run, TaskContext, pickle_simple
-from upwell._worker.run import lineage
+from upwell._worker.steps import lineage
 
 if TYPE_CHECKING:
     from upwell._native import Failure, Outgoing

@@ -15,10 +15,11 @@ from typing import Any
 
 import upwell
 from upwell import _launch
+from upwell._commands.drill import report
 from upwell._core.process import attached
-from upwell._drill import VARIABLE, report
-from upwell._drill.logbook import Logbook
 from upwell._native import Failure
+from upwell._worker.drill import VARIABLE
+from upwell._worker.drill.logbook import Logbook
 
 _NODES = 3
 _POLL_S = 0.02

@@ -18,9 +18,9 @@ from upwell._core.likeness import Likeness, difference, likenesses
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import loads, received
-from upwell._drill.logbook import Entry, Logbook
 from upwell._native import Run
 from upwell._worker.checkpoint.image.machines import check_snapshot
+from upwell._worker.drill.logbook import Entry, Logbook
 
 if TYPE_CHECKING:
     from upwell._native import Session
