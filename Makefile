@@ -15,7 +15,7 @@ PINS := tests/requirements.txt
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build check test test-tools lint test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary
+.PHONY: build check test test-tools lint lint-imports test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary
 .PHONY: first-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
 build: .venv/built
@@ -41,13 +41,23 @@ check:
 	$(SIDE_BY_SIDE) build lint test-rust RUST_TESTS="--workspace $(patsubst %,--exclude upwell-%,fuzz model scale sim)"
 	$(PYTEST) --numprocesses $(CORES) --maxprocesses 12 $(QUICK_TESTS)
 
-lint: .venv/dev-tools rust-tools
+lint: .venv/dev-tools rust-tools lint-imports
 	cargo fmt --all --check
 	cargo clippy --locked --target-dir target/clippy --workspace --all-targets -- -D warnings
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/python deploy/notices.py
+
+# The linter stays out of .venv, where libraries under test would find its `rich` and use it.
+lint-imports: build/import-linter/.done
+	PYTHONPATH=$(<D):python $(BIN)/python $(<D)/bin/lint-imports --no-cache
+	PYTHONPATH=$(<D):python $(BIN)/python tests/imports/circles.py
+
+build/import-linter/.done: tests/imports/requirements.txt | .venv/dev-tools
+	rm -rf $(@D)
+	$(BIN)/pip install --quiet --no-deps --target $(@D) --requirement $<
+	touch $@
 
 RUST_TESTS ?= --workspace
 test-rust: .venv/build-tools rust-tools
