@@ -54,7 +54,7 @@ fn a_status_says_where_the_unix_socket_is() {
 fn with_workers(temper: &str) -> Rig {
     let hello: String =
         frame::encode(&Hello::Worker(Default::default())).iter().map(|byte| format!("{byte:02x}")).collect();
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/template.py");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/fork_server.py");
     let worker_command = ["python3", script, &hello, temper].map(Into::into).into();
     Rig::start(Options { worker_command, ..options(None, &Key::generate()) })
 }
