@@ -367,6 +367,10 @@ impl Node {
                         self.commons.outbox.push(Output::Panicked(format!("the global scheduler panicked: {message}")));
                     }
                 }
+                for info in std::iter::from_fn(|| self.global.poll_late_reporter()).filter_map(|node| view.living(node))
+                {
+                    self.commons.outbox.route(info.peer, Relayable::Placement(PlacementMessage::ReportAll));
+                }
                 // A probe that reaches such a node by way of a third makes it look for a way back.
                 let silent = self.silence.poll(now, self.id(), view, &self.global);
                 for info in silent.into_iter().filter_map(|node| view.living(node)) {

@@ -200,7 +200,7 @@ pub enum PlacementMessage {
         load: Load,
         outlook: Outlook,
     },
-    /// Answers those, from a scheduler that does not have that generation.
+    /// From a scheduler that does not have that generation, or that expected a report and has had none.
     ReportAll,
 }
 

@@ -16,6 +16,9 @@ const CREDIT_LIFETIME: Duration = Duration::from_millis(20);
 const TASK_CREDIT_LIFETIME: Duration = Duration::from_millis(4);
 /// A task's last move must find its core idle, so that credit outlasts even a calm node's gap between reports.
 const LAST_MOVE_CREDIT_LIFETIME: Duration = Duration::from_millis(50);
+/// Credit that is used shows in a report within this long. A node that has sent none may have stopped, so it is asked
+/// for one, and its credit stands until that comes. Or it would be granted to the whole cluster, again and again.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(150);
 /// A node that has not reported for this long has died, or reports elsewhere now.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// The owner of a stuck group surveys several times in this.
@@ -32,6 +35,8 @@ pub struct Global {
     /// The first of the placement groups that are said to be stuck, and when that was last said.
     stuck: Option<(GroupId, Time)>,
     displaced: BTreeMap<GroupId, (Displaced, Time)>,
+    /// The nodes that are to be asked for a report.
+    late_reporters: Vec<NodeId>,
     /// How many wants it has answered.
     pub heard: u64,
 }
@@ -49,6 +54,15 @@ struct Account {
     granted_at: Time,
     /// Spill batches that are on their way to the node: how many work items, and until when.
     coming: (u32, Time),
+    next_report: NextReport,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum NextReport {
+    /// The node has not been granted since its last.
+    NotDue,
+    DueAt(Time),
+    Requested,
 }
 
 impl Account {
@@ -97,6 +111,7 @@ impl Global {
             credit_ends_at: None,
             granted_at,
             coming,
+            next_report: NextReport::NotDue,
         };
         self.nodes.insert(node, account);
     }
@@ -109,8 +124,13 @@ impl Global {
         account.forget_credit();
         account.reported.apply(changes);
         account.expected.apply(changes);
-        (account.reported_at, account.outlook) = (now, outlook);
+        (account.reported_at, account.outlook, account.next_report) = (now, outlook, NextReport::NotDue);
         true
+    }
+
+    /// A node that is to be asked for a report. Call after [`Global::grant`].
+    pub fn poll_late_reporter(&mut self) -> Option<NodeId> {
+        self.late_reporters.pop()
     }
 
     pub fn has_heard_from(&self, now: Time, node: NodeId) -> bool {
@@ -180,7 +200,7 @@ impl Global {
         let asker_slots = asker_has.filter(|_| may_stay).map_or(0, |has| slots(has, needs));
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
-            if account.credit_ends_at.is_some_and(|at| now >= at) {
+            if account.credit_ends_at.is_some_and(|at| now >= at) && account.next_report != NextReport::Requested {
                 account.forget_credit();
             }
             if now >= account.coming.1 {
@@ -218,7 +238,16 @@ impl Global {
             Class::Task => LAST_MOVE_CREDIT_LIFETIME,
             Class::Actor | Class::DisplacedActor => CREDIT_LIFETIME,
         };
-        for Candidate { account, granted, .. } in &mut candidates {
+        for Candidate { node, account, granted } in &mut candidates {
+            match account.next_report {
+                // A bundle's work has few other places to go, and a full report lists every bundle.
+                NextReport::NotDue if !is_in_bundle => account.next_report = NextReport::DueAt(now + REPORT_TIMEOUT),
+                NextReport::DueAt(at) if now >= at => {
+                    account.next_report = NextReport::Requested;
+                    self.late_reporters.push(*node);
+                }
+                _ => {}
+            }
             if let Some(spill_batch) = want.spill_batch {
                 account.coming = (account.coming.0 + *granted, now + spill_batch.takes);
             }
@@ -385,6 +414,18 @@ mod tests {
         assert_eq!(grant(&mut global, Time(0), Class::Task, 3), [(2, 2)]);
         assert_eq!(grant(&mut global, Time(1), Class::Task, 3), []);
         assert_eq!(grant(&mut global, Time(0) + TASK_CREDIT_LIFETIME, Class::Task, 3), [(2, 2)]);
+    }
+
+    #[test]
+    fn an_idle_node_that_falls_silent_is_soon_granted_no_more_until_it_reports() {
+        let (mut global, at_ms) = (cluster(&[0, 1, 0]), |ms| Time(0) + Duration::from_millis(ms));
+        let granted = (0..2_000).flat_map(|ms| grant(&mut global, at_ms(ms), Class::Task, 1)).count();
+        assert!(granted < 2 * MAX_BACKLOG_PER_SLOT as usize, "{granted}");
+        assert_eq!([global.poll_late_reporter(), global.poll_late_reporter()], [Some(NodeId(2)), None]);
+
+        let load = global.nodes[&NodeId(2)].reported.clone();
+        global.handle_report(at_ms(2_000), NodeId(2), load, Outlook::default());
+        assert_eq!(grant(&mut global, at_ms(2_000), Class::Task, 1), [(2, 1)]);
     }
 
     #[test]

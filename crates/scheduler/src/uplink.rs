@@ -69,7 +69,7 @@ impl Reporter {
         self.last = None;
     }
 
-    /// A scheduler has missed some changes.
+    /// A scheduler has missed some changes, or doubts that the node is running.
     pub fn report_all(&mut self) {
         self.all_due_at = Time(0);
     }
