@@ -190,6 +190,21 @@ def test_only_a_detached_group_outlives_its_driver(cluster):
     remove_placement_group(get_placement_group("detached"))
 
 
+@pytest.mark.parametrize("ending", ["sys.exit()", "os._exit(0)"])
+def test_a_script_that_ends_while_it_awaits_groups_leaves_none(cluster, ending):
+    source = f"""
+        import os, sys, upwell
+        upwell.init(sys.argv[1])
+        groups = [upwell.util.placement_group([{{"CPU": 2}}] * 3, name="whole")]
+        groups[0].wait()
+        groups += [upwell.util.placement_group([{{"CPU": cpus}}], name=str(cpus)) for cpus in (1, 100)]
+        waits = [group.ready() for group in groups]
+        {ending}
+    """
+    run_script(source, cluster.address)
+    until(lambda: not any(row["name"] for row in placement_group_table().values()) and free_cpus() == 6)
+
+
 def test_a_group_that_a_task_made_lasts_as_long_as_the_driver():
     make = upwell.remote(lambda: placement_group([ONE], name="made").wait())
     assert upwell.get(make.remote())

@@ -176,6 +176,11 @@ impl Spec {
         Some(self.demand()?.constraints.bundle_slot?.group)
     }
 
+    /// Whether this is the task by which `PlacementGroup.ready` learns that its group has been placed.
+    pub fn is_group_probe(&self) -> bool {
+        self.group().is_some() && self.label == "PlacementGroup.ready"
+    }
+
     /// The object that has a task's function.
     pub fn code(&self) -> Option<ObjectId> {
         self.needs.first().copied().filter(|_| matches!(self.kind, Kind::Task(_)))

@@ -161,12 +161,16 @@ pub fn is_awaiting(tables: &Tables, driver: CallerId) -> bool {
 
 /// Whether any work of the program is here, or in a shard message that has not been acknowledged. So is another
 /// program's call to one of its actors. A queue too long to look through may hide some.
+///
+/// A wait for a placement group is no work, since the program's other groups may have the room that it waits for.
 pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
     let is_work = |work_item: &WorkItem| {
         let is_ward = work_item.spec().driver == driver && work_item.actor.is_some() && !work_item.is_detached;
 
         let finished = work_item.indices().take_while(|index| !work_item.is_open(*index)).count();
-        work_item.group().is_none() && work_item.specs().skip(finished).any(|spec| is_ward || spec.driver == driver)
+        work_item.group().is_none()
+            && !work_item.spec().is_group_probe()
+            && work_item.specs().skip(finished).any(|spec| is_ward || spec.driver == driver)
     };
     let carries_work =
         |bytes: Bytes| match codec::decode::<Envelope>(&bytes).expect("this shard wrote it").shard_message {
