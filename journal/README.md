@@ -380,7 +380,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K943](bugs/K943-own-connection-is-reset.md): a task's connection to itself was reset.
 - [K931](bugs/K931-reminder-in-dlopen.md): a long step could hang for ever as it loaded a library.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
-- [N970](bugs/N970-constructor-stands-still.md): on a large cluster a job can stand still for a minute. **Still open, in whole or in part.**
+- [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
+- [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
 - [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
 - [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call. **Still open, in whole or in part.**
 - [R932](bugs/R932-futures-and-wakeups-wait.md): a replay of coroutines that await refs stood still, and raised. **Still open, in whole or in part.**
