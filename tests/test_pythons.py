@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 import upwell
-from support import PATIENCE_S, run_upwell, script
+from support import PATIENCE_S, run_script, run_upwell, script
 from upwell._core.serialization import dumps, loads, received
 
 OURS = "{}.{}".format(*sys.version_info)
@@ -60,3 +60,19 @@ def test_a_counter_is_pickled_on_every_python(arguments):
     next(counter := itertools.count(*arguments))
     copy = loads(received(dumps(counter)))
     assert [next(copy), next(copy)] == [next(counter), next(counter)]
+
+
+def test_a_finalizer_may_write_a_file_after_python_has_emptied_our_modules(tmp_path):
+    program = """
+        import os, sys
+        from upwell._core.sources import writes
+
+        class Last:
+            def __del__(self, create=os.open, path=sys.argv[1], flags=os.O_WRONLY | os.O_CREAT):
+                create(path, flags)
+
+        writes.watch(print)
+        sys.kept, sys.last = list(sys.modules.values()), Last()  # Modules that are kept are emptied, and `sys` last.
+    """
+    run_script(program, tmp_path / "last.py")
+    assert (tmp_path / "last.py").exists()

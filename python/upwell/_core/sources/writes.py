@@ -23,14 +23,17 @@ named: dict[str, tuple[int, int] | None] = {}
 @functools.cache
 def watch(note: Callable[[str], None]) -> None:
     """`note` is given each `.py` file that is about to be written."""
+    events, is_finalizing = {*_PLACE_OF_TARGET, *_PLACE_OF_COMMAND}, sys.is_finalizing  # A hook outlives our globals.
 
     def audit(event: str, arguments: tuple[Any, ...]) -> None:
+        if event not in events or is_finalizing():
+            return
         if event in _PLACE_OF_TARGET:
             target = arguments[_PLACE_OF_TARGET[event]]
             is_write = event != "open" or arguments[2] & (os.O_WRONLY | os.O_RDWR)
             if is_write and (path := _text_of(target)).endswith(".py"):
                 note(importer.absolute(path))
-        elif event in _PLACE_OF_COMMAND:
+        else:
             command = arguments[_PLACE_OF_COMMAND[event]]
             folder = _text_of(arguments[2]) if event == "subprocess.Popen" else ""
             words = _WORD.findall(" ".join(map(_text_of, command if isinstance(command, list) else [command])))
