@@ -97,18 +97,22 @@ class _Moved(SourceFileLoader):
     def exec_module(self, module: ModuleType) -> None:
         self._found_by.exec_module(module)  # It may have the source in memory: see `_worker/own_source.py`.
         stored = _STORED_AS[module.__name__]
-        _relabel(module, module.__name__, stored)
-        importlib.import_module(stored)  # cloudpickle copies whatever is not in a module that is loaded.
+        definitions = _relabel(module, module.__name__, stored)
+        # cloudpickle copies whatever is not in a module that is loaded.
+        vars(importlib.import_module(stored)).update(definitions)
 
 
-def _relabel(owner: object, place: str, stored: str) -> None:
-    for member in list(vars(owner).values()):
+def _relabel(owner: object, place: str, stored: str) -> dict[str, object]:
+    """Returns the owner's own classes and functions."""
+    definitions = {}
+    for name, member in list(vars(owner).items()):
         value = getattr(member, "__func__", member) if isinstance(member, staticmethod | classmethod) else member
         is_definition = isinstance(value, type | FunctionType) or hasattr(type(value), "cache_clear")
         if is_definition and value.__module__ == place:
-            value.__module__ = stored
+            value.__module__, definitions[name] = stored, member
             if isinstance(value, type):
                 _relabel(value, place, stored)
+    return definitions
 
 
 class _Forwarder:
