@@ -34,10 +34,6 @@ def has_room_for_image_on_disk(viewed_bytes: int) -> bool:
     return _overhead_bytes(own_bytes() + viewed_bytes) <= free_memory_bytes()
 
 
-def has_room_for_pickle() -> bool:
-    return 2 * own_bytes() <= free_memory_bytes()
-
-
 def has_room_to_restore(memory_bytes: int) -> bool:
     return memory_bytes + _overhead_bytes(memory_bytes) <= free_memory_bytes()
 
