@@ -6,6 +6,7 @@ import os
 import sys
 
 import cloudpickle
+from stalling import await_kill, kill_stalled
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -23,7 +24,7 @@ class Table:
         for file in self.file, self.journal:
             self.library.write(file, b"x" * rows, rows)
         if stalls and self.library.symlink(b"%d" % os.getpid(), self.path + b".stalled") == 0:
-            self.library.sleep(60)
+            await_kill(self.library, self.path + b".stalled")
         return tuple(self.library.lseek(file, 0, os.SEEK_END) for file in (self.file, self.journal))
 
 
@@ -34,7 +35,7 @@ def survives_a_cut(table, path):
 
     inserted = table.insert.remote(stalls=not CONTROL)
     if not CONTROL and until(lambda: os.path.lexists(f"{path}.stalled"), 10):
-        os.kill(int(os.readlink(f"{path}.stalled")), 9)
+        kill_stalled(f"{path}.stalled")
     return answer(inserted)
 
 

@@ -7,6 +7,7 @@ import fcntl
 from harness import *
 from _tools import *
 from _locked import Table
+from stalling import release
 
 
 def main():
@@ -17,6 +18,7 @@ def main():
     if not CONTROL:
         until(lambda: os.path.lexists(f"{path}.stalled"))
         kill(home.node_id)
+        release(f"{path}.stalled")
     return differs([answer(inserted), Path(path).read_text()], [(1, 1), "x"])
 
 

@@ -9,6 +9,7 @@ import fcntl
 
 from harness import *
 from _tools import *
+from stalling import await_kill, kill_stalled
 
 
 def add(path, note=None):
@@ -27,7 +28,7 @@ def add(path, note=None):
             log.write("added\n")
     library.close(file)
     if not CONTROL and library.symlink(b"%d" % library.getpid(), path + b".stalled") == 0:
-        library.sleep(60)
+        await_kill(library, path + b".stalled")
 
 
 @ray.remote
@@ -54,7 +55,7 @@ def main():
         (path := Path(DIR, name)).write_text("y")
         added = begin(bytes(path))
         if not CONTROL and until(lambda path=path: os.path.lexists(f"{path}.stalled")):
-            os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+            kill_stalled(f"{path}.stalled")
         get(added)
         rows[name] = path.read_text()
     return differs(rows, dict.fromkeys(ways, "yx"))

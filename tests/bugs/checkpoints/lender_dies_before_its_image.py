@@ -7,6 +7,7 @@ import fcntl
 from harness import *
 from _tools import *
 from _locked import Table, add_row
+from stalling import await_kill, kill_stalled
 
 
 @ray.remote
@@ -24,7 +25,7 @@ class Lender(Table):
 
     def stall(self, suffix):
         if self.library.symlink(b"%d" % os.getpid(), self.path + suffix) == 0:
-            self.library.sleep(60)
+            await_kill(self.library, self.path + suffix)
 
 
 def main():
@@ -34,9 +35,9 @@ def main():
     lent = lender.lend.remote()
     until(lambda: os.path.lexists(f"{path}.lent"))
     add_row(path)
-    os.kill(int(os.readlink(f"{path}.lent")), signal.SIGKILL)
+    kill_stalled(f"{path}.lent")
     if until(lambda: os.path.lexists(f"{path}.written"), 15):
-        os.kill(int(os.readlink(f"{path}.written")), signal.SIGKILL)
+        kill_stalled(f"{path}.written")
     return differs([answer(lent), path.read_text()], [None, "xyz"])
 
 

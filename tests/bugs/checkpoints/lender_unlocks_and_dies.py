@@ -7,6 +7,7 @@ import fcntl
 from harness import *
 from _tools import *
 from _locked import Table, add_row
+from stalling import await_kill, kill_stalled
 
 
 @ray.remote
@@ -14,9 +15,7 @@ class Lender(Table):
     def unlock(self):
         self.library.flock(self.file, fcntl.LOCK_UN)
         if self.library.symlink(b"%d" % os.getpid(), self.path + b".stalled") == 0:
-            # A cut may find it here, and then it goes on from there.
-            while self.library.access(self.path + b".killed", os.F_OK):
-                self.library.usleep(200_000)
+            await_kill(self.library, self.path + b".stalled")
 
 
 def main():
@@ -26,8 +25,7 @@ def main():
     unlocked = lender.unlock.remote()
     until(lambda: os.path.lexists(f"{path}.stalled"))
     add_row(path)
-    os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
-    Path(f"{path}.killed").touch()
+    kill_stalled(f"{path}.stalled")
     return differs([answer(unlocked), path.read_text()], [None, "xy"])
 
 

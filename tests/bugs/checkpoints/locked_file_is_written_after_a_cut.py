@@ -8,6 +8,7 @@ import fcntl
 from harness import *
 from _tools import *
 from _locked import Table, add_row, survives_a_cut
+from stalling import kill_stalled
 
 
 class Stalling(Table):
@@ -41,7 +42,7 @@ def main():
     os.replace(Path(DIR, "new"), paths[3])
     for path in paths:
         with path.open("a") as file:  # It is next in line for the lock.
-            os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+            kill_stalled(f"{path}.stalled")
             if path not in paths[2:4]:
                 fcntl.flock(file, fcntl.LOCK_EX)
                 file.write("y")

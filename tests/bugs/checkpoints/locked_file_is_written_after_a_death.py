@@ -6,6 +6,7 @@ journal had the row. They should stay."""
 from harness import *
 from _tools import *
 from _locked import Table, add_row
+from stalling import kill_stalled
 
 
 @ray.remote(max_concurrency=2)
@@ -36,7 +37,7 @@ def main():
     inserted = [table.insert.remote(), table.insert.remote(0, stalls=True)]
     until(lambda: os.path.lexists(f"{large}.stalled"))
     add_row(journal := Path(f"{large}.wal"))
-    os.kill(int(os.readlink(f"{large}.stalled")), signal.SIGKILL)
+    kill_stalled(f"{large}.stalled")
     answer(inserted[1])
     return differs([path.read_text() for path in (*paths, journal)], ["xy"] * 3)
 

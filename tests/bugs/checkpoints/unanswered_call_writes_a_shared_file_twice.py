@@ -8,6 +8,7 @@ import fcntl
 from harness import *
 from _tools import *
 from _locked import Table, add_row, survives_a_cut
+from stalling import await_kill, kill_stalled
 
 
 class Brief:
@@ -23,7 +24,7 @@ class Brief:
         rows = library.read(file, ctypes.create_string_buffer(100), 100) + library.write(file, b"x", 1)
         library.close(file)
         if stalls and library.symlink(b"%d" % os.getpid(), self.path + b".stalled") == 0:
-            library.sleep(60)
+            await_kill(library, self.path + b".stalled")
         return rows
 
 
@@ -37,7 +38,7 @@ def main():
         fcntl.flock(file, fcntl.LOCK_SH)
         inserted = shared.insert.remote(stalls=True)
         until(lambda: os.path.lexists(f"{DIR}/shared.stalled"))
-        os.kill(int(os.readlink(f"{DIR}/shared.stalled")), signal.SIGKILL)
+        kill_stalled(f"{DIR}/shared.stalled")
         cut = survives_a_cut(brief, path)
         ray.wait([inserted], timeout=2.5)
     found = [answer(inserted), cut]
@@ -45,7 +46,7 @@ def main():
     inserted = brief.insert.remote(stalls=True)
     until(lambda: os.path.lexists(f"{path}.stalled"))
     add_row(path)
-    os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+    kill_stalled(f"{path}.stalled")
     return differs([*found, answer(inserted) > 0, "y" in path.read_text()], [(2, 2), 24, True, True])
 
 

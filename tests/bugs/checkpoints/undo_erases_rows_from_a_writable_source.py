@@ -7,6 +7,7 @@ import fcntl
 
 from harness import *
 from _tools import *
+from stalling import await_kill, kill_stalled
 
 
 @ray.remote
@@ -18,7 +19,7 @@ def load(path):
     if row.value and library.lseek(file, 0, os.SEEK_END) == 1:
         library.write(file, row, 1)
     if not CONTROL and library.symlink(b"%d" % library.getpid(), path + b".stalled") == 0:
-        library.sleep(60)
+        await_kill(library, path + b".stalled")
     library.close(file)
 
 
@@ -29,7 +30,7 @@ def main():
     loaded = load.remote(bytes(path))
     if not CONTROL and until(lambda: os.path.lexists(f"{path}.stalled")):
         source.unlink()
-        os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+        kill_stalled(f"{path}.stalled")
     get(loaded)
     return differs(path.read_text(), "yx")
 

@@ -8,6 +8,7 @@ import mmap
 
 from harness import *
 from _tools import *
+from stalling import await_kill, kill_stalled
 
 
 @ray.remote
@@ -26,7 +27,7 @@ def load(path, way):
     elif way == "by a command":
         subprocess.run(["rm", source], check=True)
     if not CONTROL and library.symlink(b"%d" % library.getpid(), path + b".stalled") == 0:
-        library.sleep(60)
+        await_kill(library, path + b".stalled")
     library.close(file)
 
 
@@ -39,7 +40,7 @@ def main():
         loaded = load.remote(bytes(path), way)
         if not CONTROL and until(lambda path=path: os.path.lexists(f"{path}.stalled")):
             source.unlink(missing_ok=True)
-            os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+            kill_stalled(f"{path}.stalled")
         get(loaded)
         rows[way] = path.read_text()
     return differs(rows, dict.fromkeys(ways, "yx"))

@@ -7,6 +7,7 @@ import fcntl
 
 from harness import *
 from _tools import *
+from stalling import await_kill, kill_stalled
 
 
 @ray.remote(num_cpus=0)
@@ -25,7 +26,7 @@ def write(path, book):
         library.write(file, text, 8)
     ray.get(book.note.remote(text.raw)) if book else os.chmod(path, 0o600)
     if not CONTROL and library.symlink(b"%d" % library.getpid(), path + b".stalled") == 0:
-        library.sleep(60)
+        await_kill(library, path + b".stalled")
     library.close(file)
 
 
@@ -35,7 +36,7 @@ def main():
     for path, listener in (told, book), (private, None):
         written = write.remote(bytes(path), listener)
         if not CONTROL and until(lambda path=path: os.path.lexists(f"{path}.stalled")):
-            os.kill(int(os.readlink(f"{path}.stalled")), signal.SIGKILL)
+            kill_stalled(f"{path}.stalled")
         get(written)
     return differs([told.read_bytes(), private.stat().st_mode & 0o777], [get(book.note.remote()), 0o600])
 

@@ -6,6 +6,7 @@ import ctypes
 import importlib.util
 
 from _tools import *
+from stalling import await_kill, kill_stalled
 
 
 @ray.remote(runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "off"}})  # So that it is replayed.
@@ -16,7 +17,7 @@ def count(target, stalled):
     assert "site-packages" not in joblib.__file__
     library, results = ctypes.CDLL(None), joblib.Parallel(2)(joblib.delayed(time.sleep)(0.01) for _ in range(40))
     if not CONTROL and library.symlink(b"%d" % library.getpid(), stalled.encode()) == 0:
-        library.sleep(60)
+        await_kill(library, stalled.encode())
     return len(results)
 
 
@@ -28,7 +29,7 @@ def main():
     counts = [count.remote(target, it) for it in stalls]
     for stalled in [] if CONTROL else stalls:
         assert until(lambda stalled=stalled: os.path.lexists(stalled), 15), get(counts, 1)
-        os.kill(int(os.readlink(stalled)), signal.SIGKILL)
+        kill_stalled(stalled)
     return differs(get(counts), [40] * 6)
 
 

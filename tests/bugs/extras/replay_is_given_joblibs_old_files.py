@@ -5,6 +5,7 @@ replay made new files and was given the old names. Right: it finds them all, and
 import ctypes
 
 from _tools import *
+from stalling import await_kill, kill_stalled
 
 
 @ray.remote
@@ -16,7 +17,7 @@ def merge(folder):
         found += library.access(path.encode(), os.R_OK) == 0
         os.remove(path)
     if not CONTROL and library.symlink(b"%d" % library.getpid(), f"{folder}.stalled".encode()) == 0:
-        library.sleep(60)
+        await_kill(library, f"{folder}.stalled".encode())
     return found
 
 
@@ -25,7 +26,7 @@ def main():
     os.mkdir(folder := f"{DIR}/parts")
     merged = merge.remote(folder)
     if not CONTROL and until(lambda: os.path.lexists(f"{folder}.stalled")):
-        os.kill(int(os.readlink(f"{folder}.stalled")), signal.SIGKILL)
+        kill_stalled(f"{folder}.stalled")
     return differs([get(merged), os.listdir(folder)], [4, []])
 
 
