@@ -102,7 +102,9 @@ def test_no_worker_of_the_main_job_does_anything_that_is_noted(tmp_path):
     variables, root = os.environ | {"UPWELL_TRACE_NOISE": str(tmp_path)}, __file__.rpartition("/tests/")[0]
     done = subprocess.run(job, env=variables, cwd=root, capture_output=True, text=True, timeout=2 * PATIENCE_S)
     assert "RIGHT" in done.stdout, done.stdout + done.stderr
-    assert {trace.read_text() for trace in tmp_path.iterdir()} == {""}
+    traces = [trace.read_text().splitlines() for trace in tmp_path.iterdir()]
+    # A slow run lasts until routine snapshots are due, and the benchmark's own thread may be in the way of one.
+    assert traces and [line for trace in traces for line in trace if not line.endswith("(_serve)")] == []
 
 
 @upwell.remote
