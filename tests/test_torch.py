@@ -33,6 +33,7 @@ class Learner:
         self.output = self.model(torch.ones(4))
 
 
+@pytest.mark.heavy
 def test_an_unseeded_learner_is_restored_exactly(on_cluster):
     check_replay(Learner, [("accumulate",), ("accumulate",), ("apply",)] * 2, restores=3)
     check_replay(Learner, [("accumulate",), ("apply",)], restores=2)

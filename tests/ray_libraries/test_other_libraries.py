@@ -146,6 +146,7 @@ def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_
     assert done.returncode == 1 and "Tuner.restore()" in done.stderr, done.stderr
 
 
+@pytest.mark.heavy
 def test_a_submitted_script_that_loses_its_process_does_not_repeat_a_search_that_ended(own_cluster, tmp_path):
     source = f"""
         import ctypes, os

@@ -1,4 +1,5 @@
 # Bug C14: fixed.
+# It needs spare cores.
 """As many tasks as cores each fetch their subtasks through a ThreadPoolExecutor. No fault. A `get` in a thread does
 not lend out the task's core, so no subtask ever runs. "A task gives up its CPU while it waits"."""
 

@@ -1,4 +1,5 @@
 # Bug R260: fixed.
+# It needs spare cores.
 """joblib lies in a folder of another name, as after `pip install --target`. Its locks were taken for the user's, so a
 replay hung or had too few results. Right: each task has all."""
 
@@ -6,7 +7,6 @@ import ctypes
 import importlib.util
 
 from _tools import *
-from stalling import await_kill, kill_stalled
 
 
 @ray.remote(runtime_env={"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "off"}})  # So that it is replayed.
@@ -17,7 +17,7 @@ def count(target, stalled):
     assert "site-packages" not in joblib.__file__
     library, results = ctypes.CDLL(None), joblib.Parallel(2)(joblib.delayed(time.sleep)(0.01) for _ in range(40))
     if not CONTROL and library.symlink(b"%d" % library.getpid(), stalled.encode()) == 0:
-        await_kill(library, stalled.encode())
+        library.sleep(60)
     return len(results)
 
 
@@ -29,7 +29,7 @@ def main():
     counts = [count.remote(target, it) for it in stalls]
     for stalled in [] if CONTROL else stalls:
         assert until(lambda stalled=stalled: os.path.lexists(stalled), 15), get(counts, 1)
-        kill_stalled(stalled)
+        os.kill(int(os.readlink(stalled)), signal.SIGKILL)
     return differs(get(counts), [40] * 6)
 
 
