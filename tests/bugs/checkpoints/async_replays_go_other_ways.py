@@ -47,7 +47,7 @@ class Meter:
         return self.readings
 
 
-def serve(server):
+def serve(server, is_watching):
     def reply(client):
         with client:
             number = client.recv(1)
@@ -55,6 +55,9 @@ def serve(server):
             for byte in [b"."] * dots + [number]:
                 time.sleep(0.05)
                 client.sendall(byte)
+            if number == b"2":
+                client.recv(1)  # The actor hangs up, and next awaits the pulse.
+                is_watching.set()
 
     counts = {b"%d" % number: itertools.count() for number in range(3)}
     while True:
@@ -62,7 +65,8 @@ def serve(server):
 
 
 def main():
-    threading.Thread(target=serve, args=(socket.create_server(ADDRESS),), daemon=True).start()
+    is_watching = threading.Event()
+    threading.Thread(target=serve, args=(socket.create_server(ADDRESS), is_watching), daemon=True).start()
     start(5, 1)
     meter = Meter.remote()
     waiting = meter.wait.remote()
@@ -72,7 +76,7 @@ def main():
     ray.cancel(waiting)
     ray.wait([waiting])
     watching = meter.watch.remote()
-    time.sleep(1)
+    assert is_watching.wait(40)
     get([meter.pulse.remote(), watching])
     forever = meter.wait.remote()  # While it runs there is no checkpoint.  # noqa: F841
     answers = []
