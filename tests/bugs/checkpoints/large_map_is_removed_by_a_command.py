@@ -1,4 +1,5 @@
 # Bug K75: fixed.
+# It needs spare cores.
 """An actor has images for a large map. It has a command or C remove the file, and dies in that call. It was
 ended. It should come back."""
 

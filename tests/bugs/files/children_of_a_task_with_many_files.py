@@ -1,4 +1,5 @@
 # Bug F358: fixed.
+# It needs spare cores.
 """A task with 300 open files forks two children, which each use a socket and append. A replay appended again."""
 
 from harness import *

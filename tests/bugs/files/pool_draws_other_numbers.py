@@ -1,4 +1,5 @@
 # Bug F11: fixed.
+# It needs spare cores.
 """An actor has a pool of processes draw and time some samples, and loses its node. The pool draws others for the
 replay, and the actor is dead for good. Right: it has the samples that it replied with."""
 
