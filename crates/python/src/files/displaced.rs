@@ -9,18 +9,32 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use super::forks::ForkSafe;
+
 struct Paths {
-    /// Each with its hidden name.
-    all: BTreeMap<PathBuf, PathBuf>,
+    /// Each with its hidden name. It is only ever replaced, by one store, so a fork finds it whole.
+    #[allow(clippy::box_collection, reason = "a box takes one store")]
+    all: Option<Box<BTreeMap<PathBuf, PathBuf>>>,
     /// Python has yet to hear of these.
     new: Vec<(PathBuf, PathBuf)>,
 }
 
-static PATHS: Mutex<Paths> = Mutex::new(Paths { all: BTreeMap::new(), new: Vec::new() });
+static PATHS: ForkSafe<Mutex<Paths>> = ForkSafe::new(Mutex::new(Paths { all: None, new: Vec::new() }));
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 
 fn paths() -> MutexGuard<'static, Paths> {
     PATHS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// # Safety
+/// As for [`ForkSafe::reset`].
+pub unsafe fn reset_in_fork() {
+    let renew = |lock: &mut Mutex<Paths>| {
+        lock.try_lock().is_err().then_some(())?;
+        Some(Paths { all: lock.get_mut().unwrap_or_else(PoisonError::into_inner).all.take(), new: Vec::new() }.into())
+    };
+    // SAFETY: the caller's promise.
+    unsafe { PATHS.reset(renew) };
 }
 
 pub fn has_any() -> bool {
@@ -29,7 +43,7 @@ pub fn has_any() -> bool {
 
 pub fn set(all: BTreeMap<PathBuf, PathBuf>) {
     HAS_ANY.store(!all.is_empty(), Relaxed);
-    *paths() = Paths { all, new: Vec::new() };
+    drop(std::mem::replace(&mut *paths(), Paths { all: Some(all.into()), new: Vec::new() }));
 }
 
 pub fn take_new() -> Vec<(PathBuf, PathBuf)> {
@@ -44,7 +58,9 @@ pub fn add(path: &Path, work_item: u64) -> Option<()> {
     _ = std::fs::remove_file(&hidden);
     File::create_new(&hidden).ok()?;
     let mut paths = paths();
-    paths.all.insert(place.clone(), hidden.clone());
+    let mut all = paths.all.clone().unwrap_or_default();
+    all.insert(place.clone(), hidden.clone());
+    paths.all.replace(all);
     paths.new.push((place, hidden));
     HAS_ANY.store(true, Relaxed);
     Some(())
@@ -58,7 +74,7 @@ pub fn find(path: PathBuf) -> Option<PathBuf> {
 /// The same, for a caller who decides whether the hidden name still holds.
 pub fn find_if(path: &Path, holds: impl FnOnce(&Path) -> bool) -> Option<PathBuf> {
     let (place, paths) = (super::place_of(path)?, paths());
-    let (top, hidden) = place.ancestors().find_map(|top| paths.all.get_key_value(top))?;
+    let (top, hidden) = place.ancestors().find_map(|top| paths.all.as_ref()?.get_key_value(top))?;
     holds(hidden).then_some(())?;
     Some(hidden.iter().chain(place.strip_prefix(top).ok()?).collect())
 }

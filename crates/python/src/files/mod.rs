@@ -12,6 +12,7 @@ pub mod cutting;
 #[cfg(target_arch = "x86_64")]
 mod deferred;
 mod displaced;
+mod forks;
 mod held;
 #[cfg(target_arch = "x86_64")]
 mod input_log;
@@ -84,6 +85,7 @@ use pyo3::types::PyBytes;
 use upwell_files::{Disks, OwnedFiles, Tracker, changes};
 
 pub use self::child_changes::ChildChanges;
+use self::forks::ForkSafe;
 pub use self::held::{CoveredChanges, cover_answer, cover_draw, cover_soon};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
@@ -106,7 +108,7 @@ const NO_WORK_ITEM: WorkItem =
     WorkItem { owned_files: OwnedFiles::new(), disks: None, written: BTreeSet::new(), tracker: None };
 
 /// Its lock is never held while the interpreter's is waited for.
-static WORK_ITEM: Mutex<WorkItem> = Mutex::new(NO_WORK_ITEM);
+static WORK_ITEM: ForkSafe<Mutex<WorkItem>> = ForkSafe::new(Mutex::new(NO_WORK_ITEM));
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
 /// With all that native code has done so far.
@@ -162,6 +164,7 @@ fn note_own(path: &Path) {
 
 /// For the fork server.
 pub fn observe() {
+    forks::watch();
     #[cfg(target_arch = "x86_64")]
     upwell_interpose::set_observer(&observer::Files);
 }

@@ -15,8 +15,10 @@ use rustix::fd::BorrowedFd;
 use rustix::fs::{AtFlags, CWD, readlinkat_raw, statat};
 use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap_anonymous, mremap};
 
+use super::forks::ForkSafe;
+
 const FIRST_BYTES: usize = 64 << 10;
-/// A signal's handler may find the lock held by its own thread, and so may a fork.
+/// A signal's handler may find the lock held by its own thread.
 const MAX_YIELDS: usize = 100_000;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,7 +40,9 @@ struct Notes {
     capacity: usize,
 }
 
-static NOTES: Mutex<Notes> = Mutex::new(Notes { address: 0, length: 0, capacity: 0 });
+const NO_NOTES: Notes = Notes { address: 0, length: 0, capacity: 0 };
+
+static NOTES: ForkSafe<Mutex<Notes>> = ForkSafe::new(Mutex::new(NO_NOTES));
 static HAS_NEWS: AtomicBool = AtomicBool::new(false);
 
 impl Notes {
@@ -70,6 +74,13 @@ impl Notes {
     fn start(&self) -> *mut u8 {
         ptr::with_exposed_provenance_mut(self.address)
     }
+}
+
+/// # Safety
+/// As for [`ForkSafe::reset`].
+pub unsafe fn reset_in_fork() {
+    // SAFETY: the caller's promise.
+    unsafe { NOTES.reset(|lock| lock.try_lock().is_err().then(|| NO_NOTES.into())) };
 }
 
 /// For a call that opens a file.
