@@ -135,6 +135,9 @@ impl Living {
             settled = threads.0.len();
             ask_others(id, &mut threads)?;
         }
+        if threads.0[1..].iter().any(|thread| has_other_descriptors(thread.id, id)) {
+            return Err(Declined::Failed("a thread of a child process had descriptors of its own".into()));
+        }
         let is_supervised = check_is_alike(id)?;
         let memory = Memory::of(id)?;
         let (vdso, translators) = (maps::vdso(&memory.mappings), translation::find(&memory));
@@ -211,6 +214,13 @@ fn ask_others(id: i32, threads: &mut Threads) -> Result<(), Declined> {
         }
     }
     Ok(())
+}
+
+/// Restored, it would share those of its process, and close one of them for its own.
+fn has_other_descriptors(thread: i32, process: i32) -> bool {
+    const KCMP_FILES: usize = 2;
+    // SAFETY: it touches no memory.
+    unsafe { sys::syscall(libc::SYS_kcmp, [thread as usize, process as usize, KCMP_FILES]) }.is_ok_and(|it| it != 0)
 }
 
 /// A restored member is a fork of the process, so it would come back outside its sandbox. Returns whether it
