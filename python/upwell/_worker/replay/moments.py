@@ -42,9 +42,13 @@ _MAX_EVENTS = 2000
 """Looking slows the code down, so it is given up after so many calls and returns, until next time."""
 
 
+def only_passes_on(frame: FrameType) -> bool:
+    return (frame.f_code.co_filename, frame.f_code.co_name) == _PASSER
+
+
 def _is_engines(frame: FrameType) -> bool:
     file = frame.f_code.co_filename
-    if (file, frame.f_code.co_name) in _LOOP_RUNNERS or (file, frame.f_code.co_name) == _PASSER:
+    if (file, frame.f_code.co_name) in _LOOP_RUNNERS or only_passes_on(frame):
         return False
     return file.startswith((_OURS, "<frozen importlib.")) and not file.startswith(_AS_ANY_LIBRARY)
 

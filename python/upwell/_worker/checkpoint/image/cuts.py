@@ -45,7 +45,7 @@ from upwell._worker.effects import nondeterminism
 from upwell._worker.effects.files import maps
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.processes.leftovers import Forks
-from upwell._worker.replay import made, outside, unwinding
+from upwell._worker.replay import made, moments, outside, unwinding
 from upwell._worker.replay.contents import NO_STEP
 
 if TYPE_CHECKING:
@@ -483,6 +483,7 @@ def _is_any_thread_in_change() -> bool:
     for ident in _thread.get_ident(), *CoveredChanges.threads():
         tops.pop(ident, None)
     busy = (top for top in tops.values() if top.f_code is not Cuts.take_now.__code__)
-    modules = (frame.f_globals for top in busy for frame, _ in traceback.walk_stack(top))
+    frames = (frame for top in busy for frame, _ in traceback.walk_stack(top))
+    modules = (frame.f_globals for frame in frames if not moments.only_passes_on(frame))
     asking = (it["__name__"] for it in modules if it is vars(outside) or it.get("outside") is outside)
     return any(name.startswith(_SHIM_PACKAGES) and not name.endswith(_RUNNERS) for name in asking)
