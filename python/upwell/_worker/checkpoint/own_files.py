@@ -140,7 +140,6 @@ def save() -> Saved | None:
             _chain = None
             return None
         owned.note_use()
-        child_changes.note_logs()
         appended = _disown_shared_logs()
         _mounts, temporary = disks.mounts(), disks.temporary_folders()
         chain, _chain = _chain, None  # If this fails, the next begins another.
@@ -194,12 +193,19 @@ def not_carried(saved: Saved | None, paths: list[str]) -> list[str]:
 
 def _disown_shared_logs() -> dict[str, int]:
     """Returns what is known of the other logs."""
-    for path, size_bytes in list(owned.appended.items()):
-        with contextlib.suppress(OSError):
-            if os.stat(path).st_size > size_bytes + handles.appended_bytes(path):
-                del owned.appended[path]
-                OwnFiles.remove(path)
+    child_changes.note_logs()
+    for path, size_bytes in _sizes_of_logs():
+        child_changes.note_logs()  # A child may have added more since.
+        if path in owned.appended and size_bytes > owned.appended[path] + handles.appended_bytes(path):
+            del owned.appended[path]
+            OwnFiles.remove(path)
     return dict(owned.appended)
+
+
+def _sizes_of_logs() -> Iterator[tuple[str, int]]:
+    for path in list(owned.appended):
+        with contextlib.suppress(OSError):
+            yield path, os.stat(path).st_size
 
 
 def _is_private(point: str, disk: disks.Disk) -> bool:
@@ -383,6 +389,8 @@ def go_on(outcome: Outcome | None) -> None:
         owned.rebuilt.update(outcome.rebuilt)
         owned.displaced.update(outcome.displaced)
         owned.appended.update(outcome.appended)
+        for path, size_bytes in _sizes_of_logs():  # Its last attempt may have added more than the checkpoint knows of.
+            owned.appended[path] = max(owned.appended.get(path, 0), size_bytes - handles.appended_bytes(path))
         owned.unique.update(outcome.unique)
         maps.put_back.update(outcome.rebuilt)
         _former[:], owned.starts_over = outcome.former, outcome.starts_over

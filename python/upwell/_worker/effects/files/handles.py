@@ -91,8 +91,8 @@ def placed_writers() -> list[Handle]:
 
 
 def appended_bytes(path: str) -> int:
-    """By the handles that are still open."""
-    return sum(it._total_bytes for it in list(by_descriptor.values()) if it._name == path)
+    """By the handles that are still open, with what they are writing just now."""
+    return sum(it._total_bytes + it._unfinished_bytes for it in list(by_descriptor.values()) if it._name == path)
 
 
 @excused
@@ -154,7 +154,7 @@ class Handle:
         """It began with an empty file, so its writes may as well be made twice, and only its closing is logged."""
         self._unsure: list[tuple[int, bytes | None]] = []
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
-        self._total_bytes = self._logged_bytes = self._checksum = 0
+        self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
         self._ending: tuple[bool] | None = None
@@ -353,6 +353,13 @@ class Handle:
         with memoryview(data) as view:
             data = view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
         self._is_changed = True
+        self._unfinished_bytes += len(data)
+        try:
+            return self._write(data)
+        finally:
+            self._unfinished_bytes -= len(data)
+
+    def _write(self, data: Any) -> int:
         if not Recorder.is_recording() and not self._is_complete:
             outside.note_stray_change()
             self._go_live(may_create=True)
@@ -643,8 +650,8 @@ class Handle:
                 disks.sync(self.descriptor)
         finally:
             if by_descriptor.get(self.descriptor) is self:
-                del by_descriptor[self.descriptor]
                 self._note_appended(self._total_bytes)
+                del by_descriptor[self.descriptor]
             close_descriptor()
         is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)
         if is_news and is_unsaved and Recorder.is_recording():
