@@ -1,8 +1,11 @@
 //! Images of the whole process: see the `snapshot` crate.
 
+use std::fs::Metadata;
 use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::slice;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError, PyValueError};
@@ -250,7 +253,13 @@ pub fn birth_ns(fd: u32) -> Option<u128> {
 /// It outlasts a restart of the machine, which is when an upgrade is likeliest to tell.
 fn library_cache_folder() -> Option<PathBuf> {
     let folder = private::scratch(Path::new("/var/tmp"), "libraries");
-    private::open_folder(&folder).is_ok().then_some(folder)
+    // That looks at each entry, which would take longer than a cut. Nobody else can add any while it stays private.
+    static WAS_CHECKED: AtomicBool = AtomicBool::new(false);
+    let is_own = |it: Metadata| (it.uid(), it.mode() & 0o777) == (rustix::process::geteuid().as_raw(), 0o700);
+    let is_private = WAS_CHECKED.load(Relaxed) && folder.symlink_metadata().is_ok_and(is_own);
+    let is_usable = is_private || private::open_folder(&folder).is_ok();
+    WAS_CHECKED.store(is_usable, Relaxed);
+    is_usable.then_some(folder)
 }
 
 #[pyfunction]
@@ -273,7 +282,7 @@ pub fn is_library_of_image(requirements: &[u8], library: PathBuf, copy: PathBuf)
 #[pyfunction]
 pub fn cache_libraries(py: Python, requirements: &[u8]) -> PyResult<()> {
     let needed = Requirements::decode(requirements).map_err(refused)?;
-    py.detach(|| library_cache_folder().map(|folder| needed.cache_all(LibraryCache(&folder))));
+    py.detach(|| exempt(|| library_cache_folder().map(|folder| needed.cache_all(LibraryCache(&folder)))));
     Ok(())
 }
 
