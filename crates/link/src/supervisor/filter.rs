@@ -9,6 +9,7 @@ use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_long, seccomp
 const X86_64: u32 = 0xc000_003e;
 const ALLOW: sock_filter = instruction(BPF_RET, libc::SECCOMP_RET_ALLOW, 0);
 const HOLD: sock_filter = instruction(BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0);
+const REFUSE: sock_filter = instruction(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32, 0);
 
 /// A jump skips so many instructions if its test fails.
 const fn instruction(code: u32, operand: u32, skipped: u8) -> sock_filter {
@@ -25,6 +26,8 @@ pub enum Condition {
     Always,
     HasAnyBit(usize, u32),
     Equals(usize, u32),
+    /// It is never held, and fails as though the kernel lacked it.
+    Refused,
 }
 
 pub struct Filter(Vec<sock_filter>);
@@ -41,6 +44,7 @@ impl Filter {
             };
             let verdict = match condition {
                 Condition::Always => vec![HOLD],
+                Condition::Refused => vec![REFUSE],
                 Condition::HasAnyBit(argument, bits) => ask(argument, BPF_JSET, bits),
                 Condition::Equals(argument, value) => ask(argument, BPF_JEQ, value),
             };

@@ -89,6 +89,9 @@ pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
     let uses = BY_PATH.iter().map(|(number, ..)| (*number, Condition::Always));
     let others = [
         (SYS_mmap, Condition::HasAnyBit(3, MAP_SHARED as u32)),
+        (SYS_openat2, Condition::Always),
+        // Nothing sees what a ring does. Programs do without, as they must in most containers.
+        (SYS_io_uring_setup, Condition::Refused),
         (SYS_connect, Condition::Always),
         (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
         (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
@@ -98,6 +101,20 @@ pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
     let others = others.into_iter().chain(signals);
     [Filter::new(changes.chain(others.clone())), Filter::new(uses.chain(others))]
 });
+
+/// An `openat2` is known by the `openat` that does the same, if it is allowed to.
+pub fn simplified(mut call: HeldCall) -> HeldCall {
+    let [folder, mut name, how, ..] = call.arguments;
+    let how = if call.number == SYS_openat2 { read(&call, how, size_of::<[usize; 3]>()) } else { Vec::new() };
+    let Some([flags, mode, rules]) = how.as_chunks().0.first_chunk().map(|it| it.map(usize::from_ne_bytes)) else {
+        return call;
+    };
+    if rules as u64 & RESOLVE_IN_ROOT != 0 {
+        name += read_text(&call, name).unwrap_or_default().iter().take_while(|byte| **byte == b'/').count();
+    }
+    (call.number, call.arguments) = (SYS_openat, [folder, name, flags, mode, 0, 0]);
+    call
+}
 
 /// A restored shell gives its terminal to a group by the ID that it had, which no translator sees.
 pub fn translate_group(call: &HeldCall) -> Option<usize> {

@@ -132,7 +132,7 @@ pub fn serve() {
             if state.copied_at.is_some_and(|it| it.elapsed() < PAUSE_TIMEOUT) || !write_lease::is_held() {
                 return Ok(Step::Later);
             }
-            let call = link.take_call()?;
+            let call = calls::simplified(link.take_call()?);
             has_asked = false;
             state.handle(link, &call)
         });
