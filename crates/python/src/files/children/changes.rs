@@ -110,6 +110,10 @@ impl Change {
         matches!(self.number, libc::SYS_link | libc::SYS_linkat)
     }
 
+    pub fn makes_folder(&self) -> bool {
+        matches!(self.number, libc::SYS_mkdir | libc::SYS_mkdirat)
+    }
+
     pub fn target(&self) -> Option<&PathBuf> {
         if let Deed::Move { target } = &self.deed { Some(target) } else { None }
     }

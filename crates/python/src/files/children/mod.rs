@@ -3,6 +3,7 @@
 
 mod calls;
 mod changes;
+mod copiers;
 mod growing;
 mod scratch;
 mod serving;

@@ -19,6 +19,7 @@ use upwell_snapshot::incarnation;
 
 use super::calls::{self, Kind, PathCall, WriteCall};
 use super::changes::{Change, Deed, Sign, is_work_items};
+use super::copiers::{Copiers, is_copier};
 use super::growing::Growing;
 use super::scratch::Scratch;
 use crate::files::cutting::{self, Outcome};
@@ -45,6 +46,7 @@ pub struct State {
     /// Those that have been made, and whose children have yet to hear their results.
     made: Vec<(Change, i64)>,
     growing: Growing,
+    copiers: Copiers,
     pub scratch: Scratch,
     is_superseded: bool,
     /// What has been changed since the last pause, each as it was when the work item's files were last copied.
@@ -62,6 +64,7 @@ const NEW: State = State {
     doomed: None,
     made: Vec::new(),
     growing: Growing::new(),
+    copiers: Copiers::new(),
     scratch: Scratch::new(),
     is_superseded: false,
     recent: BTreeMap::new(),
@@ -84,7 +87,7 @@ pub fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {
 }
 
 pub fn end_task() {
-    with_state(|state| std::mem::replace(state, NEW).scratch.note_cut(false));
+    with_state(|state| std::mem::replace(state, NEW).note_cut(false));
 }
 
 fn stamp_of(path: &Path) -> Stamp {
@@ -107,6 +110,7 @@ pub fn note_pause() -> bool {
     let state = &mut *state();
     state.growing.measure();
     state.scratch.note_pause();
+    state.copiers.note_pause();
     state.permitted.iter_mut().for_each(|(change, sign)| *sign = change.sign());
     state.has_paused = true;
     state.copied_at.take().is_none() || state.recent.iter().all(|(path, stamp)| stamp_of(path) == *stamp)
@@ -132,6 +136,9 @@ pub fn serve() {
             if state.copied_at.is_some_and(|it| it.elapsed() < PAUSE_TIMEOUT) || !write_lease::is_held() {
                 return Ok(Step::Later);
             }
+            if state.copiers.time_until_cut().is_some_and(|it| it.is_zero()) {
+                return Ok(Step::Overdue);
+            }
             let call = calls::simplified(link.take_call()?);
             has_asked = false;
             state.handle(link, &call)
@@ -145,6 +152,10 @@ pub fn serve() {
             Ok(Step::NeedsCut(thread)) => {
                 preferred = thread;
                 cover();
+            }
+            Ok(Step::Overdue) => {
+                let is_kept = cutting::gate().is_some_and(|gate| gate.is_covered());
+                with_state(|state| state.copiers.take_need_of_cut(is_kept)).then(cover);
             }
             Ok(Step::Signals(call, signal)) => {
                 // Restored from a cut, it would only do so again. One that is started anew may find a marker that it
@@ -166,7 +177,8 @@ pub fn serve() {
 }
 
 fn await_call(link: Link) {
-    _ = poll(&mut [PollFd::new(&link.0, PollFlags::IN)], None);
+    let timeout = with_state(|state| state.copiers.time_until_cut()).and_then(|it| it.try_into().ok());
+    _ = poll(&mut [PollFd::new(&link.0, PollFlags::IN)], timeout.as_ref());
 }
 
 enum Step {
@@ -174,6 +186,8 @@ enum Step {
     Later,
     /// Its pause has this thread make its call again.
     NeedsCut(i32),
+    /// A copier's files have gone without a cut for long enough.
+    Overdue,
     Signals(HeldCall, i32),
     Maps(HeldCall),
 }
@@ -185,11 +199,12 @@ fn leave_to_history() {
 fn cover() {
     super::note_changes();
     if !cutting::is_possible() {
+        with_state(|state| state.copiers.note_cut(false));
         return super::note_lack_of_cut();
     }
     let _covering = held::Covering::begin();
     let (life, outcome) = (incarnation(), held::take_cut(None));
-    with_state(|state| (life == incarnation()).then(|| state.scratch.note_cut(matches!(outcome, Outcome::Taken))));
+    with_state(|state| (life == incarnation()).then(|| state.note_cut(matches!(outcome, Outcome::Taken))));
     match outcome {
         Outcome::Taken => {}
         Outcome::Refused => {
@@ -205,9 +220,15 @@ impl State {
         std::mem::take(&mut self.has_paused).then(|| self.recent.clear());
     }
 
+    fn note_cut(&mut self, is_saved: bool) {
+        self.scratch.note_cut(is_saved);
+        self.copiers.note_cut(is_saved);
+    }
+
     pub fn come_back(&mut self, is_from_cut: bool) {
         self.copied_at = None;
         self.scratch.come_back(is_from_cut);
+        self.copiers.come_back();
         // Unless it has been made, it waits for another cut, which looks at the files that are here.
         let permitted = self.permitted.take();
         self.made.extend(permitted.and_then(|(change, sign)| change.result_since(sign).map(|it| (change, it))));
@@ -245,11 +266,23 @@ impl State {
         if self.is_superseded {
             return link.answer(call, &Answer::Return(-libc::EIO as i64)).map(|_| Step::Answered);
         }
+        let is_new = made.is_none() && change.deed == Deed::Make && !is_displaced;
+        let is_new_file = is_new && !change.makes_folder();
+        if let Some(asked) = by_path.as_ref().filter(|_| is_new_file)
+            && let Some(answer) = self.copiers.answer_if_taken(call.thread, &change.path, asked)
+        {
+            link.answer(call, &answer)?.then(|| self.copiers.note_answered(&change.path));
+            return Ok(Step::Answered);
+        }
         let is_secretive = by_path.as_ref().is_some_and(PathCall::is_secretive);
         let is_admitted = (made.is_none() && self.scratch.admits(&change, is_secretive))
+            || (is_new_file && self.copiers.admit(call.thread, &change.path))
             || write.as_ref().is_some_and(|write| self.growing.admits(&change.path, write));
         let permit = self.permitted.take_if(|(it, _)| made.is_none() && *it == change);
         if made.is_none() && permit.is_none() && !is_admitted {
+            if let Some(folder) = change.path.ancestors().nth(is_new_file.into()).filter(|_| is_new) {
+                self.copiers.begin_batch(call.thread, folder, !is_new_file);
+            }
             self.scratch.prepare_for_cut();
             self.permitted = Some((change.clone(), change.sign()));
             let losing = if change.deed == Deed::Remove { Some(&change.path) } else { change.target() };
@@ -269,7 +302,8 @@ impl State {
         match (link.answer(call, &answer)?, answer) {
             (true, _) => {
                 self.doomed.take_if(|_| permit.is_some());
-                (flags & libc::O_TRUNC != 0).then(|| self.growing.begin(&change.path, PathBuf::new()));
+                let is_copy = change.deed == Deed::Make && flags != 0 && is_copier(call.thread);
+                (flags & libc::O_TRUNC != 0 || is_copy).then(|| self.growing.begin(&change.path, PathBuf::new()));
                 self.note(call.command, &change, flags);
             }
             (false, Answer::Pass) => self.permitted = permit.or(self.permitted.take()),
