@@ -18,7 +18,6 @@ All but the chosen were weighed on paper.
 The worker looks at a call and answers it while no pause can begin. So no cut has a child ahead of a call whose permit has been used up.
 
 **A growing file needs one cut.** What is written beyond the size that it had at the last pause is taken off at a restore, unless another process has added more.
-To do the same for new files in a child's own new folder would make `tar x` cheap. It was not built: a consumer that had taken such a file would be given it twice.
 
 **Scratch needs none.** What children have made since the last pause, by `mkstemp` or in a temporary folder, is noted in a list on that disk, and a restore or a second try removes it. A task that ran `gcc` 60 times through two deaths:
 
@@ -33,6 +32,33 @@ To do the same for new files in a child's own new folder would make `tar x` chea
 In the third row only 126 of 841 cuts were the children's. One cut brings cuts on all that the job itself does afterwards, so what counts is to need none.
 
 The service of Weights & Biases is not followed. It logs without pause, and each line waited 4 s for a cut that a pending connection kept from being taken. Its [adapter](bugs/F510-wandb-run-is-left-empty.md) was right already.
+
+## Copiers
+
+A cut syncs several files and the log, so one for each file will never do for `tar x`. These were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Undo what any child has made in a new folder | A program with random names or contents would hand a consumer both its first files and its second |
+| Hide new files until the next cut | That is exact. But every look at a path, every listing and every message would have to be held, in every child |
+| Undo nothing, since `cp` and `tar` write over what they find | `cp -n` and `tar -k` would keep half a file, and `git` would fail |
+| List the files where scratch is listed | That disk may be lost while a shared one stays |
+| **Undo what a known copier has made in one folder, by a list in that folder's attributes** | Chosen |
+
+`cp`, `tar`, `cpio`, `unzip` and `git clone` make the same files whenever they go on from the same point, if their input is the same. So a restore removes the batch, and they make it anew. A listed file that has gone was taken by a consumer, and is made with no name.
+Only the last is in doubt, as ever. A batch ends with its folder, at any pause, and within 250 ms. It needs a folder of the work item's own. Batches across folders were dropped: a consumer may take a whole folder, and its list with it.
+
+Two mistakes showed in the test. A restored copier was known by `/proc/PID/exe`, which is the worker's Python, so it had no batches and the test took 166 s where it takes 20. And the file that had the cut was not listed, so it came twice.
+
+One run each, at a load of 105 to 140. Those before were on two cores, and those after were not pinned, so go by the counts.
+
+| | Cuts before | Seconds | Cuts after | Seconds |
+|---|---|---|---|---|
+| `cp -r` of 90 files in three folders | 185 | 12.6 | 6 | 1.6 |
+| `git clone` of the same, with loose objects | 365 | 24.1 | 92 | 5.8 |
+| `tar x` of the same, and `rm -r` | 279 | 15.4 | 99 | 7.5 |
+
+Each folder, move and removal still takes a cut, as does each file of any other program.
 
 ## Wrong guesses
 
