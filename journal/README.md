@@ -165,6 +165,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice.
 - [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots.
 - [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made.
+- [F979](bugs/F979-own-log-is-disowned.md): an actor took its own append for another's.
+- [F980](bugs/F980-two-cuts-for-each-copied-file.md): a copy of 90 files took over ten seconds.
 - [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
@@ -378,6 +380,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K864](bugs/K864-restored-process-lost-its-claims.md): a process that was restored from a cut lost its claims.
 - [K930](bugs/K930-appends-wait-for-the-writer.md): a new actor that appended from C never answered.
 - [K943](bugs/K943-own-connection-is-reset.md): a task's connection to itself was reset.
+- [K901](bugs/K901-fork-inherits-a-held-lock.md): a child waited for ever as it ended.
 - [K931](bugs/K931-reminder-in-dlopen.md): a long step could hang for ever as it loaded a library.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**

@@ -29,5 +29,8 @@ it read the PID as `support.py` was imported, which is an input to a worker.
 
 Two tests failed in it. A preempted worker killed itself if it also had a child of the engine's, which `waitid` does not show. That failed 4 runs of 24, and 0 of 30 once mended, on a quieter machine.
 
-`test_an_actors_children_come_back_as_they_were[Pool]` had the right answers, but its actor was replayed twice where an image was expected. That did not recur in 37 runs, and **its cause is not known**.
+`test_an_actors_children_come_back_as_they_were[Pool]` had the right answers, but its actor was replayed twice where an image was expected. That did not recur in 37 runs.
 Its look at `/proc` does make cuts fail, up to 13 times in a process, but sixteen times as much looking changed nothing.
+
+It recurred at once when images were made to fail. A pool's thread waits in `os.read` beneath a shim, and so was taken to be in a change for good. After any logged change every cut was then kept in reserve,
+and the test passed only if an image came between the last reply and the kill. That frame no longer counts.
