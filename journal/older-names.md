@@ -1,6 +1,6 @@
 # Older names
 
-The source once used many words of its own, and most entries here still do. Each was short and vivid, but a reader could not search for it, or bring anything that they knew. The source now uses the field's words.
+The source once used many words of its own, and most entries here still do. Each was short and vivid, but a reader could not search for it, or bring anything that they knew. The source now uses the field's words. Paths in older entries are those of their day too, and `git log --follow` leads from a present file back to them.
 
 | Area | Then → now |
 |---|---|
