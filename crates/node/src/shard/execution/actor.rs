@@ -41,10 +41,8 @@ pub(crate) struct ActorInstance {
     pub next: Option<u64>,
     /// Sent and not finished, so the first is running.
     pub in_flight: VecDeque<StepId>,
-    /// The worker has yet to say that it has loaded its checkpoint.
-    pub is_restoring: bool,
-    /// Its checkpoint may replace its whole process, which would lose any order that came meanwhile.
-    is_from_capture: bool,
+    /// What the worker has yet to say that it has loaded.
+    restoring: Option<Restoring>,
     /// It is restored from its chain.
     pub is_from_cut: bool,
     /// The steps from this one on have come since the worker was given the actor.
@@ -86,17 +84,29 @@ pub(crate) struct ActorInstance {
     pub trial: Option<Trial>,
     /// It is cut by each slow step, and grows by one with each quick one. `None` if calls may overlap.
     max_in_flight: Option<usize>,
-    /// The actor is about to move, so it takes a checkpoint and no more calls.
-    pub is_leaving: bool,
-    /// It is leaving, and has yet to be asked for a last checkpoint, or whether its images fit the machines that there
-    /// now are.
-    must_ask_again: bool,
+    departure: Departure,
     /// It is to leave because it is idle and its driver is absent.
     pub is_suspending: bool,
     pub keeps_no_history: bool,
     /// Its worker is running its hooks, and has until then.
     pub farewell_by: Option<Time>,
     pub vitals: Vitals,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Restoring {
+    Pickle,
+    /// It may replace the whole process, which would lose any order that came meanwhile.
+    Capture,
+}
+
+/// An actor that is about to move takes a checkpoint, and no more calls.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Departure {
+    Staying,
+    /// For a last checkpoint, or whether its images fit the machines that there now are.
+    ToBeAsked,
+    Leaving,
 }
 
 enum Checkpoint {
@@ -141,8 +151,7 @@ impl ActorInstance {
             gpus,
             next: None,
             in_flight: VecDeque::new(),
-            is_restoring: false,
-            is_from_capture: false,
+            restoring: None,
             is_from_cut: false,
             inherited_end: 0,
             stalled: false,
@@ -166,8 +175,7 @@ impl ActorInstance {
             must_end: false,
             trial: None,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
-            is_leaving: false,
-            must_ask_again: false,
+            departure: Departure::Staying,
             is_suspending: false,
             keeps_no_history: false,
             farewell_by: None,
@@ -211,7 +219,7 @@ impl ActorInstance {
     pub fn has_caught_up(&self, work_item: &WorkItem) -> bool {
         let is_finished =
             |index| work_item.step(index).is_some_and(|step| matches!(step.progress, Progress::Finished(_)));
-        let Some(next) = self.next.filter(|_| !self.is_restoring) else { return false };
+        let Some(next) = self.next.filter(|_| !self.is_restoring()) else { return false };
         (self.is_from_cut || !(next..self.inherited_end).any(is_finished)) && self.has_background_caught_up()
     }
 
@@ -251,7 +259,7 @@ impl ActorInstance {
 
     /// The next step to send, with the values that it needs.
     pub fn next_step(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<(StepId, Vec<Value>)> {
-        if self.stalled || self.is_leaving || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
+        if self.stalled || self.is_leaving() || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
             return None;
         }
         let next = self.next.or_else(|| self.restore(cx, shard_log))?;
@@ -295,7 +303,7 @@ impl ActorInstance {
 
     pub fn read_ahead(&mut self, cx: &mut Context, shard_log: &ShardLog) {
         let first = || Some(shard_log.tables().work_item(self.work_item)?.indices().start);
-        if let Some(next) = self.next.or_else(first).filter(|_| !self.is_leaving) {
+        if let Some(next) = self.next.or_else(first).filter(|_| !self.is_leaving()) {
             self.read_ahead.advance(cx, shard_log, self.work_item, next);
         }
     }
@@ -304,7 +312,7 @@ impl ActorInstance {
     pub fn running(&self) -> Option<StepId> {
         let is_behind_checkpoint =
             |step: &StepId| matches!(self.checkpoint, Checkpoint::Ordered { index } if index <= step.index);
-        self.in_flight.front().copied().filter(|step| !self.is_restoring && !is_behind_checkpoint(step))
+        self.in_flight.front().copied().filter(|step| !self.is_restoring() && !is_behind_checkpoint(step))
     }
 
     /// Whether its last handle has gone, and the worker has run its hooks.
@@ -317,8 +325,21 @@ impl ActorInstance {
             })
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.departure != Departure::Staying
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        self.restoring.is_some()
+    }
+
+    /// Returns whether it was restoring.
+    pub fn end_restoring(&mut self) -> bool {
+        self.restoring.take().is_some()
+    }
+
     pub fn is_being_replaced(&self) -> bool {
-        self.is_restoring && self.is_from_capture
+        self.restoring == Some(Restoring::Capture)
     }
 
     /// The step before which the worker stands, if it is answering an order to take a checkpoint.
@@ -340,7 +361,7 @@ impl ActorInstance {
         else {
             return Some(0);
         };
-        self.is_from_capture = work_item.is_captured();
+        let is_from_capture = work_item.is_captured();
         let (state, actor, has_retained_log) = (state.clone(), actor.clone(), work_item.has_retained_log());
         let fetched = shard_log.fetch(cx, Waiter::WorkItem(self.work_item), vec![state]);
         self.stalled = fetched.is_err();
@@ -353,13 +374,14 @@ impl ActorInstance {
             }
             return None;
         }
-        let cost = cost_of(Some(&checkpoint).filter(|_| !self.is_from_capture), Duration::ZERO);
+        let cost = cost_of(Some(&checkpoint).filter(|_| !is_from_capture), Duration::ZERO);
         cx.reply(
             self.session,
             Reply::Restore { spec: actor.spec.into(), checkpoint, gpus: self.gpus.clone(), has_retained_log },
         );
-        (self.covered, self.is_restoring) = (first, true);
-        self.schedule.may_take_image = self.is_from_capture;
+        self.covered = first;
+        self.restoring = Some(if is_from_capture { Restoring::Capture } else { Restoring::Pickle });
+        self.schedule.may_take_image = is_from_capture;
         self.schedule.note_checkpoint(cx.now, cost);
         self.vitals.note_restore(cx, shard_log.tables().work_item(self.work_item)?);
         Some(first)
@@ -375,7 +397,7 @@ impl ActorInstance {
         let chain = cuts::fetch(cx, shard_log, self.work_item).ok()??;
         let work_item = shard_log.tables().work_item(self.work_item)?;
         chain.send(cx, work_item, self.session, self.gpus.clone());
-        (self.stalled, self.is_restoring, self.is_from_capture) = (false, true, true);
+        (self.stalled, self.restoring) = (false, Some(Restoring::Capture));
         (self.covered, self.schedule.may_take_image) = (work_item.indices().start, true);
         self.vitals.note_restore(cx, work_item);
         Some(self.covered)
@@ -398,12 +420,16 @@ impl ActorInstance {
     }
 
     pub fn set_leaving(&mut self, shard_log: &ShardLog, is_leaving: bool) {
-        if is_leaving != std::mem::replace(&mut self.is_leaving, is_leaving) {
+        if is_leaving != self.is_leaving() {
             // Its worker may have passed over the last order, as not yet worth an image.
             let has_history = || {
                 shard_log.tables().work_item(self.work_item).is_some_and(|work_item| !work_item.indices().is_empty())
             };
-            self.must_ask_again = is_leaving && (self.is_tied(shard_log) || has_history());
+            self.departure = match is_leaving {
+                false => Departure::Staying,
+                true if self.is_tied(shard_log) || has_history() => Departure::ToBeAsked,
+                true => Departure::Leaving,
+            };
         }
     }
 
@@ -418,7 +444,11 @@ impl ActorInstance {
             self.next.filter(|next| *next >= self.scripted && !self.is_being_replaced())?.saturating_sub(self.covered);
         let is_futile = self.interrupted == self.next && !self.in_flight.is_empty();
         // A background loop would otherwise keep a leaving actor here for ever.
-        let has_news = if self.is_leaving { self.must_ask_again } else { self.has_new_turns || self.reminders > 0 };
+        let has_news = match self.departure {
+            Departure::Staying => self.has_new_turns || self.reminders > 0,
+            Departure::ToBeAsked => true,
+            Departure::Leaving => false,
+        };
         let is_stale = uncovered > 0 || has_news;
         let is_free = matches!(self.checkpoint, Checkpoint::None) && !self.is_imaging;
         (is_stale && !is_futile && !self.keeps_no_history && is_free).then_some(uncovered)
@@ -428,9 +458,9 @@ impl ActorInstance {
     pub fn request_checkpoint(&mut self, now: Time, pacer: &mut Pacer) -> Option<Time> {
         let steps = self.steps_to_cover()?;
         let times = [Urgency::Overdue, Urgency::Wanted].map(|urgency| (urgency, self.schedule.due_at(urgency, steps)));
-        let due = times.iter().find(|(_, at)| self.is_leaving || at.is_some_and(|at| at <= now));
+        let due = times.iter().find(|(_, at)| self.is_leaving() || at.is_some_and(|at| at <= now));
         match due {
-            Some((urgency, _)) if self.schedule.may_need_copying() && !self.is_leaving => {
+            Some((urgency, _)) if self.schedule.may_need_copying() && !self.is_leaving() => {
                 pacer.request(now, self.work_item, *urgency)
             }
             Some(_) => {
@@ -488,11 +518,13 @@ impl ActorInstance {
                 backlog = shard_log.tables().backlog(self.work_item, index, HEAVY_BYTES);
                 let works_unasked = self.has_new_turns && index == self.covered;
                 backlog.is_heavy |= works_unasked || self.vitals.uncovered() >= HEAVY_TIME;
-                if self.is_leaving {
+                if self.is_leaving() {
                     (backlog.is_leaving, backlog.is_heavy) = (true, self.is_tied(shard_log));
                 }
             }
-            self.must_ask_again = false;
+            if self.departure == Departure::ToBeAsked {
+                self.departure = Departure::Leaving;
+            }
             self.reminders = match backlog.is_heavy || !backlog.handles.is_empty() {
                 true if index > self.covered => MAX_REMINDERS,
                 true => self.reminders.saturating_sub(1),
@@ -570,7 +602,7 @@ impl ActorInstance {
         pacer: &mut Pacer,
     ) {
         let Checkpoint::Copying { index, background, state } = &self.checkpoint else { return };
-        let purpose = if self.is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
+        let purpose = if self.is_leaving() { Purpose::Awaited } else { Purpose::Checkpoint };
         if !blob_replicator.secure(cx, shard_log, Waiter::WorkItem(self.work_item), state, purpose) {
             return;
         }
@@ -599,7 +631,7 @@ impl ActorInstance {
             state.refs.retain(|id| !id.is_actor() || !dropped.contains(id));
         }
         let replayed = self.in_flight.iter().map(|step| step.index).filter(|index| !work_item.is_open(*index)).min();
-        replayed.or(self.next).filter(|_| !self.is_restoring)
+        replayed.or(self.next).filter(|_| !self.is_restoring())
     }
 
     /// Whether its background has caught up, and no checkpoint has counted its holds.

@@ -20,8 +20,7 @@ pub(crate) struct Attempt {
     pub began: Lsn,
     /// The worker waits to be told the ID of each thing that it makes.
     pub replaying: bool,
-    /// The step had no right to do something new, and did.
-    pub diverged: bool,
+    fidelity: Fidelity,
     /// How many of its reads are waiting for other work.
     pub blocked: u32,
     /// The latest in which there were any.
@@ -36,10 +35,7 @@ pub(crate) struct Attempt {
     pub outputs_before: u64,
     /// It is a bundle of one, so its worker does not say when it begins.
     pub is_unannounced: bool,
-    /// The attempt before it was ended to evict the task.
-    pub has_woken: bool,
-    /// It has waited for a value that was not made yet.
-    pub has_blocked: bool,
+    pub waking: Waking,
     pub lines: Lines,
     /// The rest of its bundle.
     pub followers: VecDeque<TaskId>,
@@ -62,8 +58,6 @@ pub(crate) struct Attempt {
     /// How many calls it has made, and how many the history had when it began.
     pub calls: usize,
     logged_calls: usize,
-    /// It has asked something that is not in the history.
-    has_differed: bool,
     /// Threads have asked, in this attempt or an earlier one, so even deterministic code has no one order.
     has_threads: bool,
     /// Its process has run other tasks, whose caches may change what it asks.
@@ -73,6 +67,25 @@ pub(crate) struct Attempt {
     /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
     pub must_end: bool,
     matcher: Matcher,
+}
+
+/// How an attempt's requests compare with its step's history. It only gets worse.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fidelity {
+    Same,
+    /// It has asked something that is not in the history.
+    Differed,
+    /// And it had no right to.
+    Diverged,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Waking {
+    NotEvicted,
+    /// The attempt before it was ended to evict the task.
+    Woken,
+    /// Since then it has waited for a value that was not made yet.
+    BlockedAgain,
 }
 
 pub(crate) enum Verdict {
@@ -94,7 +107,7 @@ impl Attempt {
             started_at: now,
             began: shard_log.appended(),
             replaying: step.is_some_and(Step::has_run),
-            diverged: false,
+            fidelity: Fidelity::Same,
             blocked: 0,
             spell: Spell::default(),
             is_pending: false,
@@ -102,8 +115,7 @@ impl Attempt {
             items: savepoint.filter(|(index, _)| *index == id.index).map_or(0, |(_, savepoint)| savepoint.yielded),
             outputs_before: 0,
             is_unannounced: false,
-            has_woken: false,
-            has_blocked: false,
+            waking: Waking::NotEvicted,
             lines: Lines::default(),
             followers: VecDeque::new(),
             depth: 0,
@@ -116,7 +128,6 @@ impl Attempt {
             has_warned: false,
             calls: 0,
             logged_calls: step.map_or(0, |step| step.history.iter().filter(|event| event.is_call()).count()),
-            has_differed: false,
             has_threads: step
                 .is_some_and(|step| step.history.iter().any(|event| event.input_stream != InputStream::MAIN)),
             is_warm: false,
@@ -130,6 +141,17 @@ impl Attempt {
     pub fn go_on_from_cut(&mut self, outputs: u64, items: u32) {
         (self.outputs, self.items, self.is_resumed) = (outputs, items, true);
         (self.replaying, self.is_behind, self.matcher) = (false, false, Matcher::default());
+    }
+
+    /// It waits for a value that is not made yet.
+    pub fn note_blocked(&mut self) {
+        if self.waking == Waking::Woken {
+            self.waking = Waking::BlockedAgain;
+        }
+    }
+
+    fn has_diverged(&self) -> bool {
+        self.fidelity == Fidelity::Diverged
     }
 
     fn must_keep_order(&self, step: &Step) -> bool {
@@ -194,10 +216,10 @@ impl Attempt {
     /// For a request that is not in the history.
     pub fn admit(&mut self, step: &Step, Question { input_stream, digest, site, .. }: Question) -> Verdict {
         // A finished call's effects are final, and deterministic code promised to have only one history.
-        self.diverged |= step.progress != Progress::Open || (self.must_keep_order(step) && !self.matcher.is_done());
-        self.has_differed = true;
+        let is_closed = step.progress != Progress::Open || (self.must_keep_order(step) && !self.matcher.is_done());
+        self.fidelity = self.fidelity.max(if is_closed { Fidelity::Diverged } else { Fidelity::Differed });
         let slot = Some(Slot { input_stream, question: digest, site });
-        if self.diverged { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
+        if self.has_diverged() { Verdict::Diverged } else { Verdict::New(By::Step { step: self.step, slot }) }
     }
 
     /// A savepoint has cut the history, all of which had been replayed.
@@ -221,21 +243,24 @@ impl Attempt {
     /// Whether all of the history has been replayed. A run that differs leaves puts and waits behind, which nobody
     /// misses.
     pub fn is_past(&self, step: &Step) -> bool {
-        self.matcher.is_done() || (self.has_differed && !step.spec.deterministic && !self.owes_calls(step))
+        self.matcher.is_done()
+            || (self.fidelity != Fidelity::Same && !step.spec.deterministic && !self.owes_calls(step))
     }
 
     /// Tells the worker, once, that it has got as far as earlier attempts did.
     pub fn news_of_catching_up(&mut self, step: &Step) -> Option<Reply> {
         let is_over = step.progress == Progress::Open && (self.is_past(step) || self.calls > self.logged_calls);
-        let is_news = self.is_behind && (self.diverged || is_over);
+        let is_news = self.is_behind && (self.has_diverged() || is_over);
         self.is_behind &= !is_news;
-        is_news
-            .then_some(Reply::CaughtUp { task: step.spec.id, has_diverged: self.diverged || !self.matcher.is_done() })
+        is_news.then_some(Reply::CaughtUp {
+            task: step.spec.id,
+            has_diverged: self.has_diverged() || !self.matcher.is_done(),
+        })
     }
 
     /// Whether a later request may still be given an ID other than the one that it proposes.
     pub fn has_more_to_replay(&self, step: &Step) -> bool {
-        self.diverged || step.progress != Progress::Open || !self.is_past(step)
+        self.has_diverged() || step.progress != Progress::Open || !self.is_past(step)
     }
 
     /// Whether it has yet to repeat an output.
@@ -248,6 +273,6 @@ impl Attempt {
     /// forbids.
     pub fn was_faithful(&self, step: &Step, digest: Digest) -> bool {
         let is_same_reply = !matches!(step.progress, Progress::Finished(sealed) if sealed != digest);
-        is_same_reply && !self.diverged && self.is_past(step)
+        is_same_reply && !self.has_diverged() && self.is_past(step)
     }
 }

@@ -79,9 +79,9 @@ impl Death {
         instance: &ActorInstance,
         attempts: &BTreeMap<TaskId, &Attempt>,
     ) -> Option<Crash> {
-        let culprit = self.culprit.and_then(|culprit| attempts.get(&culprit)).filter(|_| !instance.is_restoring);
+        let culprit = self.culprit.and_then(|culprit| attempts.get(&culprit)).filter(|_| !instance.is_restoring());
         let may_be_running = |attempt: &&Attempt| match instance.allows_overlap() {
-            true => !instance.is_restoring && !attempt.is_pending,
+            true => !instance.is_restoring() && !attempt.is_pending,
             false => instance.running() == Some(attempt.step) && (self.is_own_doing || !attempt.is_pending),
         };
         let running: Vec<_> = match culprit.filter(|_| instance.allows_overlap()) {
@@ -92,7 +92,7 @@ impl Death {
         let open: Vec<_> = open.map(|attempt| (attempt.step.index, attempt.outputs)).collect();
         let during = match open.is_empty() {
             false => During::Steps(open),
-            true if instance.is_restoring || !running.is_empty() => During::Recovery,
+            true if instance.is_restoring() || !running.is_empty() => During::Recovery,
             true => During::Rest,
         };
         self.has_begun.then_some(Crash { is_own_doing: self.is_own_doing, during })

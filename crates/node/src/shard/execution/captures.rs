@@ -62,7 +62,7 @@ pub(crate) fn advance(
     executor: &mut Executor,
     worker: SessionId,
 ) {
-    let is_leaving = executor.host_on(worker).is_some_and(|instance| instance.is_leaving);
+    let is_leaving = executor.host_on(worker).is_some_and(|instance| instance.is_leaving());
     let purpose = if is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
     let point = executor.pending_checkpoints.advance(cx, shard_log, blob_replicator, worker, purpose);
     let actor = executor.actor_on(worker).filter(|_| !executor.pending_checkpoints.is_under_way(worker));
@@ -142,8 +142,7 @@ pub(crate) fn handle_restored(
     worker: SessionId,
 ) {
     if let Some(instance) = executor.host_on(worker) {
-        let (actor, is_from_cut) =
-            (instance.work_item, std::mem::take(&mut instance.is_restoring) && instance.is_from_cut);
+        let (actor, is_from_cut) = (instance.work_item, instance.end_restoring() && instance.is_from_cut);
         if is_from_cut && !cuts::resume_actor(cx, shard_log, executor, actor) {
             return interruptions.silence(worker);
         }
@@ -165,7 +164,7 @@ pub(crate) fn handle_restored(
 
 /// The work item whose checkpoint or savepoint the worker is loading.
 fn being_restored(executor: &mut Executor, worker: SessionId) -> Option<TaskId> {
-    let actor = executor.host_on(worker).filter(|instance| instance.is_restoring).map(|instance| instance.work_item);
+    let actor = executor.host_on(worker).filter(|instance| instance.is_restoring()).map(|instance| instance.work_item);
     actor.or(executor.restoring.get(&worker).copied())
 }
 

@@ -8,7 +8,7 @@ use upwell_scheduler::{Mobility, RunTime, RunTimes};
 use upwell_store::tables::{Crash, During, MoveReason, Progress, Reach, Record, StepId, WorkItem};
 
 use super::actor::ActorInstance;
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Waking};
 use super::blame::{Blame, Testimony};
 use super::checkpoints::{Effort, Pacer, PendingCheckpoints, References, retained_logs};
 use super::divergence::Replay;
@@ -249,7 +249,7 @@ impl Executor {
     /// The worker of an actor that can move now without replaying anything that a checkpoint could cover.
     pub fn packed_actor(&self, shard_log: &ShardLog) -> Option<SessionId> {
         let leaving =
-            self.instances.iter().filter(|(actor, instance)| instance.is_leaving && !is_pinned(shard_log, **actor));
+            self.instances.iter().filter(|(actor, instance)| instance.is_leaving() && !is_pinned(shard_log, **actor));
         let packed = leaving.filter(|(_, instance)| self.is_packed(instance));
         packed.map(|(_, instance)| instance.session).min()
     }
@@ -340,10 +340,10 @@ impl Executor {
         let is_unannounced = is_alone && matches!(reply, Reply::DispatchBatch(_));
         cx.reply(session, reply);
         self.begin_task(cx.now, shard_log, id, session, followers);
-        self.attempts.entry(id).and_modify(|attempt| (attempt.is_timed, attempt.is_pending) = (is_alone, true));
-        self.attempts
-            .entry(id)
-            .and_modify(|attempt| (attempt.is_unannounced, attempt.is_warm) = (is_unannounced, is_warm));
+        self.attempts.entry(id).and_modify(|attempt| {
+            (attempt.is_timed, attempt.is_pending) = (is_alone, true);
+            (attempt.is_unannounced, attempt.is_warm) = (is_unannounced, is_warm);
+        });
         true
     }
 
@@ -359,7 +359,7 @@ impl Executor {
         let mut attempt = Attempt::new(shard_log, StepId { work_item: id, index: 0 }, session, now);
         attempt.followers = followers;
         if let Some(lines) = self.evicted.remove(&id) {
-            (attempt.has_woken, attempt.lines) = (true, lines);
+            (attempt.waking, attempt.lines) = (Waking::Woken, lines);
         }
         *attempt.findings() = self.findings_of(id);
         if let Some(work_item) = shard_log.tables().work_item(id) {
@@ -427,7 +427,7 @@ impl Executor {
 
     /// Whether the task has been evicted, and has yet to get back to where it was.
     pub fn is_returning(&self, task: TaskId) -> bool {
-        self.evicted.contains_key(&task) || self.attempts.get(&task).is_some_and(|it| it.has_woken && !it.has_blocked)
+        self.evicted.contains_key(&task) || self.attempts.get(&task).is_some_and(|it| it.waking == Waking::Woken)
     }
 
     /// Whether the worker's driver has yet to be shown this text.

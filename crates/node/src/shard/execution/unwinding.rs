@@ -119,7 +119,7 @@ pub(super) fn review_trial(cx: &mut Context, shard_log: &mut ShardLog, executor:
     let instance = executor.instances.get_mut(&actor).expect("it was just found");
     instance.trial.take_if(|_| is_passed);
     let is_starting =
-        instance.is_restoring || instance.stalled || instance.running().is_none_or(|step| step.index == 0);
+        instance.is_restoring() || instance.stalled || instance.running().is_none_or(|step| step.index == 0);
     let Some(trial) = instance.trial.as_mut().filter(|_| !instance.must_end) else { return };
     if std::mem::replace(&mut trial.outputs, instance.outputs) != instance.outputs || is_starting {
         trial.fails_at = cx.now + TRIAL_TIMEOUT;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use upwell_protocol::{CallerId, Duration, Map, Set, TaskId, Time};
 
 use super::reads::ReadId;
-use crate::shard::execution::Attempt;
+use crate::shard::execution::{Attempt, Waking};
 use crate::shard::log::ShardLog;
 
 /// A task that would be woken by its timeout sooner than this is left as it is.
@@ -38,7 +38,7 @@ impl Eviction {
             return false;
         };
         let (spec, is_behind) = (work_item.spec(), attempt.has_more_to_replay(step));
-        if attempt.has_woken && (attempt.has_warned || attempt.owes_calls(step)) {
+        if attempt.waking != Waking::NotEvicted && (attempt.has_warned || attempt.owes_calls(step)) {
             self.unrepeatable.insert(spec.driver);
         }
         let holds_only_cores = work_item.demand().resources.other.is_empty() && spec.group().is_none();

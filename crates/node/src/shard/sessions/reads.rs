@@ -329,7 +329,9 @@ impl Reads {
             executor.block(id.session, task);
         }
         let Some(attempt) = executor.attempt(id.session, read.reader.task) else { return };
-        attempt.has_blocked |= read.objects.iter().any(|id| shard_log.tables().objects().is_pending(*id));
+        if read.objects.iter().any(|id| shard_log.tables().objects().is_pending(*id)) {
+            attempt.note_blocked();
+        }
         if read.may_last(cx.now, shard_log.tables().objects()) && self.eviction.allows(shard_log, attempt) {
             self.eviction.add_candidate(cx.now, id, attempt);
         }
