@@ -39,6 +39,7 @@ _RUNNERS = (
     "/wakeups.py",
     "/concurrency/",
     "/spawning.py",
+    "/following.py",
     "/resting.py",
     "/resting_tasks.py",
     "/background.py",
