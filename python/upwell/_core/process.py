@@ -33,7 +33,7 @@ class Package(NamedTuple):
 
 
 class Sources(NamedTuple):
-    """The program's own modules: see `_sources`."""
+    """The program's own modules: see `sources`."""
 
     layers: tuple[Package, ...]
     since: float
@@ -93,9 +93,9 @@ class Program(NamedTuple):
     token: str = ""
     """Tells this from any other, and is the same on a replay."""
     directory_owners: tuple[int, ...] = ()
-    """Of `directory` on the driver's machine, as `_code.planters` has them."""
+    """Of `directory` on the driver's machine, as `code.planters` has them."""
     mark: int = 0
-    """Of the submitted job whose stop ends this work: see `_marks`. What is detached has none."""
+    """Of the submitted job whose stop ends this work: see `marks`. What is detached has none."""
     sources: Sources | None = None
     """A driver adds them as it stores code."""
     edition: int = 0

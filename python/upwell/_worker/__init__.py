@@ -1,1 +1,1 @@
-"""The processes that run user code: a warm template, and the workers that are forked from it."""
+"""The processes that run user code: a fork server, and the workers that are forked from it."""

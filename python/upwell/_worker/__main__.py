@@ -2,7 +2,7 @@
 wants. It is told, by the same socket, of each worker's pipes and of how each ends.
 
 It has no threads and runs no user code, so forking it is safe, and all that it has imported is shared by its workers.
-Workers that need variables of their own are forked by further fork servers: see `fork_servers`.
+Workers that need variables of their own are forked by further fork servers: see `fork_server`.
 """
 
 import contextlib

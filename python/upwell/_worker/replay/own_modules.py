@@ -1,4 +1,4 @@
-"""A worker's side of `_sources`: which source it takes for each of the user's modules."""
+"""A worker's side of `_core/sources`: which source it takes for each of the user's modules."""
 
 from __future__ import annotations
 
