@@ -27,13 +27,15 @@ pub struct Readings {
     /// The true ones, each with how many estimates came after it.
     pub true_ns: Vec<(i64, u64)>,
     pub pace: Pace,
+    /// When the last one was really made.
+    last_ns: i64,
     is_open: bool,
 }
 
 impl Burst {
     /// For the calling thread.
     pub fn open(site: Site, pace: Pace) -> Self {
-        let burst = Burst(Arc::new(Mutex::new(Readings { true_ns: Vec::new(), pace, is_open: true })));
+        let burst = Burst(Arc::new(Mutex::new(Readings { true_ns: Vec::new(), pace, last_ns: 0, is_open: true })));
         CURRENT.set(Some((stint::current(), site, burst.clone())));
         burst
     }
@@ -54,7 +56,8 @@ impl Burst {
 impl Readings {
     fn add(&mut self, now_ns: i64, is_in_a_row: bool) -> Option<i64> {
         (self.is_open && self.true_ns.len() < MAX_TRUE_READINGS).then_some(())?;
-        let may_estimate = is_in_a_row && self.pace.may_estimate_native() && self.pace.is_near(now_ns);
+        let is_timing = self.pace.is_timing(now_ns - std::mem::replace(&mut self.last_ns, now_ns));
+        let may_estimate = is_in_a_row && !is_timing && self.pace.may_estimate_native() && self.pace.is_near(now_ns);
         if let Some((_, estimates)) = self.true_ns.last_mut().filter(|_| may_estimate) {
             *estimates += 1;
             return Some(self.pace.estimate());

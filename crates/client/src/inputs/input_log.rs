@@ -212,7 +212,8 @@ impl InputLog {
     pub fn read_native_clock(&mut self, (input_stream, site): Key, now_ns: i64, is_in_a_row: bool) -> i64 {
         let key = (NATIVE, Site(site.0 ^ input_stream));
         self.bursts.remove(&key).into_iter().for_each(|burst| self.close_burst(key, burst));
-        let (time_ns, is_replayed) = self.read_paced(key, now_ns, Pace::may_estimate_native, is_in_a_row);
+        // Only a burst makes new estimates.
+        let (time_ns, is_replayed) = self.read_paced(key, now_ns, Pace::may_estimate_native, false);
         if is_in_a_row && !is_replayed {
             self.bursts.insert(key, Burst::open(site, self.paces[&key]));
         }
@@ -227,9 +228,11 @@ impl InputLog {
         let Readings { true_ns, pace: last_pace, .. } = burst.close();
         let mut pace = self.paces.insert(key, last_pace).unwrap_or_default();
         for (time_ns, estimates) in true_ns {
-            let flags = pace.may_estimate_native().then_some(false).into_iter().chain((0..estimates).map(|_| true));
-            if pace.may_estimate_native() || estimates > 0 {
-                self.record(estimates_of(key), |track| flags.for_each(|flag| track.record_flag(flag)));
+            if pace.may_estimate_native() {
+                self.record(estimates_of(key), |track| track.record_flag(false));
+            }
+            if estimates > 0 {
+                self.record(estimates_of(key), |track| track.record_flags(true, estimates));
             }
             self.record(key, |track| track.record_number(time_ns));
             pace.correct(time_ns);
@@ -344,11 +347,33 @@ mod tests {
         assert!(times.iter().all(|time| read(&mut second, HERE) == *time));
     }
 
+    fn read_natively(input_log: &mut InputLog, now_ns: i64) -> i64 {
+        Burst::add(HERE.1, now_ns, true).unwrap_or_else(|| input_log.read_native_clock(HERE, now_ns, true))
+    }
+
+    #[test]
+    fn a_simulators_own_profiler_adds_little_to_the_log_of_a_brief_call() {
+        let (mut input_log, mut now_ns) = (InputLog::default(), 0);
+        for gap_ns in [30, 400, 30, 30, 900, 30].into_iter().cycle().take(40_000) {
+            now_ns += gap_ns;
+            assert!((now_ns - 250_000..=now_ns).contains(&read_natively(&mut input_log, now_ns)));
+        }
+        let bytes = input_log.take_pieces().concat().len();
+        assert!(bytes < 1000, "{bytes}");
+    }
+
+    #[test]
+    fn native_code_that_times_many_brief_operations_is_told_the_truth() {
+        let (mut input_log, mut now_ns) = (InputLog::default(), 0);
+        for gap_ns in [30, 6_000].into_iter().cycle().take(60_000) {
+            now_ns += gap_ns;
+            assert_eq!(read_natively(&mut input_log, now_ns), now_ns);
+        }
+    }
+
     #[test]
     fn native_readings_are_replayed_in_order_whether_or_not_a_burst_took_them() {
-        let read = |input_log: &mut InputLog, now_ns| {
-            Burst::add(HERE.1, now_ns, true).unwrap_or_else(|| input_log.read_native_clock(HERE, now_ns, true))
-        };
+        let read = read_natively;
         let (mut first, mut log, mut times) = (InputLog::default(), Vec::new(), Vec::new());
         for round in 0..10 {
             times.extend((0..10_000).map(|index| read(&mut first, (round * 10_000 + index) * 70)));

@@ -7,8 +7,12 @@ use serde::{Deserialize, Serialize};
 
 /// So many readings at one place are always true.
 const TRUE_READS: u32 = 16;
-/// The same for native code. All of C++ reads its clocks at one place.
-pub const TRUE_NATIVE_READS: u32 = 1 << 16;
+/// The same for native code.
+pub const TRUE_NATIVE_READS: u32 = 128;
+/// All of C++ reads its clocks at one place, so a reading that comes this long after the last may be timing something.
+const TIMING_NS: i64 = 5_000;
+/// Such readings are true until a step has had so many true ones.
+const TRUE_TIMINGS: u32 = 1 << 16;
 const TICK_NS: i64 = 250_000;
 
 /// Of one clock at one place in the code. It follows from the record alone.
@@ -28,6 +32,11 @@ impl Pace {
 
     pub fn may_estimate_native(&self) -> bool {
         self.reads >= TRUE_NATIVE_READS
+    }
+
+    /// Whether a native reading must be true, if it comes this long after the last.
+    pub fn is_timing(&self, gap_ns: i64) -> bool {
+        gap_ns >= TIMING_NS && self.reads < TRUE_TIMINGS
     }
 
     /// Whether the next estimate would do for this time.

@@ -102,10 +102,14 @@ impl Track {
     }
 
     pub fn record_flag(&mut self, flag: bool) {
+        self.record_flags(flag, 1);
+    }
+
+    pub fn record_flags(&mut self, flag: bool, count: u64) {
         if self.fresh_run.flag != flag {
             self.close_run();
         }
-        self.fresh_run = Run { flag, count: self.fresh_run.count + 1 };
+        self.fresh_run = Run { flag, count: self.fresh_run.count + count };
     }
 
     fn close_run(&mut self) {
