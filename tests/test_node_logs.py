@@ -38,7 +38,7 @@ def test_the_logs_tell_the_story_of_a_false_death(own_cluster, monkeypatch):
     until(lambda: all(lines(node, "there is a new leader") for node in nodes))
     until(lambda: anywhere(nodes, "the leader checks on a node", suspect=victim["id"]))
     timeout = until(lambda: anywhere(nodes, "has not answered in time", suspect=victim["id"]))[0]
-    assert timeout["after_ms"] >= timeout["patience_ms"] > 0
+    assert timeout["after_ms"] >= timeout["max_wait_ms"] > 0
     until(lambda: anywhere(nodes, "a node has died", node=victim["id"]))
     until(lambda: anywhere(nodes, "a copy is dropped", copy=victim["id"]))
     until(lambda: anywhere(nodes, "an actor is restored", name="Counter"))
