@@ -222,6 +222,7 @@ def test_a_call_that_has_forgotten_its_inputs_fails_alone_rather_than_disagree_w
     assert get(counter.add.remote(0)) // 10**9 == 1
 
 
+@pytest.mark.heavy
 def test_a_task_with_endless_retries_gets_past_a_marker_though_it_changes_a_file_last(tmp_path):
     def work():
         get(echo.remote(0))

@@ -1,4 +1,5 @@
 # Bug R601: fixed.
+# It needs spare cores.
 """A plain actor uses DuckDB, whose threads make it take cuts. A later call has a savepoint and no cut yet when its
 worker is killed. The actor goes on from the cut, and runs that call with its default arguments."""
 

@@ -1,4 +1,5 @@
 # Bug R22: fixed.
+# It needs spare cores.
 """An actor's thread collects the lines of a child, and its calls say how many have come. After a node kill the replay
 counts others, and the actor is dead for good. It should go on."""
 
