@@ -327,6 +327,79 @@ def test_calls_that_race_within_a_task_take_effect_once(testbed, program):
     assert len(sent) == 60
 
 
+def be_impatient():
+    """For a worker. A delay of seconds then does to its replay what one of minutes would."""
+    from upwell._core import ref_futures
+    from upwell._worker.replay import wakeups
+
+    ref_futures._BLOCKED_TIMEOUT_S = ref_futures._UNBEGUN_TIMEOUT_S = wakeups._LONG_TIMEOUT_S = 0.1
+
+
+def stall_in_replay(path):
+    if attempt(path) > 1:
+        time.sleep(2.5)
+
+
+@upwell.remote(num_cpus=0)
+def first_items(sink, count):
+    until(lambda: len(upwell.get(sink.read.remote())) >= count)
+    return upwell.get(sink.read.remote())[:count]
+
+
+def test_a_replay_may_be_slow_to_come_to_the_ref_that_was_ready_first(testbed, folder):
+    def program(sink):
+        async def main():
+            be_impatient()
+            echo, whole = (first_items.remote(sink, count).as_future() for count in (1, 3))
+            stall_in_replay(folder / "attempts")
+            await sink.add.remote(await upwell.put("first"))
+            await sink.add.remote(await echo)
+            while not await sink.has_opened.remote():
+                await asyncio.sleep(0.05)
+            await sink.add.remote("last")
+            return await whole
+
+        return asyncio.run(main())
+
+    returned, sent = run_through_a_death(testbed, 2, program)
+    assert returned == sent == ["first", ["first"], "last"]
+
+
+def test_a_replay_has_as_long_as_the_first_run_took_to_come_to_a_future(testbed):
+    def program(sink):
+        be_impatient()
+        echo, whole = (first_items.remote(sink, count).future() for count in (1, 3))
+        time.sleep(1.5)
+        sink.add.remote(upwell.put("first").future().result())
+        sink.add.remote(echo.result())
+        until(lambda: upwell.get(sink.has_opened.remote()))
+        sink.add.remote("last")
+        return whole.result()
+
+    returned, sent = run_through_a_death(testbed, 2, program)
+    assert returned == sent == ["first", ["first"], "last"]
+
+
+def test_a_replay_waits_for_a_ref_that_came_before_a_timer_however_slow_it_now_is(testbed, folder):
+    class Slow:
+        def __reduce__(self):
+            return stall_in_replay, (folder / "attempts",)
+
+    def program(sink):
+        async def main():
+            be_impatient()
+            value, naps = upwell.put(Slow()).as_future(), 0
+            while not value.done():
+                naps += await asyncio.sleep(0.01, 1)
+            await sink.add.remote(naps)
+            return naps
+
+        return asyncio.run(main())
+
+    naps, sent = run_through_a_death(testbed, 1, program)
+    assert sent == [naps]
+
+
 def test_a_task_sees_files_commands_and_servers_as_they_were(testbed):
     folder = pathlib.Path(testbed.cluster.directory, "world")
     folder.mkdir()

@@ -8,6 +8,7 @@ import functools
 import logging
 import operator
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, InvalidStateError
@@ -33,7 +34,10 @@ _REPLAY_CHECK_S = 0.05
 _BLOCKED_TIMEOUT_S, _UNBEGUN_TIMEOUT_S = 10.0, 60.0
 """A replay that differs may never ask for the future that came next. The others are held back for so long, while it
 waits for one of them and while it does not."""
+_SLOWDOWN = 20
+"""To those is added this multiple of the time that the first run took to complete it."""
 _FUTURE = site_of("future")
+_BY_LOOP = site_of("its loop orders the future")
 
 
 def future_of(ref: ObjectRef[T]) -> Future[T]:
@@ -43,7 +47,10 @@ def future_of(ref: ObjectRef[T]) -> Future[T]:
 def awaitable_of(ref: ObjectRef[T]) -> asyncio.Future[T]:
     import asyncio
 
-    return asyncio.wrap_future(_resolver_of(attached().session).begin(ref, value_of))
+    # A loop that records its wake-ups needs no second order. The first release's logs have both, and lack this flag.
+    is_loops = hasattr(asyncio._get_running_loop(), "upwell_order")
+    is_loops = is_loops and Recorder.decide(_BY_LOOP, not Recorder.is_replaying())
+    return asyncio.wrap_future(_resolver_of(attached().session).begin(ref, value_of, is_loops=is_loops))
 
 
 def are_any_awaited() -> bool:
@@ -127,7 +134,7 @@ class _Resolver:
         self._starter: int | None = None
         """While there is a thread to serve, the one that started it."""
 
-    def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T]) -> Future[T]:
+    def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T], *, is_loops: bool = False) -> Future[T]:
         future: Future[T] = Future()
         future._condition = SureCondition()
         vars(future)["upwell_source"] = _Source(future, convert, ref)
@@ -139,9 +146,11 @@ class _Resolver:
             input_stream := Recorder.start_input_stream(_FUTURE, False)
         ):
             future.upwell_rank = input_stream.id  # type: ignore[attr-defined]
-            sequence = _Sequence.of(input_stream)
-            sequence.begin(input_stream.id, future)
-            settle = functools.partial(sequence.arrive, input_stream.id, settle)
+            future.upwell_is_loops = is_loops  # type: ignore[attr-defined]
+            if not is_loops:
+                sequence = _Sequence.of(input_stream)
+                sequence.begin(input_stream.id, future)
+                settle = functools.partial(sequence.arrive, input_stream.id, settle)
         self.expect(ref, settle)
         return future
 
@@ -218,6 +227,7 @@ class _Sequence:
         self._arrived: dict[int, Callable[[], None]] = {}
         self._lock = threading.RLock()
         self._awaited: int | None = None
+        self._took_s, self._completed_at = 0, time.monotonic()
         self._is_watched = False
         self._looks_in_vain = 0
         self._passed_over: set[int] = set()
@@ -245,6 +255,7 @@ class _Sequence:
     def _release(self) -> None:
         while self._arrived and (rank := self._next()) is not None:
             self._begun.pop(rank, None)
+            self._completed_at = time.monotonic()
             self._arrived.pop(rank)()
         if self._arrived and not self._is_watched:
             self._is_watched = True
@@ -262,19 +273,23 @@ class _Sequence:
         outer = Recorder.enter(self._input_stream)
         try:
             if self._awaited is None and (past := recall(_FUTURE)):
-                (self._awaited,) = past
+                self._awaited, self._took_s = past[0] if isinstance(past[0], tuple) else (past[0], 0)
             if self._awaited not in self._arrived and self._may_yet_arrive():
                 return None
             awaited, self._awaited = self._awaited, None
             self._looks_in_vain *= awaited not in self._arrived
-            return awaited if awaited in self._arrived else record(_FUTURE, next(iter(self._arrived)))
+            if awaited in self._arrived:
+                return awaited
+            first, took_s = next(iter(self._arrived)), int(time.monotonic() - self._completed_at)
+            record(_FUTURE, (first, took_s) if took_s > 0 else first)
+            return first
         finally:
             Recorder.enter(outer)
 
     def _may_yet_arrive(self) -> bool:
         if self._awaited is None or not Recorder.is_replaying():
             return False
-        waited_s = self._looks_in_vain * _REPLAY_CHECK_S
+        waited_s = self._looks_in_vain * _REPLAY_CHECK_S - _SLOWDOWN * self._took_s
         if self._awaited in self._begun or waited_s < _BLOCKED_TIMEOUT_S:
             return True
         held: list[Any] = [self._begun[rank] for rank in self._arrived]

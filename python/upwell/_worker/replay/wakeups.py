@@ -2,7 +2,7 @@
 
 Between two wake-ups a loop only works through its queue. So each is recorded with how many callbacks had run since the
 last, and a replay holds it back until then. Whatever else reaches the loop, such as a flag that a thread sets, may make
-a replay's wake-ups more or fewer, so none is waited for without end.
+a replay's wake-ups more or fewer, so only a ref's is waited for without end.
 """
 
 from __future__ import annotations
@@ -65,6 +65,8 @@ class _Wakeup:
     timer: Any = None
     is_awaited = False
     """It is of input, for which a library is at work. That takes other callbacks in a replay, so none is counted."""
+    is_sure = False
+    """It is a ref's, which comes again however long its value takes to recover."""
     was_cancelled = False
     max_wait_s = 0.0
     strays: Sequence[int] = ()
@@ -287,6 +289,9 @@ class _Order:
         """Returns whether it did."""
         entry = self._script[0]
         wakeup, is_late = self._asked.get(entry.name), self._is_late(_TIMEOUT_S)
+        if wakeup and wakeup.is_sure and entry.name not in self._held and Recorder.is_replaying():
+            self._clock = WakingClock()
+            return False
         is_coming, is_missing = self._is_coming(entry), entry.max_wait_s and not wakeup
         if wakeup and wakeup.timer and entry.name not in self._held and self._clock.elapsed_s() > entry.after_s:
             self._held[entry.name] = functools.partial(_fire, wakeup.timer)
@@ -604,7 +609,9 @@ def _follow_loops(asyncio: Any) -> None:
         wrapped = wrap_for_real(future, loop=loop)
         is_here = wrapped is not future and wrapped.get_loop() is asyncio._get_running_loop()
         if is_here and (order := _order_of(wrapped.get_loop())):
-            wrapped.upwell_wakeup = order.ask()
+            wrapped.upwell_wakeup = wakeup = order.ask()
+            if wakeup:
+                wakeup.is_sure = getattr(future, "upwell_is_loops", False)
         if is_here and input_streams.has_own_loop() and not getattr(wrapped, "upwell_wakeup", None):
             races.note()  # Its loop runs its own rounds, as uvloop does.
         return wrapped
