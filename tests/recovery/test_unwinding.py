@@ -10,7 +10,7 @@ import time
 import pytest
 
 import upwell
-from support import crash, until
+from support import crash, unreplayable, until
 from upwell import get, remote
 from upwell.exceptions import RayError, TaskCancelledError
 
@@ -191,6 +191,70 @@ def test_a_call_that_was_shown_is_kept_though_a_task_of_its_own_keeps_crashing(t
         time.sleep(0.2)
         assert get(look.remote()) == 2
         upwell.kill(server, no_restart=False)
+
+
+@with_and_without_images
+@pytest.mark.parametrize("delay_s", [0, 1])
+def test_a_task_that_outlives_its_failed_call_is_cancelled_once_it_has_crashed_again(tmp_path, checkpoint, delay_s):
+    cues = [remote(num_cpus=0)(lambda: until((tmp_path / "crash").exists)).remote()]
+
+    @remote(checkpoint=checkpoint, **NO_RETRIES)
+    class Server:
+        async def spoil(self):
+            # Only cuts could bring this back.
+            self.token = checkpoint == "pickle" or unreplayable()
+            self.task = asyncio.create_task(self.blow_up())
+            await asyncio.Event().wait()
+
+        async def blow_up(self):
+            await cues[0]
+            await asyncio.sleep(delay_s)
+            crash()
+
+        async def look(self):
+            return self.token, self.task.cancelled()
+
+    server = Server.remote()
+    spoiling, look = server.spoil.remote(), server.look.options(max_task_retries=-1)
+    token, _ = get(look.remote())
+    (tmp_path / "crash").touch()
+    with pytest.raises(RayError):
+        get(spoiling)
+    until(lambda: get(look.remote()) == (token, True))
+    kill_worker(server)
+    assert get(look.remote()) == (token, True)
+
+
+@pytest.mark.parametrize("is_task", [False, True])
+def test_a_coroutine_that_the_last_cut_found_on_its_way_to_a_crash_is_stopped_there(is_task):
+    @remote(**NO_RETRIES)
+    class Server:
+        async def spoil(self, book):
+            self.token, self.is_shown, self.has_cleaned_up = unreplayable(), asyncio.Event(), False
+            await (asyncio.shield(self.blow_up(book)) if is_task else self.blow_up(book))
+
+        async def blow_up(self, book):
+            await self.is_shown.wait()
+            try:
+                get(book.add.remote(self.token))
+                crash()
+            finally:
+                self.has_cleaned_up = True
+
+        async def look(self):
+            return self.token, self.has_cleaned_up
+
+        async def go(self):
+            asyncio.get_running_loop().call_later(0.1, self.is_shown.set)
+
+    server, book = Server.remote(), Book.remote()
+    spoiling, look = server.spoil.remote(book), server.look.options(max_task_retries=-1)
+    token, _ = get(look.remote())
+    server.go.options(max_task_retries=-1).remote()
+    with pytest.raises(RayError):
+        get(spoiling)
+    until(lambda: get(look.remote()) == (token, True))
+    assert get(book.add.remote()) == [token]
 
 
 def test_a_call_is_not_failed_again_if_its_actor_ends_while_it_is_unwound():

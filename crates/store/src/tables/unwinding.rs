@@ -159,6 +159,10 @@ pub(super) fn try_again(tables: &mut Tables, id: StepId) {
     if workers >= MAX_UNWINDINGS {
         cuts::discard(tables, id.work_item);
     }
+    // A replay that differed would use up the last worker that may have the cut.
+    if workers + 1 == MAX_UNWINDINGS && tables.work_items.named(id.work_item).has_reserve() {
+        cuts::turn_to_reserve(tables, id.work_item);
+    }
     if workers > MAX_UNWINDINGS {
         cancel::leave_out(tables, id);
     }

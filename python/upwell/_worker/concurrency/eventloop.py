@@ -7,7 +7,9 @@ import asyncio
 import contextvars
 import itertools
 import sys
+import traceback
 from collections.abc import Callable, Coroutine, Generator, Iterable
+from types import FrameType
 from typing import Any
 
 from upwell._core.process import process
@@ -16,9 +18,11 @@ from upwell._worker.concurrency import datagrams
 from upwell._worker.concurrency.calls import Call
 from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.mail import Mailbox
+from upwell._worker.concurrency.positions import locals_of
 from upwell._worker.concurrency.transports import Connections, Transport
 from upwell._worker.effects.files import maps
 from upwell._worker.effects.network import conversations, relay
+from upwell._worker.patching.user_code import users_frames
 from upwell._worker.replay import unwinding
 from upwell._worker.replay.spawning import here
 
@@ -156,6 +160,13 @@ class Loop(asyncio.SelectorEventLoop):
             self._write_to_self()
         return handle
 
+    def halt_suspect(self) -> None:
+        """For another thread, while this loop's is stopped."""
+        top = sys._current_frames().get(self.logical_thread.ident)
+        for frame, _ in traceback.walk_stack(top) if top else ():
+            if frame.f_code is Acting._resume.__code__ and (frames := users_frames(top)):
+                return locals_of(frame)["self"].halt_if_suspected(frames[0])  # type: ignore[no-any-return]
+
     def records(self, host: str) -> bool:
         """Whether a connection to it is recorded."""
         if not self.logical_thread.turns.is_recorded or not Recorder.is_recording():
@@ -207,6 +218,12 @@ def _loop_of(group: str) -> Loop:
     return process.actor.overlap.loops[group]  # type: ignore[no-any-return, union-attr]
 
 
+def _warn_of_tasks(call: Call) -> None:
+    if process.actor:
+        trouble = f"has lost another worker since {call.label} failed, so the tasks that it left are cancelled."
+        process.actor.warn("tasks", trouble)
+
+
 class Acting(Coroutine[Any, Any, Any]):
     """A coroutine that acts for its call whenever it runs, or for the background once that call is over."""
 
@@ -253,6 +270,19 @@ class Acting(Coroutine[Any, Any, Any]):
             call.leave(logical_thread.turns.task_context, logical_thread.turns.background)
             logical_thread.enter_background()
 
+    def halt_if_suspected(self, frame: FrameType) -> None:
+        """It is running, and then raises at the next instruction of this frame."""
+        call, logical_thread = self._call, self._loop.logical_thread
+        if not call or not (halt := unwinding.halts.get(call.id, call.halt)) or not halt.has_crashed_again():
+            return
+        call.halt = logical_thread.halt = halt
+        if self.coroutine is not call.coroutine:
+            logical_thread.halt = unwinding.TaskHalt(logical_thread.turns.task_context, call.id)
+            self._has_been_cancelled = True
+            _warn_of_tasks(call)
+        if not logical_thread.is_pinned:
+            logical_thread.trap.set(frame)
+
     def _ends_with(self, call: Call, halt: unwinding.Halt) -> bool:
         """A task that `gather` has made is the call's alone. The rest are ended too once one may have crashed again."""
         logical_thread = self._loop.logical_thread
@@ -276,9 +306,8 @@ class Acting(Coroutine[Any, Any, Any]):
         is_suspected = (halt.has_raised or halt.is_forced) and halt.suspects_tasks()
         if halt.has_raised:  # A replay knows no earlier that the call has failed.
             is_suspected = bool(self._loop.logical_thread.read(float(is_suspected)))
-        if is_suspected and process.actor:
-            trouble = f"has lost another worker since {call.label} failed, so the tasks that it left are cancelled."
-            process.actor.warn("tasks", trouble)
+        if is_suspected:
+            _warn_of_tasks(call)
         return is_suspected
 
     def close(self) -> None:

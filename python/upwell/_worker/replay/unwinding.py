@@ -53,6 +53,8 @@ class Halt:
     has_raised = is_forced = _is_timed = False
     stops_short = False
     """It does not begin the instruction in which it was last preempted."""
+    is_last_cut = False
+    """If this process crashes too, no other goes on from a cut."""
     is_echo_due = False
     """Its node does not know that it was interrupted before a recovery, and will say once more that it is cancelled."""
 
@@ -66,7 +68,10 @@ class Halt:
         if self._tasks_life is None:
             self._tasks_life = _restorations.count
             Recorder.save()  # So the cut from which the next process goes on knows of this one.
-        return self._tasks_life != _restorations.count
+        return self.has_crashed_again()
+
+    def has_crashed_again(self) -> bool:
+        return self.is_last_cut or self._tasks_life not in (None, _restorations.count)
 
     def is_due(self, logical_thread: LogicalThread | None) -> bool:
         if self.has_raised or self.is_forced:
@@ -181,6 +186,17 @@ class Halt:
         return self._look
 
 
+class TaskHalt(Halt):
+    """For a task of a failed call, which a cut has found between two awaits."""
+
+    is_forced = True
+
+    def error(self, frame: FrameType | None) -> BaseException:
+        self.has_raised = True
+        Nondeterminism.note()
+        return sys.modules["asyncio"].CancelledError()  # type: ignore[no-any-return]
+
+
 def _lines(top: FrameType | None) -> list[tuple[str, int]]:
     """A library may not go the same way again, so the place is that of the user's call to it."""
     frames = moments.steps_own_frames(top)
@@ -227,16 +243,27 @@ def end() -> None:
 
 
 def expect(calls: list[bytes]) -> None:
-    """The process has come back from a cut, and its node is about to have these calls unwound."""
+    """The process has come back from a cut, and its node is about to have these calls unwound.
+
+    Each is named once for every worker that has been given it.
+    """
     for step in calls:
         halt = halt_of(_restorations.task_context, step)
-        halt.is_forced = True
+        halt.is_forced, halt.is_last_cut = True, calls.count(step) > 1
         if (
             process.actor
             and process.actor.background
             and (logical_thread := process.actor.background.turns.logical_threads.get(step))
         ):
             logical_thread.halt = halt
+
+
+def halt_suspects() -> None:
+    """For the same process, before its threads go on. A cut may have found a coroutine on its way to a crash."""
+    if process.actor and process.actor.background:
+        for logical_thread in list(process.actor.background.turns.logical_threads.values()):
+            if logical_thread.loop:
+                logical_thread.loop.halt_suspect()
 
 
 def resume(task_context: TaskContext, run: Run) -> None:

@@ -188,9 +188,11 @@ impl ActorInstance {
         self.max_in_flight.take_if(|_| work_item.spec().is_concurrent());
         (self.inherited_end, self.is_from_cut) = (work_item.indices().end, work_item.current_chain().is_some());
         if self.is_from_cut {
-            // The process goes on at once, and one of these may be about to crash.
-            let skipped =
-                Vec::from_iter(work_item.calls_to_unwind().filter_map(|index| Some(work_item.step(index)?.spec.id)));
+            // The process goes on at once, and one of these may be about to crash. Each is named once for every
+            // worker that has been given it.
+            let named =
+                |index| Some(vec![work_item.step(index)?.spec.id; work_item.unwinding(index)?.workers.max(1).into()]);
+            let skipped = Vec::from_iter(work_item.calls_to_unwind().filter_map(named).flatten());
             if !skipped.is_empty() {
                 cx.reply(self.session, Reply::Turns { pieces: Vec::new(), skipped });
             }

@@ -439,6 +439,7 @@ class Cuts:
             note = restoring.note_behind_handover(resumed.note)
             unwinding.expect([call for order in note.past_turns for call in order.skipped])
             restoring.settle_in(note, hooks)
+            unwinding.halt_suspects()
             self._held.come_back()
             signals.restore_timers(timers)
             self._obstacles.warn()
