@@ -737,6 +737,10 @@ class Nondeterminism:
         `crates/interpose`."""
 
     @staticmethod
+    def forget_spelt_addresses() -> None:
+        """As a task ends. Until then, any text that it has made of an address counts for `take_for_draw`."""
+
+    @staticmethod
     def take_for_draw() -> bool:
         """Whether there is any that is unsaved. If so, the saves of changes take cuts along from now on."""
 

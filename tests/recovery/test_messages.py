@@ -1,21 +1,27 @@
 """Datagrams that have been answered, and requests that hold what is not recorded, are sent once."""
 
 import asyncio
+import concurrent.futures
 import contextlib
+import ctypes
+import functools
 import http.client
 import http.server
+import json
 import select
 import socket
 import socketserver
 import threading
 import time
+import zlib
 
 import httpx
+import numpy as np
 import pytest
 
 import upwell
 from support import until
-from upwell.exceptions import OutcomeUnknownError
+from upwell.exceptions import NondeterminismError, OutcomeUnknownError
 
 
 class Echo(socketserver.BaseRequestHandler):
@@ -119,22 +125,23 @@ def stamp():
         return str(time.time_ns()).encode()
 
 
-def post_by_http_client(address, kept_open):
+def post_by_http_client(address, kept_open, stamp=stamp):
     connection = kept_open.enter_context(contextlib.closing(http.client.HTTPConnection(*address)))
     connection.request("POST", "/", body := stamp())
     return [body + connection.getresponse().read()]
 
 
-def post_by_httpx(address, kept_open):
+def post_by_httpx(address, kept_open, stamp=stamp):
     kept_open.enter_context(httpx.Client()).post(
         f"http://127.0.0.1:{address[1]}", content=(body := stamp()), timeout=60
     )
     return [body]
 
 
-def post_by_a_socket(address, _kept_open):
+def post_by_a_socket(address, _kept_open, stamp=stamp):
     with socket.create_connection(address) as connection:
-        connection.sendall(b"POST / HTTP/1.1\r\nContent-Length: 19\r\n\r\n" + (body := stamp()))
+        body = stamp()
+        connection.sendall(b"POST / HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
         connection.recv(99)
     return [body]
 
@@ -143,3 +150,39 @@ def post_by_a_socket(address, _kept_open):
 def test_an_unanswered_calls_request_with_an_unrecorded_time_is_sent_once(testbed, folder, work):
     with serving(http.server.ThreadingHTTPServer, Orders) as server:
         assert through_a_death(testbed, folder, "Talker", work, server.server_address) == server.heard
+
+
+def draw():
+    ctypes.CDLL(None).getrandom(drawn := ctypes.create_string_buffer(8), 8, 0)
+    return drawn.raw
+
+
+@pytest.mark.parametrize("work", [post_by_http_client, post_by_httpx, post_by_a_socket])
+def test_a_tasks_request_with_native_entropy_is_sent_once(testbed, folder, work):
+    with serving(http.server.ThreadingHTTPServer, Orders) as server:
+        said = through_a_death(testbed, folder, "talk", functools.partial(work, stamp=draw), server.server_address)
+        assert said == server.heard
+
+
+@pytest.mark.parametrize(
+    ("kind", "work", "make"),
+    [
+        ("Talker", post_by_http_client, lambda: threading.Lock()),
+        ("Talker", post_by_a_socket, lambda: concurrent.futures.Future()),
+        ("talk", post_by_httpx, lambda: np.random.default_rng(0)),
+    ],
+)
+def test_a_request_that_shows_an_address_in_any_encoding_is_sent_once(testbed, folder, kind, work, make):
+    work = functools.partial(work, stamp=lambda: zlib.compress(json.dumps(make(), default=repr).encode()))
+    with serving(http.server.ThreadingHTTPServer, Orders) as server:
+        assert through_a_death(testbed, folder, kind, work, server.server_address) == server.heard
+
+
+@pytest.mark.parametrize("work", [post_by_http_client, post_by_httpx, post_by_a_socket])
+def test_a_task_that_can_have_no_cut_fails_rather_than_send_another_version_of_a_request(testbed, folder, work):
+    no_images = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "inf"}}
+    with serving(http.server.ThreadingHTTPServer, Orders) as server:
+        with pytest.raises(NondeterminismError, match="another request"):
+            through_a_death(testbed, folder, "talk", work, server.server_address, runtime_env=no_images)
+        assert len(server.heard) == 1
+    until(lambda: any("another request" in it for it in testbed.warnings()))

@@ -7,10 +7,12 @@ use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::Mutex;
 use pyo3::{ffi, prelude::*};
+use upwell_interpose::Excuse;
 use upwell_protocol::{Map, Set};
 
 use super::identities::{block_of, site_of_object, watch_block};
 use super::recorder;
+use crate::nondeterminism::excuses;
 
 const ALIGNMENT_BYTES: usize = 16;
 
@@ -61,11 +63,15 @@ pub fn forget(block: usize) -> bool {
 unsafe fn repr(object: *mut ffi::PyObject, original: &OnceLock<ffi::reprfunc>) -> *mut ffi::PyObject {
     // SAFETY: as for a slot. The original returns a new string, or null.
     unsafe {
-        let (py, text) = (Python::assume_attached(), original.get().expect("it is kept first")(object));
+        let spell = || original.get().expect("it is kept first")(object);
         let class = ffi::Py_TYPE(object);
         let frees: [ffi::freefunc; 2] = [ffi::PyObject_Free, ffi::PyObject_GC_Del];
         // Nothing would say when any other has gone.
-        if text.is_null() || !frees.iter().any(|it| (*class).tp_free.map(|own| own as usize) == Some(*it as usize)) {
+        if !frees.iter().any(|it| (*class).tp_free.map(|own| own as usize) == Some(*it as usize)) {
+            return spell();
+        }
+        let (py, text) = (Python::assume_attached(), excuses::with(Excuse::Inputs, spell));
+        if text.is_null() {
             return text;
         }
         let shown = address_to_show(py, object as usize, block_of(object), CStr::from_ptr((*class).tp_name));

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 use pyo3::ffi;
 use upwell_interpose::Syscall;
 
-use super::{acts, former_pids, guard, pipes, reads, writes};
+use super::{acts, former_pids, guard, pipes, reads, spelling, writes};
 use crate::files::notes;
 
 const MAX_CALLERS: usize = 256;
@@ -65,6 +65,8 @@ pub enum Function {
     Kill,
     Raise,
     Watch,
+    /// `sprintf`, of one pointer.
+    SpellAddress,
     /// One whose every call is a draw.
     Generator,
 }
@@ -97,6 +99,7 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
             }
             return;
         }
+        Function::SpellAddress => return spelling::note(),
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
         Function::Read | Function::Adopt => return pipes::note_read(arguments[0] as c_int),
         Function::Semaphore => {

@@ -64,6 +64,9 @@ unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) 
         if !super::IS_NOTED.load(Relaxed) && caller_counts(Python::assume_attached(), watched).unwrap_or(true) {
             super::IS_NOTED.store(true, Relaxed);
         }
+        if !super::spelling::has_spelt() {
+            _ = innermost_code(Python::assume_attached()).map(|code| super::spelling::note_id(&code));
+        }
         (watched.original)(module, object)
     }
 }
@@ -86,15 +89,16 @@ unsafe extern "C" fn thread_id<const KIND: usize>(
     }
 }
 
-fn caller_counts(py: Python, Watched { counts, files, .. }: &Watched) -> PyResult<bool> {
+fn innermost_code(py: Python) -> Option<Bound<PyAny>> {
     // SAFETY: the thread is attached. The frame is borrowed or null, and its code is a new reference.
-    let code = unsafe {
+    unsafe {
         let frame = ffi::PyEval_GetFrame();
-        if frame.is_null() {
-            return Ok(false);
-        }
-        Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame).cast())
-    };
+        (!frame.is_null()).then(|| Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame).cast()))
+    }
+}
+
+fn caller_counts(py: Python, Watched { counts, files, .. }: &Watched) -> PyResult<bool> {
+    let Some(code) = innermost_code(py) else { return Ok(false) };
     let file = code.getattr(intern!(py, "co_filename"))?;
     if let Some((answer, _)) = files.lock().get(&file.as_ptr().addr()) {
         return Ok(*answer);

@@ -19,6 +19,7 @@ mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
 mod servers;
+pub mod spelling;
 pub mod writes;
 
 use std::cell::Cell;
@@ -270,6 +271,11 @@ impl Nondeterminism {
     #[staticmethod]
     fn take_for_draw() -> bool {
         output_gate::take_nondeterminism_for_draw()
+    }
+
+    #[staticmethod]
+    fn forget_spelt_addresses() {
+        spelling::forget();
     }
 
     #[staticmethod]

@@ -42,7 +42,7 @@ pub fn has_new_draw() -> bool {
 /// For a request, which may hold an address or an unrecorded time as well. Returns whether there is any such
 /// nondeterminism.
 pub fn take_nondeterminism_for_draw() -> bool {
-    super::is_noted().then(note_draw).is_some()
+    (super::is_noted() || super::spelling::has_spelt()).then(note_draw).is_some()
 }
 
 /// For whoever is about to save the process, or has no more need to.

@@ -26,18 +26,20 @@ struct Stub {
     real: &'static AtomicUsize,
 }
 
+/// A filter jumps to `2f` for a call that is of no interest.
 macro_rules! stub {
-    ($library:expr, $name:expr, $function:ident) => {{
+    ($library:expr, $name:expr, $function:ident $(, $filter:literal)*) => {{
         static REAL: AtomicUsize = AtomicUsize::new(0);
         // It keeps every register that holds an argument of these functions, and `rax`, which a variadic one is given.
         #[unsafe(naked)]
         extern "C" fn code() {
             std::arch::naked_asm!(
+                $($filter,)*
                 "push rax; push r9; push r8; push rcx; push rdx; push rsi; push rdi",
                 "mov edi, {function}; mov rsi, rsp; mov rdx, [rsp + 56]",
                 "call {handle_call}",
                 "pop rdi; pop rsi; pop rdx; pop rcx; pop r8; pop r9; pop rax",
-                "jmp [rip + {real}]",
+                "2: jmp [rip + {real}]",
                 function = const Function::$function as usize,
                 handle_call = sym handle_call,
                 real = sym REAL,
@@ -75,7 +77,7 @@ extern "C" fn getppid() {
 }
 
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 61] = [
+static STUBS: [Stub; 63] = [
     replacement!(c"pthread_mutex_lock", shared_mutexes::enter::<0>, shared_mutexes::REAL[0]),
     replacement!(c"pthread_mutex_trylock", shared_mutexes::enter::<1>, shared_mutexes::REAL[1]),
     replacement!(c"pthread_mutex_timedlock", shared_mutexes::enter::<2>, shared_mutexes::REAL[2]),
@@ -133,6 +135,15 @@ static STUBS: [Stub; 61] = [
     stub!(C, c"kill", Kill),
     stub!(C, c"raise", Raise),
     stub!(C, c"inotify_add_watch", Watch),
+    // Only the format "%p", by which the interpreter spells an address. Any other may have arguments in vector registers.
+    stub!(C, c"sprintf", SpellAddress, "cmp byte ptr [rsi], 0x25; jne 2f", "cmp word ptr [rsi + 1], 0x70; jne 2f"),
+    stub!(
+        C,
+        c"__sprintf_chk",
+        SpellAddress,
+        "cmp byte ptr [rcx], 0x25; jne 2f",
+        "cmp word ptr [rcx + 1], 0x70; jne 2f"
+    ),
     stub!(C, c"arc4random", Generator),
     stub!(C, c"arc4random_buf", Generator),
     stub!(C, c"arc4random_uniform", Generator),

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from upwell._core.process import attached, process, thread
-from upwell._core.recording import recall, record, site_of
+from upwell._core.recording import recall, record, replayed, site_of
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._remote.interface import decode
 from upwell._worker.replay import notices, outside
@@ -32,12 +32,28 @@ def doubt() -> None:
     """It returns only if the work item has no cut in reserve."""
     TaskContext(attached().session).report_doubt()
     outside.save(is_done=False)
+    attached().session.flush()  # A save that has nothing to send does not wait for the node.
 
 
 def turn_to_reserve() -> None:
     """For a replay that has said something else than the log has. If nondeterminism may be why, a cut knows better."""
     if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
         doubt()
+
+
+def differs(place: int, *parts: object) -> bool:
+    """Whether an earlier attempt made another request at this place in the code. Ask once for each."""
+    return replayed(site_of("said", place), lambda: site_of(*parts)) != site_of(*parts)
+
+
+def refuse_second_version() -> None:
+    """The same for one that `differs`. If there is no cut the work item fails, since the other side would get both."""
+    if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
+        doubt()
+        task_context = TaskContext(attached().session)
+        task_context.report_read_afresh()
+        task_context.report_divergence("it made another request to a server than before")
+        attached().session.flush()
 
 
 def name_of(address: Any) -> str:

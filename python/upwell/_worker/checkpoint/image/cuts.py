@@ -180,6 +180,7 @@ class Cuts:
                 self._attachment, self._links = None, 0
                 self._cutter.end()
         self.task, self._is_needed, self._is_optional = None, False, True
+        Nondeterminism.forget_spelt_addresses()
 
     def end_script(self) -> None:
         """The thread that takes them ends with the interpreter."""

@@ -216,6 +216,8 @@ class _Conversation:
 
 @with_excused_methods
 class _Replay(_Conversation):
+    _has_said_otherwise = False
+
     def __init__(self, address: Any, answers: list[_Answer], facts: dict[Any, Any], inner: list[Any]) -> None:
         self.thread, self._address, self._facts, self.inner = threading.get_ident(), address, facts, inner
         self._left, self._sent = collections.deque(answers), bytearray()
@@ -228,6 +230,8 @@ class _Replay(_Conversation):
 
     def give_up(self, sock: Any) -> None:
         """It has said something else, so it must have been another conversation."""
+        if len(self._sent) > self._left[-1].sent_bytes or self._has_said_otherwise:
+            repeats.refuse_second_version()
         repeats.turn_to_reserve()
         del _open[id(sock)]
         timeout, position, wire = sock.gettimeout(), 0, _raw
@@ -275,7 +279,8 @@ class _Replay(_Conversation):
             return False
         self._checksum = zlib.crc32(self._sent[self._sent_bytes : answer.sent_bytes], self._checksum)
         self._sent_bytes = answer.sent_bytes
-        return self._checksum == answer.checksum
+        self._has_said_otherwise = self._checksum != answer.checksum
+        return not self._has_said_otherwise
 
     def _skip_waits(self, *, only_past: bool = False) -> _Answer:
         """A replay may wait less often than the first run did."""

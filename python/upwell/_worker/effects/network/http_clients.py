@@ -63,6 +63,7 @@ class _Exchange:
         is_watched = self._is_change and self._request is not None
         place = site_of(sites.at(frame, "http"), method, str(url))  # A replay may come to another body.
         was_begun = is_watched and repeats.was_begun(place)
+        differs = is_watched and repeats.differs(sites.at(frame, "http"), what)
         if self._request and self._request.is_logged:
             (self.sent,) = (rest and recall(self._site ^ _SENT)) or (None,)
             try:
@@ -71,6 +72,8 @@ class _Exchange:
                 self.error = error
             self._request = None
         if not self.past and not self.error:
+            if differs:
+                repeats.refuse_second_version()
             if was_begun:
                 repeats.turn_to_reserve()
                 with self.failing():

@@ -20,7 +20,7 @@ from typing import Any, TypeVar
 
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
-from upwell._native import Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import children, entropy, outside, repeats
@@ -64,7 +64,7 @@ class _NoSocket:
 
 class _Exchange:
     def __init__(self, frame: FrameType, connection: Any, method: str, url: str) -> None:
-        self.method = method
+        self.method, self.place = method, sites.at(frame, "http")
         self.site = sites.at(frame, "http", connection.host, connection.port, connection._tunnel_host, method, url)
         self.has_begun = False
         self.held: list[bytes] | None = None
@@ -83,7 +83,6 @@ class _Exchange:
         """It is about to be sent."""
         doubt, self.doubt = self.doubt, None
         if doubt:
-            repeats.turn_to_reserve()
             repeats.allow(doubt)
 
     def send(self, piece: bytes, send: Callable[[bytes], None]) -> None:
@@ -158,12 +157,15 @@ def _adapt(client: Any) -> None:
         is_watched = exchange.method not in SAFE_METHODS and not exchange.is_for_helper
         was_begun = is_watched and repeats.was_begun(exchange.site)
         exchange.doubt = f"a {exchange.method} request to {self.host}" if was_begun else None
+        differs = is_watched and repeats.differs(exchange.place, exchange.site)
         if (request := Request(exchange.site)).is_logged:
             request.outcome()
             if self.sock is not None:
                 self.sock.close()
             exchange.held, self.sock = [head], _NoSocket()
         else:
+            if differs:
+                repeats.refuse_second_version()
             if is_watched and not was_begun:
                 repeats.note_begun(exchange.site)
             outside.save_news(only_reads=exchange.method in SAFE_METHODS)
@@ -249,12 +251,18 @@ class _Stream(io.RawIOBase):
         self._has_news = False
         request = Request(site_of(exchange.site, exchange.checksum))
         self._is_behind = request.is_logged
+        is_watched = self._is_change and not exchange.is_for_helper
+        differs = is_watched and repeats.differs(exchange.site, exchange.checksum)
         if request.is_logged:
             entry = request.outcome()
             if exchange.is_for_helper:
                 with unrecorded(), contextlib.suppress(OSError):
                     self._live = ask()
         else:
+            if differs:
+                repeats.refuse_second_version()
+            if is_watched:
+                Nondeterminism.take_for_draw()  # A body may be made as it is sent.
             entry = request.carry_out(lambda: self._across_restores(self._read_head))
             if self._is_change:
                 outside.save()
