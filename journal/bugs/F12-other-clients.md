@@ -56,3 +56,23 @@ A socket that only sends is held back even beside one that asks. Questions to po
 **A request that may show noise** now takes a cut along with its saves. A replay that comes to another body turns to that. If nothing was noticed, or no cut could be had, it is sent again as one that was under way, with the warning or the error.
 
 The tests are in `tests/recovery/test_messages.py`.
+
+## Addresses, and a turn that came too late
+
+A body that held the `repr` of a lock, a generator or a future was sent again, since only the plainest `repr`s are recorded.
+
+| Option | Why not |
+|---|---|
+| Search the body for addresses, as replies are | It may be compressed, as crash reports are |
+| Take every such text for nondeterminism | Most go to a log, and each would cost a checkpoint |
+| A cut with every request | A task's first takes up to a second |
+| **Note that an address has been spelt, and count that only for requests** | Chosen (`nondeterminism/spelling.rs`) |
+
+The interpreter spells one by `sprintf("%p")`, and libraries by `id` in a `__repr__` or from Cython. One ordinary use each of requests, httpx, urllib, logging, PyTorch, pandas and Gymnasium spelt none.
+
+A storm of kills then showed that a cut did not always help. `http.client` asked for its reserve while recording was paused, so the question was never put. And the other clients did not wait for the answer if they had nothing to save,
+so the request raced with the end of its worker. Both are mended.
+
+**With no cut,** a replay that comes to another request than the log has, and has met nondeterminism, now fails before it sends that.
+
+**Still open** with a GPU. Such work has no cuts, and by default goes on after any divergence, with a warning. We did not make it fail: that would end a training run for the sake of one repeated metric.

@@ -10,5 +10,17 @@ To cancel it only after a crash by the process's own doing would miss a task tha
 
 **Cost.** An innocent task of a failed call is cancelled at its actor's next death.
 
-**Still open.** If the task crashes as soon as it runs, and only cuts could bring the actor back, that died in one run of five. It had in seven of ten, until a chain was no longer dropped as doomed during unwinding.
-Our guess is that a cut finds the task between the check and the crash, so that every restore ends there.
+## A task that crashes at once
+
+If only cuts could bring the actor back, that still died in three runs of ten. It had in seven, until a chain was no longer dropped as doomed during unwinding.
+We guessed that a cut found the task between the check and the crash. A trace of every cut showed another cause.
+
+**Cause.** The cut ahead of the task's run is kept in reserve. So the second of the three workers replayed, differed, and turned to that cut. The third drops the chain.
+
+**Fix.** The second worker now takes the reserve at once (`store/src/tables/unwinding.rs`).
+
+The guess was a bug too: a coroutine that makes a blocking call and then crashes is always cut between the two, and has no `await` left at which to be cancelled.
+A process that has crashed again now raises `CancelledError` at such a coroutine's next instruction. The first restore does not, since an innocent task would be left half way through a step.
+A cut inside a long native call that ends in a crash is still beyond help, which is part of [R540](R540-no-cut-can-be-had.md).
+
+**Tests.** `test_a_task_that_outlives_its_failed_call_is_cancelled_once_it_has_crashed_again` and the next, in `tests/recovery/test_unwinding.py`.
