@@ -28,6 +28,13 @@ def note_begun(site: int) -> None:
     record(site_of("begun", site), None)
 
 
+def save_ahead(*, is_change: bool) -> bool:
+    """Of a request. Returns whether the process has gone on from that save's cut, so that it may have been sent."""
+    earlier = outside.restores
+    outside.save_news(only_reads=not is_change)
+    return outside.restores != earlier
+
+
 def doubt() -> None:
     """It returns only if the work item has no cut in reserve."""
     TaskContext(attached().session).report_doubt()

@@ -80,7 +80,9 @@ class _Exchange:
                     repeats.allow(str(self.change))
             elif is_watched:
                 repeats.note_begun(place)
-            outside.save_news(only_reads=not self._is_change)
+            if repeats.save_ahead(is_change=self._is_change) and is_watched:
+                with self.failing():
+                    repeats.allow(str(self.change))
 
     def _begin(self) -> Request:
         return Request(self._site)

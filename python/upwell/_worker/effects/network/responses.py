@@ -72,7 +72,7 @@ class _Exchange:
         self.sent: list[bytes] | None = []
         """What this attempt has sent, unless that is too much to keep. A restore from a cut resets its connection."""
         self._sent_bytes, self._restores = 0, outside.restores
-        self._change = None if method in SAFE_METHODS else f"a {method} request to {connection.host}"
+        self.change = None if method in SAFE_METHODS else f"a {method} request to {connection.host}"
         self.checksum = 0
         self.is_for_helper = False
         """The server may be a child of this process. That is started again, and must be sent the same."""
@@ -100,7 +100,7 @@ class _Exchange:
         """Its connection has failed. Returns whether that was a restore's doing, so that it is to be sent again."""
         was_restored, self._restores = self._restores != outside.restores, outside.restores
         if was_restored:
-            self.held, self.doubt = self.held or self.sent, self._change
+            self.held, self.doubt = self.held or self.sent, self.change
         return was_restored and self.held is not None
 
 
@@ -156,7 +156,7 @@ def _adapt(client: Any) -> None:
         exchange.is_for_helper = may_be_helper(self.host)
         is_watched = exchange.method not in SAFE_METHODS and not exchange.is_for_helper
         was_begun = is_watched and repeats.was_begun(exchange.site)
-        exchange.doubt = f"a {exchange.method} request to {self.host}" if was_begun else None
+        exchange.doubt = exchange.change if was_begun else None
         differs = is_watched and repeats.differs(exchange.place, exchange.site)
         if (request := Request(exchange.site)).is_logged:
             request.outcome()
@@ -168,7 +168,8 @@ def _adapt(client: Any) -> None:
                 repeats.refuse_second_version()
             if is_watched and not was_begun:
                 repeats.note_begun(exchange.site)
-            outside.save_news(only_reads=exchange.method in SAFE_METHODS)
+            if repeats.save_ahead(is_change=exchange.method not in SAFE_METHODS) and is_watched:
+                exchange.doubt = exchange.change
 
             def send_head() -> None:
                 exchange.allow()
