@@ -386,8 +386,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
 - [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
 - [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
-- [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call. **Still open, in whole or in part.**
-- [R932](bugs/R932-futures-and-wakeups-wait.md): a replay of coroutines that await refs stood still, and raised. **Still open, in whole or in part.**
+- [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call.
+- [R932](bugs/R932-futures-and-wakeups-wait.md): a replay of coroutines that await refs stood still, and raised.
 - [R803](bugs/R803-restored-watch-sees-no-file.md): a recovered job's inotify is silent.
 - [R804](bugs/R804-race-in-a-librarys-pool.md): a race in Dask's threads or under uvloop kills its actor. **Still open, in whole or in part.**
 - [R805](bugs/R805-threads-id-differs.md): a library's thread ID differs on the next node.
