@@ -300,11 +300,11 @@ impl Revival<'_> {
         for (thread, old) in threads.iter().zip(&state.threads) {
             register(thread, old, &memory)?;
             for signal in signals_in(old.pending_signals) {
-                thread.call(&memory, libc::SYS_tgkill, &[report.id as usize, thread.id as usize, signal as usize])?;
+                send_signal(libc::SYS_tgkill, [report.id, thread.id, signal])?;
             }
         }
         for signal in signals_in(state.pending_signals) {
-            threads[0].call(&memory, libc::SYS_kill, &[report.id as usize, signal as usize])?;
+            send_signal(libc::SYS_kill, [report.id, signal])?;
         }
         let new_id = |old| state.threads.iter().position(|it| it.id == old).map_or(0, |place| threads[place].id);
         state.posix_timers.iter().try_for_each(|timer| timer.make_again(&threads[0], &memory, new_id))?;
@@ -336,6 +336,12 @@ impl Revival<'_> {
         });
         code.into_iter().map(|region| region.range).collect()
     }
+}
+
+/// A member must not send it itself, since its supervisor would hold that call, and nobody answers yet.
+fn send_signal<const N: usize>(call: libc::c_long, arguments: [i32; N]) -> io::Result<usize> {
+    // SAFETY: it touches no memory.
+    unsafe { syscall(call, arguments.map(|it| it as usize)) }
 }
 
 fn send(mut file: &File, report: Result<Report, Refused>) -> io::Result<()> {
