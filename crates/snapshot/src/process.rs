@@ -93,6 +93,7 @@ pub struct Stat {
     fields: Vec<u64>,
     /// Its thread has.
     pub has_ended: bool,
+    pub is_runnable: bool,
 }
 
 impl Stat {
@@ -100,7 +101,8 @@ impl Stat {
         let text = fs::read(path)?;
         let after_name = String::from_utf8_lossy(text.rsplit(|&byte| byte == b')').next().unwrap_or_default());
         let fields = after_name.split_whitespace().map(|field| field.parse::<i128>().unwrap_or(0) as u64).collect();
-        Ok(Stat { fields, has_ended: after_name.trim_start().starts_with(['Z', 'X']) })
+        let state = after_name.trim_start();
+        Ok(Stat { fields, has_ended: state.starts_with(['Z', 'X']), is_runnable: state.starts_with('R') })
     }
 
     /// By its number in the manual, where the first after the name is the third.
@@ -135,6 +137,11 @@ impl Bounds {
     /// Where the program's own begins.
     pub fn code(&self) -> usize {
         self.code_and_data[0] as usize
+    }
+
+    /// The top of the first thread's, just below its arguments.
+    pub fn stack(&self) -> usize {
+        self.stack as usize
     }
 
     pub fn of(stat: &Stat, heap_end: usize) -> Self {

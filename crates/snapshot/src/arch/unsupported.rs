@@ -9,6 +9,7 @@ pub const ADDRESS_SPACE_END: usize = usize::MAX;
 pub const RSEQ_SIGNATURE: usize = 0;
 pub const POLLS: &[(c_long, usize)] = &[];
 pub const SELECTS: &[c_long] = &[];
+pub const OPTIONAL_REGISTERS_QUESTION: (c_long, usize) = (0, 0);
 
 pub fn shortcoming() -> Option<&'static str> {
     Some("an x86-64 processor and glibc")
@@ -48,7 +49,8 @@ never_called! {
     fn far_jump(usize) -> Vec<u8>;
     fn call_stub(c_long) -> Vec<u8>;
     fn has_optional_registers() -> bool;
-    fn has_optional_registers_by(impl FnOnce(c_long, usize) -> io::Result<usize>) -> bool;
+    fn allows_optional_registers(usize) -> bool;
+    fn asking_code() -> &'static [u8];
     fn translator_code(i64) -> Vec<u8>;
     fn lead_up_bytes(&[u8]) -> Option<usize>;
     fn translated_call(usize, usize, usize) -> Vec<u8>;

@@ -17,6 +17,8 @@ pub const RSEQ_SIGNATURE: usize = 0x5305_3053;
 pub const POLLS: &[(c_long, usize)] = &[(libc::SYS_poll, 2), (libc::SYS_epoll_wait, 3), (libc::SYS_epoll_pwait, 3)];
 /// Calls that count their own timeouts down.
 pub const SELECTS: &[c_long] = &[libc::SYS_select, libc::SYS_pselect6, libc::SYS_ppoll];
+/// A call, and its first argument. The second is the address of a word.
+pub const OPTIONAL_REGISTERS_QUESTION: (c_long, usize) = (libc::SYS_arch_prctl, ARCH_GET_XCOMP_PERM);
 
 const ARCH_SET_FS: usize = 0x1002;
 const ARCH_GET_XCOMP_PERM: usize = 0x1022;
@@ -30,8 +32,8 @@ const SYSCALL_INSTRUCTION_BYTES: i64 = 2;
 // preserve. `switch` is copied out of the way before it runs, so it refers to nothing outside itself.
 global_asm!(
     ".pushsection .text.upwell_snapshot, \"ax\"",
-    ".globl upwell_suspend, upwell_spawn, upwell_switch, upwell_switch_end",
-    ".hidden upwell_suspend, upwell_spawn, upwell_switch, upwell_switch_end",
+    ".globl upwell_suspend, upwell_spawn, upwell_switch, upwell_switch_end, upwell_ask, upwell_ask_end",
+    ".hidden upwell_suspend, upwell_spawn, upwell_switch, upwell_switch_end, upwell_ask, upwell_ask_end",
     "upwell_suspend:",
     "  push rbp; push rbx; push r12; push r13; push r14; push r15",
     "  sub rsp, 8; stmxcsr [rsp]; fnstcw [rsp + 4]",
@@ -57,9 +59,17 @@ global_asm!(
     "5:",
     "  mov edi, {failed}; mov eax, {exit}; syscall",
     "upwell_switch_end:",
+    "upwell_ask:",
+    "6:",
+    "  mov rax, [r8]; mov rdi, [r8 + 8]; mov rsi, [r8 + 16]; mov rdx, [r8 + 24]; mov r10, [r8 + 32]; syscall",
+    "  mov [r8], rax; mov qword ptr [r8 + 8], -1; add r8, 72; dec r9; jnz 6b",
+    "7:",
+    "  mov eax, {pause}; syscall; jmp 7b",
+    "upwell_ask_end:",
     ".popsection",
     clone = const libc::SYS_clone,
     exit = const libc::SYS_exit_group,
+    pause = const libc::SYS_pause,
     failed = const SWITCH_FAILED,
 );
 
@@ -68,6 +78,8 @@ unsafe extern "C" {
     fn upwell_spawn(flags: usize, stack: usize, thread_pointer: usize, value: usize) -> isize;
     static upwell_switch: u8;
     static upwell_switch_end: u8;
+    static upwell_ask: u8;
+    static upwell_ask_end: u8;
 }
 
 /// What this platform lacks, if anything.
@@ -212,18 +224,22 @@ pub fn call_stub(number: c_long) -> Vec<u8> {
 
 /// Whether the process has asked for the matrix registers, which it must do again once restored.
 pub fn has_optional_registers() -> bool {
-    let mut permitted = 0_u64;
+    let ((number, question), mut answer) = (OPTIONAL_REGISTERS_QUESTION, 0);
     // SAFETY: it writes one word there.
-    _ = unsafe { syscall(libc::SYS_arch_prctl, [ARCH_GET_XCOMP_PERM, address_mut(&mut permitted)]) };
-    permitted & (1 << TILE_DATA) != 0
+    unsafe { syscall(number, [question, address_mut(&mut answer)]) }.is_ok() && allows_optional_registers(answer)
 }
 
-/// The same of another process. `ask` has that make a call with a question, and gives the word that it has written.
-pub fn has_optional_registers_by(ask: impl FnOnce(c_long, usize) -> io::Result<usize>) -> bool {
-    static ARE_PRESENT: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| __cpuid_count(0xd, 0).eax >> TILE_DATA & 1 != 0);
-    *ARE_PRESENT
-        && ask(libc::SYS_arch_prctl, ARCH_GET_XCOMP_PERM).is_ok_and(|permitted| permitted & (1 << TILE_DATA) != 0)
+/// Of the word that answers [`OPTIONAL_REGISTERS_QUESTION`].
+pub fn allows_optional_registers(answer: usize) -> bool {
+    answer & (1 << TILE_DATA) != 0
+}
+
+/// A loop over a table, whose address and length are its fifth and sixth arguments. An entry has a call's number, four
+/// arguments and four words of room. The result replaces the first, and all ones the second. It then waits for ever.
+pub fn asking_code() -> &'static [u8] {
+    let (start, end) = (&raw const upwell_ask, &raw const upwell_ask_end);
+    // SAFETY: the two labels enclose code, which is readable and never changes.
+    unsafe { slice::from_raw_parts(start, end.addr() - start.addr()) }
 }
 
 pub fn request_optional_registers() -> io::Result<()> {

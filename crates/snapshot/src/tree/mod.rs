@@ -9,6 +9,7 @@ mod copies;
 mod description;
 pub mod ids;
 mod locks;
+mod questions;
 mod revival;
 mod segments;
 mod status;

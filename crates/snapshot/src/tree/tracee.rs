@@ -22,10 +22,11 @@ const AT_CALL: i32 = libc::SIGTRAP | 0x80;
 const INTERRUPTED: i32 = libc::SIGTRAP | libc::PTRACE_EVENT_STOP << 8;
 const SCRATCH_BYTES: usize = 64;
 /// A wait that blocks would never end if the thread were killed, or else would take the status from its parent.
-const QUICK_LOOKS: u32 = 200;
+const QUICK_LOOKS: u32 = 60;
 const LOOK_GAP: Duration = Duration::from_micros(30);
-const LOOKS_PER_HASTENING: u32 = 20;
-const LOOKS_PER_CHECK: u32 = 1000;
+/// On crowded cores each look uses up some of the share that the tracer will need next.
+const MAX_LOOK_GAP: Duration = Duration::from_millis(1);
+const LOOKS_PER_CHECK: u32 = 50;
 
 /// The memory of a traced process.
 pub struct Memory {
@@ -90,8 +91,10 @@ impl Tracee {
 
     /// Waits until it has stopped. From then on no signal reaches it.
     pub fn settle(&mut self) -> io::Result<()> {
+        let may_be_held = || !self.stat().is_ok_and(|it| it.is_runnable);
+        let hasten = || _ = SUPERVISOR.get().filter(|_| may_be_held()).inspect(|it| it.restart_call_of(self.id));
         let stop = loop {
-            match self.await_stop(|| _ = SUPERVISOR.get().inspect(|it| it.restart_call_of(self.id)))? {
+            match self.await_stop(hasten)? {
                 signal @ ..=0xff => self.tell(libc::PTRACE_CONT, signal).and(self.tell(libc::PTRACE_INTERRUPT, 0))?,
                 stop => break stop,
             }
@@ -154,6 +157,23 @@ impl Tracee {
         match self.present_registers()?.result() {
             error @ -4095..0 => Err(io::Error::from_raw_os_error(-error as i32)),
             result => Ok(result as usize),
+        }
+    }
+
+    /// Lets it run code that ends by waiting for ever. Call [`Tracee::stop_once`] next.
+    pub fn run_from(&self, instruction: usize, arguments: &[usize]) -> io::Result<()> {
+        self.set_registers(self.registers.at(instruction, 0).with_arguments(arguments))?;
+        self.tell(libc::PTRACE_CONT, 0)
+    }
+
+    pub fn stop_once(&self, is_done: impl Fn() -> bool) -> io::Result<()> {
+        loop {
+            match self.await_stop(|| _ = is_done().then(|| self.tell(libc::PTRACE_INTERRUPT, 0)))? {
+                libc::SIGSTOP => self.tell(libc::PTRACE_CONT, libc::SIGSTOP)?,
+                signal @ ..=0xff => return Err(io::Error::other(format!("a child process met signal {signal}"))),
+                _ if is_done() => return Ok(()),
+                _ => self.tell(libc::PTRACE_CONT, 0)?,
+            }
         }
     }
 
@@ -264,15 +284,17 @@ impl Tracee {
         self.await_stop(|| ())
     }
 
-    /// It calls `hasten` now and then, if the stop is slow to come.
+    /// It calls `hasten` between its looks, if the stop is slow to come.
     fn await_stop(&self, hasten: impl Fn()) -> io::Result<i32> {
         for looks in 1_u32.. {
             match self.look_for(libc::WSTOPPED)? {
                 Some(stop) => return Ok(stop),
                 None if looks < QUICK_LOOKS => std::hint::spin_loop(),
                 None if looks.is_multiple_of(LOOKS_PER_CHECK) && self.stat()?.has_ended => break,
-                None if looks.is_multiple_of(LOOKS_PER_HASTENING) => hasten(),
-                None => thread::sleep(LOOK_GAP),
+                None => {
+                    hasten();
+                    thread::sleep(LOOK_GAP.saturating_mul(1 + looks - QUICK_LOOKS).min(MAX_LOOK_GAP));
+                }
             }
         }
         Err(io::Error::other("a child process has ended meanwhile"))
