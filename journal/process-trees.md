@@ -50,7 +50,10 @@ One run each, of five calls between kills of the worker, on one node of a machin
 | An offline wandb run | 76 to 310 | 4 | 980 to 1,140 |
 | HalfCheetah, rendered by Mesa's EGL, with no child | 39 to 579 | | 1,310 to 1,330 |
 
-The figures for before are of like programs in other runs. Of the environments' pause of 35 to 68 ms, about half is stopping and asking the children, which takes two wake-ups for each of a dozen calls. To make those in one run has not been tried.
+The figures for before are of like programs in other runs. Of the environments' pause of 35 to 68 ms, about half is stopping and asking the children, which took two wake-ups for each of a dozen calls.
+
+Those are now made in one run, by a loop that is lent to the child for that moment (`tree/questions.rs`). At a load of about 150, a call that gives a pool of two nine pieces took 3.2 to 4.5 s, and then 2.2 to 3.1 s, in one run of four calls each.
+Workers have a low priority, so each wake-up is dear there. A child still needs three, and children are asked one after another.
 
 **Why each such reply is saved.** `Popen`'s streams and a pool's results are recorded, but what the child draws is not. An unseeded simulator behind a pipe came back with another state in all three kinds of job that were tried, and is now right in five
 (`python -m chaos.ordinary --libraries 'UnseededSimulator-*-storm'`). To save only now and then would catch most seeds, and be wrong in silence for the rest.
