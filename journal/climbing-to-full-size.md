@@ -49,3 +49,12 @@ Who opens them is not known. A node with a long queue widens its search for room
 |---|---|---|
 | `af1d8923` | 34.1, 38.6, 49.1 | 25.9, 19.8, 12.2 |
 | `ffe94e62` | 36.7, 36.6, 50.2 | 23.3, 22.2, 11.9 |
+
+## The second try on 250 machines
+
+The questions, which only that size can answer:
+
+1. Does the job launch, and is every answer right through fifty deaths that include the leader, a rack and the partition?
+2. What rate of ordinary tasks holds for a minute, even and skewed?
+
+The last try was held up by one machine that was several times slower than the rest. So 256 are started, each is timed at computing and at touching new memory, and the six slowest are left out.

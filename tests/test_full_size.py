@@ -32,7 +32,7 @@ def test_the_hosts_take_their_steps_together_and_every_ordinary_task_is_counted(
     monkeypatch.setenv("UPWELL_KEY_FILE", str(tmp_path / "key"))
 
     def take(*steps: str) -> list[int]:
-        flags = f"--hosts={tmp_path / 'hosts'}", f"--out={tmp_path}", "--nodes-each=1", "--rate-s=8", "--logged-rate=20"
+        flags = f"--hosts={tmp_path / 'hosts'}", f"--out={tmp_path}", "--nodes-each=1", "--rate-s=2", "--logged-rate=20"
         command = [sys.executable, "-m", "benchmarks.full_size", *flags, *steps]
         started = [subprocess.Popen([*command, f"--me={it}", f"--dir={tmp_path / it}"], cwd=ROOT) for it in hosts]
         return [process.wait() for process in started]

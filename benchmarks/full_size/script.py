@@ -59,9 +59,10 @@ class Script:
             "up": self._up,
             "declared": lambda: self._main_job("--declared"),
             "ordinary": self._main_job,
-            "rate": lambda: self._rate(self._settings.rate_s, "--declared", "--producers=1"),
-            "skewed-rate": lambda: self._rate(self._settings.rate_s, "--declared", "--producers=1", "--skewed"),
-            "logged-rate": lambda: self._rate(self._settings.rate_s // 4, f"--per-node={self._settings.logged_rate}"),
+            "rate": lambda: self._rate("--declared", "--producers=1"),
+            "skewed-rate": lambda: self._rate("--declared", "--producers=1", "--skewed"),
+            "logged-rate": lambda: self._rate(f"--per-node={self._settings.logged_rate}"),
+            "skewed-logged-rate": lambda: self._rate(f"--per-node={self._settings.logged_rate}", "--skewed"),
             "down": self._down,
         }
 
@@ -128,8 +129,8 @@ class Script:
         witnesses = [each for each in self._barrier.gather(testimony) if each]
         return report | {"victims": vars(self._victims), "witnesses": witnesses}
 
-    def _rate(self, seconds: int, *flags: str) -> dict:
-        before = experiments.tasks_started(self._host)
+    def _rate(self, *flags: str) -> dict:
+        seconds, before = self._settings.rate_s, experiments.tasks_started(self._host)
         fleet = self._launch("fleet", seconds, *flags)(time.time() + 2 * LAUNCH_S)()
         self._barrier.gather()
         logged = sum(self._barrier.gather(experiments.tasks_started(self._host) - before))
