@@ -17,15 +17,23 @@ pub(crate) fn follow(descriptors: [RawFd; 2]) {
     DESCRIPTORS.iter().zip(descriptors).for_each(|(kept, descriptor)| kept.store(descriptor, SeqCst));
 }
 
+fn descriptors() -> [BorrowedFd<'static>; 2] {
+    // SAFETY: they are only asked about. In a process that is being restored they may be closed, and so have no lease.
+    DESCRIPTORS.each_ref().map(|it| unsafe { BorrowedFd::borrow_raw(it.load(SeqCst)) })
+}
+
+/// When it runs out, unless it is renewed.
+pub fn until_us() -> u64 {
+    write_lease::read(descriptors()[1]).unwrap_or(UNLIMITED)
+}
+
 /// If it has run out and the node has gone, the process ends here, as it was about to.
 pub fn is_held() -> bool {
     let is_in_force = || (1..=TRUSTED_US).contains(&HELD_UNTIL_US.load(SeqCst).wrapping_sub(write_lease::now_us()));
     if is_in_force() {
         return true;
     }
-    // SAFETY: they are only asked about. In a process that is being restored they may be closed, and so have no lease.
-    let [socket, memory] = DESCRIPTORS.each_ref().map(|it| unsafe { BorrowedFd::borrow_raw(it.load(SeqCst)) });
-    let (asked_us, until_us) = (write_lease::now_us(), write_lease::read(memory).unwrap_or(UNLIMITED));
+    let (asked_us, until_us, [socket, _]) = (write_lease::now_us(), until_us(), descriptors());
     HELD_UNTIL_US.store(until_us.min(asked_us + TRUSTED_US), SeqCst);
     let has_node_gone = || poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1);
     if until_us < asked_us && has_node_gone() {

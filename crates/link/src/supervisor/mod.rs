@@ -100,8 +100,13 @@ impl Link<'_> {
 
     /// Returns whether the thread has had the answer. If not it has ended, or will make the call again.
     pub fn answer(self, call: &HeldCall, answer: &Answer) -> io::Result<bool> {
+        self.answer_by(crate::write_lease::UNLIMITED, call, answer)
+    }
+
+    /// The same, but a call stays held if the write lease has run out by the time that it would be let through.
+    pub fn answer_by(self, until_us: u64, call: &HeldCall, answer: &Answer) -> io::Result<bool> {
         match answer {
-            Answer::Pass => send(self.0, &[PASS, call.id], None),
+            Answer::Pass => send(self.0, &[PASS, call.id, until_us], None),
             Answer::Return(result) => send(self.0, &[RETURN, call.id, *result as u64], None),
             Answer::Give { file, closes_on_exec } => {
                 send(self.0, &[GIVE, call.id, (*closes_on_exec).into()], Some(file.as_fd()))

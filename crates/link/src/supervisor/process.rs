@@ -10,7 +10,7 @@ use rustix::net::RecvFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
 
 use super::{CALL, DONE, GIVE, HeldCall, LISTEN, NEXT, PASS, RESTART, RETURN, WRITERS, receive, send};
-use crate::leftovers;
+use crate::{leftovers, write_lease};
 
 /// `ERESTARTNOINTR`: a thread that is about to be stopped makes its call again afterwards.
 const MAKE_AGAIN: i64 = -513;
@@ -104,6 +104,10 @@ impl Supervisor {
                 for (listener, call) in self.held.extract_if(.., |(_, call)| call.thread == thread as i32) {
                     listener.respond(call.id, Some(MAKE_AGAIN));
                 }
+            }
+            // The machine has been frozen since the worker looked at its lease.
+            Ok(([PASS, _, until_us @ (1..), ..], _)) if until_us < write_lease::now_us() => {
+                _ = send(socket, &[DONE, 0], None)
             }
             Ok(([kind @ (PASS | RETURN | GIVE), id, value, ..], file)) => {
                 let held = self.held.extract_if(.., |(_, call)| call.id == id).next();

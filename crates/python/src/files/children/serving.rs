@@ -299,7 +299,7 @@ impl State {
             Some(result) => Change::answer_as_made(by_path, result),
             None => make(by_path),
         };
-        match (link.answer(call, &answer)?, answer) {
+        match (link.answer_by(write_lease::until_us(), call, &answer)?, answer) {
             (true, _) => {
                 self.doomed.take_if(|_| permit.is_some());
                 let is_copy = change.deed == Deed::Make && flags != 0 && is_copier(call.thread);
