@@ -43,6 +43,7 @@ pub fn go_ahead_of(call: &Syscall) -> Option<i64> {
         SYS_madvise if ![MADV_REMOVE, MADV_POPULATE_WRITE].contains(&(third as c_int)) => return None,
         SYS_rt_sigreturn | SYS_brk => return None,
         _ if !spans::has_any() => return None,
+        SYS_clone | SYS_clone3 => pass_call(true), // A new thread has no part in the fence.
         _ => pass_call(!call.is_claimed && call.effect() != Effect::Harmless),
     }
     pass_descriptor(call);

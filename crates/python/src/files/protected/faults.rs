@@ -33,7 +33,7 @@ pub fn catch() {
         unsafe {
             let (mut own, mut found): (libc::sigaction, libc::sigaction) = mem::zeroed();
             own.sa_sigaction = (handle as *const ()).addr();
-            own.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER;
+            own.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | libc::SA_RESTART;
             libc::sigaction(signal, &own, &mut found);
             swap_action(signal, Some([found.sa_sigaction, found.sa_flags as u32 as usize, 0, 0]));
         }
@@ -65,10 +65,20 @@ extern "C" fn handle(signal: c_int, info: &mut siginfo_t, context: &mut ucontext
             answer if answer == GO_ON || spans::lift_at(address) => return,
             _ => {}
         },
+        (SIGSEGV, libc::SI_TIMER) => return wait_at_fence(),
         (SIGTRAP, libc::TRAP_TRACE) if report(OF_STEP) == GO_ON => return *flags &= !TRAP_FLAG,
         _ => {}
     }
     pass_on(signal, info, context);
+}
+
+fn wait_at_fence() {
+    // SAFETY: it is this thread's own `errno`, which the code that was interrupted may be about to read.
+    unsafe {
+        let error = *libc::__errno_location();
+        super::fence::await_lease();
+        *libc::__errno_location() = error;
+    }
 }
 
 fn pass_on(signal: c_int, info: &mut siginfo_t, context: &mut ucontext_t) {

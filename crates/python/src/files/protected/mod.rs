@@ -8,6 +8,7 @@
 mod blocks;
 mod calls;
 mod faults;
+mod fence;
 mod segments;
 mod spans;
 mod views;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 use std::{mem, ptr, thread};
 
 use libc::pthread_t;
-use upwell_client::Site;
+use upwell_client::{Site, write_lease};
 use upwell_files::entries::{Entry, Outcome};
 use upwell_snapshot::Declined;
 
@@ -57,6 +58,9 @@ struct State {
     opening: Duration,
     open_for: Duration,
     is_ticking: bool,
+    /// Since it began to tick, blocks have been opened that a cut answers for.
+    rests_on_cut: bool,
+    fence: fence::Fence,
 }
 
 static STATE: Mutex<Option<State>> = Mutex::new(None);
@@ -88,11 +92,13 @@ impl State {
     fn close(&mut self) {
         if IS_OPEN.swap(false, SeqCst) {
             self.files.values().for_each(MappedFile::close);
+            self.fence.remove();
             self.storing.retain(|it| self.waiting.contains(it));
         }
     }
 
     fn open(&mut self) {
+        self.is_ticking.then(|| self.fence.renew());
         IS_OPEN.store(true, SeqCst);
         self.files.values_mut().for_each(MappedFile::open);
     }
@@ -227,7 +233,13 @@ fn save_and_open(wanted: &Range<usize>) {
         input_logs()
             .for_each(|input_log| _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save()));
     }
+    if !write_lease::is_held() {
+        cutting::without_interpreter(fence::await_lease);
+    }
+    let may_be_given_up = write_lease::until_us() != upwell_link::write_lease::UNLIMITED;
     let starts_ticking = with_state(|state| {
+        state.rests_on_cut |= is_cut || state.has_restored_views;
+        let starts_ticking = (state.rests_on_cut || may_be_given_up) && !mem::replace(&mut state.is_ticking, true);
         state.open();
         state.has_opened_since_copy = state.has_opened_since_copy.map(|_| true);
         state.open_for = Duration::ZERO;
@@ -235,7 +247,7 @@ fn save_and_open(wanted: &Range<usize>) {
         if !state.has_restored_views {
             state.opening = began.elapsed().min(LEAST_OPENING) * OPENING_RATIO;
         }
-        (is_cut || state.has_restored_views) && !mem::replace(&mut state.is_ticking, true)
+        starts_ticking
     });
     if starts_ticking && thread::Builder::new().name("upwell-maps".into()).spawn(tick).is_err() {
         with_state(|state| state.is_ticking = false);
@@ -276,11 +288,11 @@ fn begin_thread() {
     }
 }
 
-/// Bounds what a cut leaves in doubt, and has another follow the last store. Ticks are counted, so that a pause of the
-/// whole process uses up nothing.
+/// Renews the fence, bounds what a cut leaves in doubt, and has another follow the last store. Ticks are counted, so that a
+/// pause of the whole process uses up nothing.
 fn tick() {
     begin_thread();
-    let (mut in_doubt, mut in_doubt_for) = (0, Duration::ZERO);
+    let (mut in_doubt, mut in_doubt_for, mut needs_cut) = (0, Duration::ZERO, false);
     let mut look = |state: &mut State| {
         let opening = state.opening.max(LEAST_OPENING);
         state.open_for += TICK;
@@ -291,16 +303,22 @@ fn tick() {
             if pages == 0 || in_doubt_for > opening * TIMEOUT_RATIO {
                 state.end_restored_views();
             }
-        } else if state.open_for > opening {
+        } else if state.open_for > opening && state.rests_on_cut {
             in_doubt = 0;
             state.close();
         }
+        if IS_OPEN.load(SeqCst) && !state.fence.renew() {
+            state.close();
+        }
         state.is_ticking = IS_OPEN.load(SeqCst) || state.has_restored_views || !state.waiting.is_empty();
+        needs_cut = !state.is_ticking && mem::take(&mut state.rests_on_cut);
         state.is_ticking
     };
     while (thread::sleep(TICK), with_state(&mut look)).1 {}
-    segments::await_makers();
-    _ = cutting::gate().map(|gate| gate.wish_for_cut());
+    if needs_cut {
+        segments::await_makers();
+        _ = cutting::gate().map(|gate| gate.wish_for_cut());
+    }
 }
 
 /// Has `take` capture the process, with a twin of each run that may be stored to before the next capture.

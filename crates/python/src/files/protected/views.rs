@@ -67,6 +67,7 @@ impl Run {
                 own[*it..*it + unit] != twin[*it..*it + unit] || stored.as_ref().and_then(|s| s.get(*it)) == Some(&true)
             };
             let is_in_file = is_news && read_memory(self.alias + at, &mut [0]) > 0;
+            is_in_file.then(super::fence::await_lease);
             for start in (0..PAGE_BYTES).step_by(unit).filter(|it| is_in_file && is_stored(it)) {
                 // SAFETY: the alias is writable, and its file has that page.
                 unsafe { fill(self.alias + at + start, &own[start..start + unit]) };

@@ -1,0 +1,66 @@
+//! Keeps a machine that thaws from storing to blocks that were open when it froze.
+//!
+//! No check can go ahead of such a store. So each thread has a timer for the end of the node's write lease, which is put
+//! off for as long as the process runs. After a freeze its signal is pending, and its handler waits for the lease.
+
+use std::ffi::c_int;
+use std::time::Duration;
+use std::{fs, mem, ptr, thread};
+
+use upwell_client::write_lease;
+use upwell_link::write_lease::{UNLIMITED, now_us};
+
+/// With less of the lease left the blocks are closed, so that a node which only stalls interrupts nobody.
+const MARGIN_US: u64 = 100_000;
+const TICK: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Fence {
+    timers: Vec<c_int>,
+    until_us: u64,
+}
+
+impl Fence {
+    /// Returns whether the blocks may stay open.
+    pub fn renew(&mut self) -> bool {
+        let until_us = write_lease::until_us();
+        if until_us != self.until_us {
+            let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+            let threads = threads.filter_map(|it| it.file_name().to_str()?.parse().ok());
+            let timers = threads.filter(|_| until_us != UNLIMITED).filter_map(|it| start_timer(it, until_us)).collect();
+            self.remove();
+            *self = Fence { timers, until_us };
+        }
+        until_us > now_us() + MARGIN_US
+    }
+
+    /// Once the blocks are closed. It neither allocates nor frees.
+    pub fn remove(&mut self) {
+        // SAFETY: it touches no memory.
+        self.timers.drain(..).for_each(|timer| _ = unsafe { libc::syscall(libc::SYS_timer_delete, timer) });
+        self.until_us = 0;
+    }
+}
+
+fn start_timer(thread: c_int, until_us: u64) -> Option<c_int> {
+    let (mut timer, until): (c_int, _) = (0, Duration::from_micros(until_us));
+    // SAFETY: all zeros is a valid event and a valid setting. The kernel reads those, and writes only the timer's number.
+    unsafe {
+        let (mut event, mut setting): (libc::sigevent, libc::itimerspec) = mem::zeroed();
+        (event.sigev_notify, event.sigev_notify_thread_id) = (libc::SIGEV_THREAD_ID, thread);
+        event.sigev_signo = libc::SIGSEGV; // No thread that stores there could have this one blocked.
+        (setting.it_value.tv_sec, setting.it_value.tv_nsec) = (until.as_secs() as _, until.subsec_nanos().into());
+        (libc::syscall(libc::SYS_timer_create, libc::CLOCK_BOOTTIME, &raw mut event, &raw mut timer) == 0).then(|| {
+            let former = ptr::null_mut::<libc::itimerspec>();
+            libc::syscall(libc::SYS_timer_settime, timer, libc::TIMER_ABSTIME, &raw const setting, former);
+            timer
+        })
+    }
+}
+
+/// It may be called in a signal's handler.
+pub fn await_lease() {
+    while !write_lease::is_held() {
+        thread::sleep(TICK);
+    }
+}
