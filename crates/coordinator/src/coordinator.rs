@@ -520,7 +520,7 @@ impl Coordinator {
                     self.outbox.send(voter_slot.address, Body::Slow { between, round_trip_ms, forwarded: true });
                 }
             }
-            Body::Ping => self.outbox.send(from.address, Body::Pong),
+            Body::Ping => self.answer_probe(now, from, Body::Pong),
             Body::Pong => {
                 if let Some(leader) = &mut self.role.leader {
                     leader.handle_pong(now, from, &mut self.role.delays);
@@ -546,6 +546,13 @@ impl Coordinator {
         }
     }
 
+    fn answer_probe(&mut self, now: Time, from: Peer, answer: Body) {
+        if let Membership::Member(watch) = &mut self.membership {
+            watch.note_leader(now);
+        }
+        self.outbox.send(from.address, answer);
+    }
+
     fn handle_detour(&mut self, now: Time, from: Peer, leader: Peer, suspect: Peer, is_answered: bool) {
         let (origin, destination) = if is_answered { (suspect, leader) } else { (leader, suspect) };
         if destination != self.info.peer {
@@ -553,7 +560,7 @@ impl Coordinator {
                 self.outbox.send(destination.address, Body::Detour { leader, suspect, is_answered });
             }
         } else if !is_answered {
-            self.outbox.send(from.address, Body::Detour { leader, suspect, is_answered: true });
+            self.answer_probe(now, from, Body::Detour { leader, suspect, is_answered: true });
         } else if let (Some(leader), Some(state)) = (&mut self.role.leader, self.cluster_state.state())
             && leader.hears(now, suspect, from, &state.raft_group)
         {
@@ -628,6 +635,7 @@ impl Coordinator {
                 joining.poll(now, self.cluster_state.state().map(Arc::as_ref), &mut self.outbox);
             }
             Membership::Member(watch) => {
+                self.role.leader.is_some().then(|| watch.note_leader(now));
                 let (suspects, slow) = (watch.poll(now, &mut self.outbox), watch.poll_slow());
                 slow.into_iter().for_each(|(neighbour, round_trip)| self.report_slow(now, neighbour, round_trip));
                 suspects.into_iter().for_each(|suspect| self.request(now, Request::Suspect(suspect)));

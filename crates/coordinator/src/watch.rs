@@ -54,15 +54,27 @@ pub(crate) struct Watch {
     neighbours: Vec<Neighbour>,
     next_beat: Time,
     heard_at: Time,
+    /// The first and the last moment of an unbroken spell in which the leader has counted this node as a member.
+    counted: (Time, Time),
 }
 
 impl Watch {
     pub fn new(timeouts: Timeouts) -> Self {
-        Watch { timeouts, neighbours: Vec::new(), next_beat: Time(0), heard_at: Time(0) }
+        Watch { timeouts, neighbours: Vec::new(), next_beat: Time(0), heard_at: Time(0), counted: (Time(0), Time(0)) }
     }
 
     pub fn heard_at(&self) -> Option<Time> {
         (!self.neighbours.is_empty()).then_some(self.heard_at)
+    }
+
+    /// The leader has probed this node, or is this node. One that no neighbour hears may live on like that. A single probe
+    /// shows nothing, since it may have lain waiting while the node was declared dead.
+    pub fn note_leader(&mut self, now: Time) {
+        let since = if now - self.counted.1 < self.timeouts.failure * 2 { self.counted.0 } else { now };
+        self.counted = (since, now);
+        if now - since > self.timeouts.longest {
+            self.heard_at = self.heard_at.max(since + (now - since - self.timeouts.longest));
+        }
     }
 
     /// Called for each new state. That may have a new leader, who has heard no reports, so they are repeated at once.

@@ -1,7 +1,7 @@
 //! Renews the node's [write lease](upwell_link::write_lease), without which its workers change nothing outside.
 //!
 //! The lease is shorter than any silence for which a node is declared dead. A node that finds it run out may have been
-//! frozen for that long, so it waits until a neighbour has heard it again.
+//! frozen for that long, so it waits until a neighbour or the leader has heard it again.
 
 use std::os::fd::BorrowedFd;
 
@@ -24,7 +24,7 @@ impl WriteLease {
         WriteLease { timeouts, until_us: UNLIMITED, lapse: None }
     }
 
-    /// For each turn. `heard_at` is when a neighbour last heard this node, unless it has none.
+    /// For each turn. `heard_at` is when this node is last known to have been heard, unless it is alone.
     pub fn renew(&mut self, now: Time, heard_at: Option<Time>, memory: BorrowedFd) {
         if let Some(until_us) = self.next(now, write_lease::now_us(), heard_at) {
             write_lease::publish(memory, until_us);
@@ -36,8 +36,8 @@ impl WriteLease {
         if let Some(heard_at) = heard_at.filter(|_| now_us > self.until_us) {
             let woke_at = self.lapse.filter(|(_, turn_us)| now_us - turn_us < length_us).map_or(now, |(at, _)| at);
             self.lapse = Some((woke_at, now_us));
-            // A verdict that was being reached has come by then. And a node that no neighbour hears may yet be alive.
-            (heard_at > woke_at + self.timeouts.verdict() || now > woke_at + self.timeouts.longest).then_some(())?;
+            // A verdict that was being reached has come by then.
+            (heard_at > woke_at + self.timeouts.verdict()).then_some(())?;
         }
         self.lapse = None;
         let until_us = if heard_at.is_some() { now_us + length_us } else { UNLIMITED };
@@ -60,6 +60,13 @@ mod tests {
         assert_eq!([turn(&mut lease, 5000, 1800), turn(&mut lease, 5250, 5200)], [None, None]);
         // It is frozen again, and finds a beat that had been waiting.
         assert_eq!([turn(&mut lease, 9000, 5900), turn(&mut lease, 9750, 9700)], [None, Some(10_750)]);
+    }
+
+    #[test]
+    fn a_thawed_node_that_stays_cut_off_never_has_one() {
+        let mut lease = WriteLease::new(Timeouts::USUAL);
+        turn(&mut lease, 0, 0);
+        assert!((5000..100_000).step_by(250).all(|now_ms| turn(&mut lease, now_ms, 0).is_none()));
     }
 
     #[test]
