@@ -8,7 +8,7 @@ imported the worker's logs, and `inputs/__init__.py` imported every shim.
 
 ## Moving first
 
-The layers were drawn from the import graph, and each module went where it left the fewest imports upwards. That left 29, of which 15 were only for annotations.
+The layers were drawn from the import graph, and each module went where it left the fewest imports upwards. That left 29, of which 14 were only for annotations.
 The graph overruled the first plan in three places:
 
 - The turns of threads and coroutines need the shims, so `concurrency` is a layer above `effects`, and no part of `replay`.
