@@ -772,7 +772,7 @@ class Nondeterminism:
 
     @staticmethod
     def set_excuse(excuse: int, /) -> int:
-        """For this thread. It takes and returns one of `_recording.Excuse`."""
+        """For this thread. It takes and returns one of `recording.Excuse`."""
 
     @staticmethod
     def excused(function: Callable[..., Any], excuse: int, /) -> Any:
@@ -1541,9 +1541,6 @@ class Cutter:
 
     def __release_buffer__(self, view: memoryview, /) -> None: ...
     def end(self) -> None: ...
-
-def read_chain(base: Buffer, deltas: Sequence[Buffer]) -> tuple[bytes, list[bytes]]:
-    """The requirements of a chain, and its attachments."""
 
 def release_restored_threads() -> None:
     """In a restored worker, the other threads can call no function and touch no file until this is called."""

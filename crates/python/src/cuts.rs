@@ -3,16 +3,15 @@
 use std::ffi::{OsString, c_int};
 use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
-use std::slice;
 
 use pyo3::exceptions::PyBufferError;
 use pyo3::types::PyDict;
 use pyo3::{ffi, prelude::*};
 use rustix::fs::{FileType, fcntl_getfl, fstat};
-use upwell_snapshot::{Chain, Cut, Index, Tracking};
+use upwell_snapshot::{Cut, Tracking};
 
 use crate::gate::{self, Gated};
-use crate::images::{Buffers, Resumed, declined, options_of, refused};
+use crate::images::{Buffers, Resumed, declined, options_of};
 
 #[pyclass(module = "upwell._native")]
 pub struct Cutter {
@@ -124,13 +123,6 @@ impl Cutter {
         };
         Ok(Bound::new(py, delta)?.into_any())
     }
-}
-
-#[pyfunction]
-pub fn read_chain(base: Bound<PyAny>, deltas: Vec<Bound<PyAny>>) -> PyResult<(Vec<u8>, Vec<Vec<u8>>)> {
-    let (base, deltas) = (Buffers::of(slice::from_ref(&base))?, Buffers::of(&deltas)?);
-    let chain = Index::read(base.slices()[0]).and_then(|base| Chain::read(&base, &deltas.slices())).map_err(refused)?;
-    Ok((chain.requirements().encode(), chain.attachments().into_iter().map(<[u8]>::to_vec).collect()))
 }
 
 #[pyfunction]

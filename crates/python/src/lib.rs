@@ -53,7 +53,7 @@ mod _native {
         caller::Caller,
         capturer::{Capturer, Holdings},
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
-        cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_chain, read_without_yielding},
+        cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
         files::{ChildChanges, CoveredChanges, FileEntry, OwnFiles, mapped::ProtectedMaps},
         gate::Gate,
         host::{SessionLost, ShardQuarantinedError, memory_file},
