@@ -73,7 +73,6 @@ class LogicalThread:
         """For the user."""
         self.is_pooled = is_pooled
         """It is one of several that are meant to run side by side."""
-        self.part = turns.script.parts.pop(name) if name in turns.script.parts else Part()
         self.point: Point = 0, 0
         self.turn_at = 0.0
         self.ident = self.native_id = 0
@@ -97,7 +96,9 @@ class LogicalThread:
         self.request: FrameType | bool = False
         self._gate = _thread.allocate_lock()
         lock_for_real(self._gate)
-        turns.logical_threads[name] = self
+        with turns.mutex:  # Another thread may be abandoning the script.
+            self.part = turns.script.parts.pop(name) if name in turns.script.parts else Part()
+            turns.logical_threads[name] = self
 
     def begin(self, lane: Lane | None = None) -> None:
         """Makes this the calling thread's logical thread, and waits for its first turn."""
@@ -146,7 +147,8 @@ class LogicalThread:
             self.turns.diverge(self, "ended sooner than before")
         self.trap.clear()
         here.logical_thread, self.is_over, self.request = None, True, False
-        del self.turns.logical_threads[self.name]
+        with self.turns.mutex:
+            del self.turns.logical_threads[self.name]
         self.turns.loose.discard(self)
         self.turns.wake_waiters(self)
         self.turns.release(self)
