@@ -156,6 +156,24 @@ def test_so_does_one_whose_cuts_begin_at_the_base_of_an_earlier_task(own_cluster
     assert get(next(items)) == shown
 
 
+def test_so_does_one_whose_cuts_go_on_from_the_deltas_of_earlier_tasks(own_cluster, tmp_path):
+    @remote
+    def show_twice(pauses):
+        by_threads(orders := vars(sys).setdefault("orders", []))
+        yield orders
+        pause_once(tmp_path) if pauses else None
+        yield orders
+
+    own_cluster.up(3, 1)
+    upwell.init(own_cluster.address)
+    show = show_twice.options(**on_node(here())).remote
+    for _ in range(5):
+        get(list(show(False)))
+    shown = get(next(items := show(True)))
+    kill_paused(tmp_path)
+    assert get(next(items)) == shown
+
+
 def test_a_task_whose_threads_only_wait_for_refs_has_no_cuts_and_fails_if_it_differs(own_cluster, tmp_path):
     @remote
     def show_twice():

@@ -50,7 +50,7 @@ from upwell._worker.replay.contents import NO_STEP
 
 if TYPE_CHECKING:
     from upwell._core.process import Attachment, SnapshotHook
-    from upwell._native import Run, Session
+    from upwell._native import ObjectRef, Run, Session
 
 THREAD_NAME = "upwell-cuts"
 """As the kernel shows it. Only a process that has had to take cuts has this thread."""
@@ -67,6 +67,8 @@ _MAX_LINKS = 4000
 """A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
 _MAX_FIRST_DELTA_BYTES = 4 << 20
 """Beyond that, the next task has a base of its own."""
+_MAX_STORED_LINKS, _MAX_INHERITED_DELTAS = 8, 64
+"""A task with so few leaves its deltas to the next, until there are so many. That one then has little to compare."""
 _NOT_KEPT = "its node has not kept the last one"
 _SHIM_PACKAGES = "upwell._worker.replay.", "upwell._worker.effects.", "upwell._worker.concurrency."
 _RUNNERS = "input_streams", "completions", "forks", "wakeups", "parallel", "pools"
@@ -101,6 +103,10 @@ class Cuts:
         self._servers: Servers | None = None
         self._bases = references.ChainBases(session)
         self._base = self._reference = b""
+        self._inherited: list[bytes] = []
+        """The deltas of earlier tasks that lie between the base and this task's first link."""
+        self._stored: list[ObjectRef[Any]] | None = None
+        """Every delta that the cutter has made since the base. None unless they are all objects."""
         self._base_bytes = self._links = 0
         self._pause_s = 0.0
         self._requirements = b""
@@ -178,7 +184,8 @@ class Cuts:
             self.gate.settle()
             with self._lock:
                 self._attachment, self._links = None, 0
-                self._cutter.end()
+                if self._stored is None:
+                    self._cutter.end()
         self.task, self._is_needed, self._is_optional = None, False, True
         Nondeterminism.forget_spelt_addresses()
 
@@ -191,6 +198,9 @@ class Cuts:
     def spare_cutter(self) -> Iterator[Cutter | None]:
         """A process has only one. Its snapshots may use that while its outputs wait for no cuts."""
         with self._lock if self._attachment is None else contextlib.nullcontext():
+            if self._attachment is None and self._stored is not None:
+                self._stored = None
+                self._cutter.end()
             yield self._cutter if self._attachment is None else None
 
     def pause(self) -> None:
@@ -288,6 +298,7 @@ class Cuts:
             or self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES)
             or self._links > _MAX_LINKS
         )
+        has_chain &= self._stored is None or self._links > 0
         if has_chain and self._cutter.has_base and not is_long:
             self._send_delta(header, changes, [])
         elif not (has_chain or is_long) and (earlier := self._bases.own.pop(_kind_of(header), None)):
@@ -314,36 +325,48 @@ class Cuts:
         return False
 
     def _begin_at(self, earlier: list[references.Stored], header: Header, changes: int) -> None:
-        """At the base of an earlier task of this worker's, since a delta takes a tenth of the time of an image."""
-        self._cutter.begin([it.image.index for it in earlier])
+        """At the last cut of an earlier task of this worker's, or else at its base. An image takes much longer."""
+        if self._stored is None or not self._cutter.has_base:
+            self._cutter.begin([it.image.index for it in earlier])
+            self._stored = []
         self.gate.forget_pins()
+        self._inherited = [it._id for it in self._stored]
         self._base, self._reference = earlier[0].ref._id, earlier[1].ref._id if earlier[1:] else b""
-        self._send_delta(header, changes, [it.ref for it in earlier])
+        self._send_delta(header, changes, [it.ref for it in earlier] + self._stored)
         if self._cutter.chain_bytes <= _MAX_FIRST_DELTA_BYTES:
             self._bases.own = {_kind_of(header): earlier}
 
     def _send_delta(self, header: Header, changes: int, bases: list[Any]) -> None:
         """With `bases`, it is the first link of a chain."""
+        stored, self._stored = self._stored, None
         delta = self._stop_and(self._cutter.cut, (), changes)
         if delta is None:
             return
         self._pause_s = delta.pause_s
         try:
             self._check_leave()
-            if delta.has_new_needs or bases:
+            if delta.has_new_needs or (bases and not stored):
                 self._requirements = self._cutter.requirements or b""
                 _native.cache_libraries(self._requirements)
             with memoryview(self._cutter) as view:
                 self._send(header, [view], bases, is_base=bool(bases))
+                if stored is not None and self._is_brief() and (ref := self._bases.store(view, None, is_secret=False)):
+                    self._stored = [*stored, ref]
         except Exception:
             self._cutter.end()  # The next would rest on this one.
             raise
+
+    def _is_brief(self) -> bool:
+        is_short = self._links <= _MAX_STORED_LINKS and len(self._inherited) < _MAX_INHERITED_DELTAS
+        is_small = self._cutter.chain_bytes <= _MAX_FIRST_DELTA_BYTES
+        return is_short and is_small and self.task is not None and not process.is_script and not _has_secrets()
 
     def _send_base(self, header: Header, changes: int) -> None:
         is_on_disk, is_secret = not memory.has_room_for_image(0), _has_secrets()
         if is_on_disk and (is_secret or not memory.has_room_for_image_on_disk(0)):
             raise _LeftToHistory("its machine has too little free memory for an image of it")
         self._cutter.end()
+        self._stored, self._inherited = None, []
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, file := _native.disk_file() if is_on_disk else _native.memory_file("snapshot"))
             may_share, kind = not is_on_disk, f"{header.subject}, with secrets" if is_secret else header.subject
@@ -367,6 +390,7 @@ class Cuts:
             self._send(header, [] if own else [image], [it.ref for it in stored], is_base=True)
             self._bases.own = {(header.job, is_secret): stored} if own else {}
         self._cutter.begin([written.index, *([reference.image.index] if reference else [])])
+        self._stored = [] if own and self._is_brief() else None
         _native.cache_libraries(written.requirements)
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
@@ -377,12 +401,9 @@ class Cuts:
             or self._held.prefers_replay()
         )
         made.sync(made.unsynced())  # No replay will make them again.
-        header, self._links = (
-            header._replace(
-                requirements=self._requirements, base=self._base, reference=self._reference, held=self._held.expected
-            ),
-            self._links + 1,
-        )
+        header = header._replace(base=self._base, reference=self._reference, deltas=self._inherited or None)
+        header = header._replace(requirements=self._requirements, held=self._held.expected)
+        self._links += 1
         stream = [pickle.dumps(header) if is_base or header != self._header else b""]
         self._header, outside.is_cut_in_reserve = header, self._is_reserve
         with sealing.sealed(state, is_secret=_has_secrets()) as buffers:
