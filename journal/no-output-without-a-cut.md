@@ -69,6 +69,21 @@ Medians of 15 tasks that make one call, on three nodes, on a machine at a load o
 
 Of the 125 ms that such a first delta took in a profile, 93 were the pause, 15 the spare copies of libraries and 7 the base's index.
 
+### A chain that goes on from task to task
+
+That first delta began at the worker's base each time. So it hashed all 7,400 pages, protected them, looked for every library's copy again, and sent 1,200 changed pages whole: 1.6 MB, which three disks had to save.
+Now a short task's deltas are stored as objects, and the next task's chain rests on them. It compares about 1,500 pages and sends about 50 kB. After 64 deltas, or 4 MB, it begins again.
+
+| Median ms of 150 tasks that make one call, two runs each by turns, at a load of 60 | From the base | From the last cut |
+|---|---|---|
+| Plain | 4.6 and 4.4 | 3.7 and 3.1 |
+| It has started a thread | 123 and 129 | 29 and 22 |
+
+The means, with the new beginnings, were 135 and 139 against 40 and 29. A worker's first such task still takes 0.8 s, for its base. A task with a secret gains nothing, and nor does one that follows a task with over eight cuts.
+It costs a `put` for each of a task's first eight deltas, and an idle worker keeps its copies of pages, up to 32 MB. In two storms, 1,100 tasks of mixed kinds were exact through 159 kills of workers and two of nodes.
+
+To skip the cut for a thread that has been joined was weighed. But nothing shows whether it raced before that.
+
 ## Wrong guesses
 
 - **That every cut could wait for room.** An async actor then could not start on a disk of 120 MB. So one that has only loops, and has shown no noise, still does without.
