@@ -749,6 +749,10 @@ class Nondeterminism:
         """Passes the output gate."""
 
     @staticmethod
+    def has_drawn() -> bool:
+        """Whether there has been a draw that a replay would make again."""
+
+    @staticmethod
     def has_new_draw() -> bool:
         """Whether native code has drawn entropy since the last logged change."""
 

@@ -390,6 +390,13 @@ impl<I: RecordedInputs> Session<I> {
         true
     }
 
+    /// Does without the cut that is due, unless an output or a thread waits for it. Returns whether it has.
+    pub fn pass_if_idle(&mut self) -> bool {
+        self.sort_outputs();
+        let is_idle = self.gate.position != Position::Open && !self.gate.is_urgent && !self.gate.holds_any_output();
+        is_idle.then(|| self.gate.open(Position::Ajar)).is_some()
+    }
+
     /// Whether the process is known to have nothing left to replay. Its node has the last word.
     pub fn may_cut(&self) -> bool {
         !self.gate.is_abandoned && !self.work.has_finished_steps() && self.has_identities()

@@ -192,6 +192,13 @@ impl Inputs {
         self.steps.values().any(StepInputs::is_behind)
     }
 
+    pub(crate) fn has_any_changes_ahead(&mut self) -> bool {
+        self.steps.values_mut().any(|StepInputs { input_log, .. }| {
+            input_log.decode();
+            input_log.has_save_ahead() && input_log.has_unread()
+        })
+    }
+
     pub(crate) fn with_news(&self, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
         self.changed.iter().copied().filter(move |step| self.steps[step].input_log.has_news(with_native_clocks))
     }

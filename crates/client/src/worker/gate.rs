@@ -146,6 +146,11 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().is_ok_and(|state| state.session.is_covered())
     }
 
+    /// Whether the work item's chain is of this process.
+    pub fn has_chain(self) -> bool {
+        self.0.submitter.exchange.open().is_ok_and(|state| state.session.has_chain())
+    }
+
     pub fn may_cut(self) -> Result<bool, Error> {
         Ok(self.0.submitter.exchange.open()?.session.may_cut())
     }
@@ -156,7 +161,8 @@ impl<'a> Gate<'a> {
             let mut state = self.0.submitter.exchange.open()?;
             let session = &mut state.session;
             if session.may_cut() && !session.inputs.is_any_behind() && !session.work().is_background_behind() {
-                return Ok(false);
+                // A base would replace the reserve, which the replay needs if it comes to other changes than those logged.
+                return Ok(!session.has_chain() && session.inputs.has_any_changes_ahead() && session.pass_if_idle());
             }
             if session.pass_repeat() {
                 return Ok(true);

@@ -8,6 +8,8 @@ use parking_lot::Mutex;
 use pyo3::{ffi, intern, prelude::*};
 use upwell_protocol::Map;
 
+use super::output_gate;
+
 /// Code that is compiled again and again would otherwise be kept for ever.
 const MAX_FILES: usize = 10_000;
 
@@ -61,8 +63,10 @@ unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) 
     let watched = ID.get().expect("it is kept first");
     // SAFETY: Python calls a function with its lock held, and these are its arguments.
     unsafe {
-        if !super::IS_NOTED.load(Relaxed) && caller_counts(Python::assume_attached(), watched).unwrap_or(true) {
+        let is_known = super::IS_NOTED.load(Relaxed) && output_gate::knows_of_new_draw();
+        if !is_known && caller_counts(Python::assume_attached(), watched).unwrap_or(true) {
             super::IS_NOTED.store(true, Relaxed);
+            output_gate::note_draw(); // It may come to name a file, or a row.
         }
         if !super::spelling::has_spelt() {
             _ = innermost_code(Python::assume_attached()).map(|code| super::spelling::note_id(&code));

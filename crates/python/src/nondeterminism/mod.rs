@@ -284,6 +284,11 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn has_drawn() -> bool {
+        output_gate::has_drawn()
+    }
+
+    #[staticmethod]
     fn has_new_draw() -> bool {
         output_gate::has_new_draw()
     }

@@ -36,7 +36,12 @@ pub fn has_drawn() -> bool {
 
 /// If so, even a change that could be made twice needs a save.
 pub fn has_new_draw() -> bool {
-    has_drawn() && IS_DRAW_NEW.load(SeqCst)
+    look_for_draws();
+    knows_of_new_draw()
+}
+
+pub fn knows_of_new_draw() -> bool {
+    HAS_DRAWN.load(SeqCst) && IS_DRAW_NEW.load(SeqCst)
 }
 
 /// For a request, which may hold an address or an unrecorded time as well. Returns whether there is any such
@@ -101,7 +106,8 @@ pub fn prepare_logged_change() {
     if has_drawn() && recorder.is_recording() {
         IS_DRAW_NEW.store(false, SeqCst);
         let may_turn = recorder.has_changes_ahead() && !super::Nondeterminism::may_have_secrets();
-        _ = may_turn.then(|| TaskContext(session).report_doubt());
+        // Once this process has sent a cut, any reserve is its own.
+        _ = (may_turn && !Gate(session).has_chain()).then(|| TaskContext(session).report_doubt());
         cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
     }
 }

@@ -100,6 +100,14 @@ impl WorkItem {
         self.usable_chain(Standing::InReserve).is_some()
     }
 
+    /// Whether it has a cut in reserve with an open step that has changed the outside, and that is not among these.
+    pub fn is_reserve_ahead_of(&self, begun: &[Begun]) -> bool {
+        let has_changes = |index| self.is_open(index) && self.step(index).is_some_and(|it| it.has_provisional_inputs());
+        let mut reserved = self.usable_chain(Standing::InReserve).into_iter().flat_map(|chain| &chain.begun);
+        !self.has_call_on_trial()
+            && reserved.any(|it| has_changes(it.index) && begun.iter().all(|b| b.index != it.index))
+    }
+
     /// A savepoint takes away its step's arguments and the front of its history. So a chain that has yet to begin that
     /// step never could, and the worker goes on from the savepoint.
     fn usable_chain(&self, standing: Standing) -> Option<&Chain> {

@@ -77,6 +77,8 @@ pub(crate) fn record(
     let begun: Option<Vec<_>> = attempts.clone().map(place).collect();
     // Its requests may have had the last items to be repeated.
     let may_keep = may_keep && attempts.all(|attempt| attempt.items >= work_item.yielded(attempt.step.index));
+    // A replay that has yet to be sent one of the reserve's calls cannot know that it will not need that.
+    let may_keep = may_keep && !(is_base && begun.as_ref().is_some_and(|begun| work_item.is_reserve_ahead_of(begun)));
     let fits = |begun: &Vec<_>| {
         may_keep && (is_base || work_item.has_chain()) && (work_item.actor.is_some() || !begun.is_empty())
     };

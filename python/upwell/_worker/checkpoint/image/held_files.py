@@ -2,7 +2,8 @@
 
 Nothing is copied or undone. Each change to one is logged or has a cut ahead of it (`files/covered.rs`),
 so the last cut agrees with the file. But locks die with their holder, and a library's memory describes the file that it
-had locked. So a cut is of no use once another process has written there.
+had locked. So a cut is of no use once another process has written there, unless the library is SQLite, whose
+connections can be renewed.
 """
 
 from __future__ import annotations
@@ -13,18 +14,28 @@ import functools
 import os
 import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
-from upwell._native import CoveredChanges, Nondeterminism, OwnFiles, open_descriptors, read_without_yielding
+from upwell._native import (
+    CoveredChanges,
+    Nondeterminism,
+    OwnFiles,
+    memory_file,
+    open_descriptors,
+    read_without_yielding,
+)
 from upwell._worker.checkpoint.image import locked_files, open_files
 from upwell._worker.checkpoint.image.locked_files import Identity, Lock
 from upwell._worker.effects.files import changes, handles, maps
 from upwell._worker.effects.processes import segments
+from upwell._worker.effects.sqlite import open_databases
 from upwell._worker.replay import disks, owned
 
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ \S+ \d+ +(.*)$", re.MULTILINE)
 _NAMELESS = re.compile(r"/(?!memfd:(?!shared-stand-in)|dev/shm/).* \(deleted\)")
+_BLANK, _BLANK_BYTES = "blank database", 1 << 30
+"""It takes no room, and is as long as any map of SQLite's index."""
 
 
 class _File(NamedTuple):
@@ -47,17 +58,45 @@ class Expected(NamedTuple):
     """Of those that no other process could write to."""
     databases: list[str]
     """Even a copy of one of these would not do, since SQLite knows its file by the inode."""
+    renewable: tuple[str, ...] = ()
+    """The databases whose connections can be renewed."""
 
-    def check(self, rebuilt: list[str] | set[str], moved: dict[str, str]) -> None:
+    def check(self, rebuilt: Collection[str], moved: dict[str, str], exempt: Collection[str]) -> None:
         """Raises unless the cut can go on with them. Those that were `rebuilt` came from the cut itself."""
-        for path, identity in self.identities.items():
-            if path in rebuilt and path not in self.databases:
-                continue
-            if not _are_alike(Identity.of(place := moved.get(path, path)), identity):
-                raise OSError(f"{path} is not the file that it had open")
-            is_as_left = path not in self.stamps or self.stamps[path] == _stamp_of(place)
-            if not is_as_left and not CoveredChanges.is_last_change_by(place, self.token):
-                raise OSError(f"{path}, which it had locked, has been changed since")
+        for path in self.identities:
+            if path not in exempt and (fault := self._fault_of(path, rebuilt, moved.get(path, path))):
+                raise OSError(fault)
+
+    def _fault_of(self, path: str, rebuilt: Collection[str], place: str) -> str | None:
+        if path in rebuilt and path not in self.databases:
+            return None
+        if not _are_alike(Identity.of(place), self.identities[path]):
+            return f"{path} is not the file that it had open"
+        is_as_left = path not in self.stamps or self.stamps[path] == _stamp_of(place)
+        if not is_as_left and not CoveredChanges.is_last_change_by(place, self.token):
+            return f"{path}, which it had locked, has been changed since"
+        return None
+
+    def renewable_files(self, rebuilt: Collection[str]) -> Iterator[list[str]]:
+        """Each such database that is still there, with its journals."""
+        for path in self.renewable:
+            if path in rebuilt or _are_alike(Identity.of(path), self.identities[path]):
+                yield [path + suffix for suffix in open_databases.SUFFIXES if path + suffix in self.identities]
+
+    def blanks(self, rebuilt: Collection[str]) -> dict[str, str]:
+        """Substitutes for those whose connections must be renewed. Nothing shows that a WAL's index has changed."""
+
+        def may_differ(path: str) -> bool:
+            return path in rebuilt or path.endswith("-shm") or bool(self._fault_of(path, (), path))
+
+        stale = (files for files in self.renewable_files(rebuilt) if any(map(may_differ, files)))
+        return {path: _blank_file() for files in stale for path in files}
+
+
+@functools.cache
+def _blank_file() -> str:
+    os.ftruncate(descriptor := memory_file(_BLANK), _BLANK_BYTES)
+    return f"/proc/self/fd/{descriptor}"
 
 
 def _are_alike(one: Identity | None, other: Identity | None) -> bool:
@@ -109,6 +148,7 @@ class HeldFiles:
     """As they are for one cut. Call `end` once that has been taken, or could not be."""
 
     def __init__(self) -> None:
+        connections = open_databases.hold()
         token, self._released = CoveredChanges.begin_cut()
         # Without the net, nothing would go ahead of the next change.
         self._files = list(_open_files()) if Nondeterminism.has_net() else []
@@ -134,7 +174,9 @@ class HeldFiles:
                 path: Identity.of(path)
                 for path in sorted((self._updated | guarded) - segments.attached(self.mapped).keys())
             }
-            self.expected = Expected(token, identities, {path: _stamp_of(path) for path in guarded}, databases)
+            paths = [it.path for it in self._files]  # Any other descriptor may be a connection that nobody knows of.
+            renewable = tuple(it for it, count in connections.items() if it in identities and paths.count(it) == count)
+            self.expected = Expected(token, identities, {it: _stamp_of(it) for it in guarded}, databases, renewable)
 
     def _guarded(self) -> set[str]:
         """What native code writes under an exclusive lock. A lock table, or an empty file, stands for its folder."""
@@ -169,6 +211,7 @@ class HeldFiles:
     def admit_changes(self) -> None:
         """Just after the pause."""
         self._has_kept_changes_out = CoveredChanges.admit_changes()
+        open_databases.release()
 
     def secure(self) -> None:
         """Once it has been taken. Other threads have run between the listing and the pause."""
@@ -188,6 +231,7 @@ class HeldFiles:
 
     def come_back(self) -> None:
         """In the restored process. Another may have had the locks since the check, so this may raise too."""
+        blanked = self._renew_databases()
         for file in self._files:
             if owned.is_rebuilt(file.path) and (handle := handles.by_descriptor.get(file.descriptor)):
                 handle.note_reopening(is_gone=False)
@@ -203,8 +247,22 @@ class HeldFiles:
             places = {it.number: it.path for it in open_descriptors()}
             found = ((it.path, places.get(it.descriptor, "")) for it in self._files if it.path in self.written)
             moved = {path: place for path, place in found if Identity.of(place) == self.written[path]}
-            self.expected.check(owned.rebuilt | owned.displaced.keys(), moved)
+            self.expected.check(owned.rebuilt | owned.displaced.keys(), moved, blanked)
+
+    def _renew_databases(self) -> set[str]:
+        """Returns their files, which the cut no longer holds."""
+        blanks = {it.number for it in open_descriptors() if it.path.startswith(f"/memfd:{_BLANK}")}
+        files = [it for it in self._files if it.descriptor in blanks]
+        for path in self.expected.renewable if self.expected else ():
+            names = [path + suffix for suffix in open_databases.SUFFIXES]
+            if descriptors := [it.descriptor for it in files if it.path in names]:
+                open_databases.renew(path, descriptors)
+        blanked = {it.path for it in files}
+        self._files = [it for it in self._files if it.path not in blanked]
+        self._tables = [it for it in self._tables if it[0] not in blanked]
+        return blanked
 
     @staticmethod
     def end() -> None:
         CoveredChanges.end_cut()
+        open_databases.release()

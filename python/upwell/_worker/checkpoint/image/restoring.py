@@ -81,8 +81,10 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
     while True:
         engine = first_release.engine_for(header.requirements)
         files = own_files.put_back(header.files) if header.files and not lost else None
-        moved = header.wanted.moved([*files.rebuilt, *files.newly_displaced] if files and tag == CHAIN_TAG else [])
+        rebuilt = [*files.rebuilt, *files.newly_displaced] if files and tag == CHAIN_TAG else []
+        moved, blanks = header.wanted.moved(rebuilt), header.held.blanks(rebuilt) if header.held else {}
         substitutes = moved + engine.substitutes + (files.substitutes() if files else [])
+        substitutes = [*blanks.items(), *(it for it in substitutes if it[0] not in blanks)]
         lacks = (
             lost or header.wanted.await_segments(warn_of_wait) or _native.image_lacks(header.requirements, substitutes)
         )
@@ -147,7 +149,8 @@ def _check_held_files(header: Header, files: own_files.Outcome | None, moved: di
     """If this raises, the work item falls back on its history."""
     try:
         if header.held:
-            header.held.check([*files.rebuilt, *files.newly_displaced] if files else [], moved)
+            rebuilt = [*files.rebuilt, *files.newly_displaced] if files else []
+            header.held.check(rebuilt, moved, set().union(*header.held.renewable_files(rebuilt)))
     except OSError:
         if files:
             own_files.take_back(files)

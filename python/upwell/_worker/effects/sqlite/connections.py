@@ -25,6 +25,8 @@ _REPEATABLE = (
 )
 _UNREPEATABLE = "set_authorizer", "set_progress_handler", "set_trace_callback", "load_extension", "blobopen"
 """A checkpoint's own queries would set off the first three."""
+_DIRECT = "blobopen", "serialize", "deserialize"
+"""These use the database with no statement."""
 
 
 class Dice:
@@ -108,12 +110,12 @@ class Connection(_sqlite3.Connection):
 
 def _noting(name: str) -> Callable[..., Any]:
     def method(self: Connection, *args: Any, **keywords: Any) -> Any:
-        if name == "blobopen":
+        if name in _DIRECT:
             self.go_live()
         result = sites.call_from(sys._getframe().f_back, getattr(_sqlite3.Connection, name), self, *args, **keywords)
         if name in _UNREPEATABLE:
             self._setup.obstacle = name
-        else:  # One that is made again replaces the last.
+        elif name in _REPEATABLE:  # One that is made again replaces the last.
             key = name, *(it for it in (*args, *keywords.values()) if type(it) in (str, int))
             self._setup.calls.pop(key, None)
             self._setup.calls[key] = name, args, keywords
@@ -122,7 +124,7 @@ def _noting(name: str) -> Callable[..., Any]:
     return method
 
 
-for _name in _REPEATABLE + _UNREPEATABLE:
+for _name in {*_REPEATABLE, *_UNREPEATABLE, *_DIRECT}:
     if hasattr(_sqlite3.Connection, _name):
         setattr(Connection, _name, _noting(_name))
 

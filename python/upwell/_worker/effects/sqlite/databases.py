@@ -10,6 +10,7 @@ from typing import Any
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of
 from upwell._native import Recorder
+from upwell._worker.effects.sqlite import open_databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import disks, outside, owned
@@ -79,8 +80,11 @@ def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: d
         place = place or owned.find(path)
         if database != ":memory:" and place != path:
             database = os.fsdecode(database).replace(os.path.basename(path), os.path.basename(place))
-        connection = connections.connect(real, database, options, file_connections.Connection)
-        connection._session = statements.Session(path, is_gone=database == ":memory:")
+        session = statements.Session(path, is_gone=database == ":memory:")
+        with open_databases.barrier:
+            connection = connections.connect(real, database, options, file_connections.Connection)
+            connection._session = session
+            open_databases.add(connection)
         return connection
 
     if not asker:
@@ -106,7 +110,7 @@ def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: d
 
 
 def _note_journals(path: str) -> None:
-    for suffix in "", "-wal", "-shm", "-journal":
+    for suffix in open_databases.SUFFIXES:
         owned.note(path + suffix)
 
 

@@ -7,13 +7,18 @@ import collections
 import contextlib
 import functools
 import itertools
-from collections.abc import Iterator
+import os
+import sys
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
+from urllib.parse import parse_qs, quote, urlsplit
 
 from upwell._worker.effects.sqlite import connections, temporary_tables
 from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
-from upwell._worker.replay import outside
+from upwell._worker.replay import outside, owned
+
+_ATTRIBUTES = "row_factory", "text_factory"
 
 
 def _frame_of(asker: Any) -> FrameType | None:
@@ -170,8 +175,44 @@ class Connection(connections.Connection):
             getattr(super(), method)()
 
     def close(self) -> None:
-        super().close()
+        with self._session.use:
+            super().close()
         self._session.held.clear()
+        self._session.transaction.forget()
+
+    def can_be_renewed(self) -> bool:
+        """See `open_databases`. Before Python 3.11 only its own thread can close it."""
+        has_usual_locks = parse_qs(self._uri_options()).keys() <= {"mode"}
+        is_plain = has_usual_locks and not self._setup.obstacle and not self._setup.is_closed
+        return sys.version_info >= (3, 11) and is_plain and self._session.can_be_renewed()
+
+    def _uri_options(self) -> str:
+        return urlsplit(os.fsdecode(self._setup.database)).query if self._setup.options.get("uri") else ""
+
+    def abandon(self) -> Callable[[], None]:
+        """Closes it, from any thread. Returns what opens it again."""
+        setup, attributes = self._setup, {name: getattr(self, name) for name in _ATTRIBUTES}
+        options = setup.options | {"uri": True, "check_same_thread": False, "isolation_level": self.isolation_level}
+        setup.earlier_changes = super().total_changes
+        with contextlib.suppress(_sqlite3.Error):  # It could not roll back.
+            Connection.__init__(self, ":memory:")
+
+        def open_again() -> None:
+            uri = f"file:{quote(os.fsencode(owned.find(self._session.path)))}?{self._uri_options()}"
+
+            def connect() -> Connection:
+                Connection.__init__(self, uri, **options)
+                return self
+
+            setup.dice.open(connect)
+            setup.obstacle = None
+            for name, args, keywords in list(setup.calls.values()):
+                getattr(self, name)(*args, **keywords)
+            self._session.renew(self)
+            for name, value in attributes.items():
+                setattr(self, name, value)
+
+        return open_again
 
     @property
     def in_transaction(self) -> bool:
@@ -191,6 +232,11 @@ class Connection(connections.Connection):
             self._end(_frame_of(outside.asker()), "commit")
         _sqlite3.Connection.isolation_level.__set__(self, level)  # type: ignore[union-attr]
 
+    def __setattr__(self, name: str, value: Any) -> None:
+        super().__setattr__(name, value)
+        if name == "autocommit":  # Only its own thread can ask for that.
+            self._setup.options[name] = value
+
     def set_trace_callback(self, trace_callback: Any) -> None:
         def trace(text: str) -> None:
             if not text.startswith(temporary_tables.OWN):
@@ -199,7 +245,9 @@ class Connection(connections.Connection):
         super().set_trace_callback(None if trace_callback is None else trace)
 
     def go_live(self) -> None:
-        self._session.go_live(self)
+        with self._session.use:
+            self._session.has_private_state = True  # What comes next is no statement.
+            self._session.go_live(self)
 
     def restore_from(self, frame: FrameType | None, back_up: Any) -> None:
         self._session.run(self, frame, Statement("backup", parameters=back_up))

@@ -9,10 +9,10 @@ from __future__ import annotations
 import _sqlite3
 import collections
 import contextlib
-import copy
 import itertools
 import re
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from types import FrameType
 from typing import Any, NamedTuple
@@ -21,8 +21,10 @@ from upwell._core.process import attached, thread
 from upwell._core.recording import site_of, unrecorded, with_excused_methods
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.sqlite import temporary_tables
+from upwell._worker.effects.sqlite.open_databases import Use
+from upwell._worker.effects.sqlite.transactions import Transaction, fixed
 from upwell._worker.patching import sites
-from upwell._worker.replay import disks, native_reads, outside, owned, repeats
+from upwell._worker.replay import disks, native_reads, notices, outside, owned, repeats
 from upwell._worker.replay.outside import Request
 from upwell.exceptions import OutcomeUnknownError
 
@@ -45,6 +47,8 @@ _OVERWRITES = re.compile(r"\b(?:replace|conflict)\b", re.IGNORECASE)
 _MAX_COPIED_ROWS = 1_000_000
 """No more of one connection's temporary tables are logged."""
 _LASTING_PRAGMA = re.compile(r"(user_version|schema_version|application_id)\s*[=(]", re.IGNORECASE)
+_SETTING = re.compile(r"\bpragma\s+([\w.]+)\s*[=(]", re.IGNORECASE)
+_UNRENEWABLE = re.compile(r"\b(?:create\s+temp|temp\W?\.|attach\s|locking_mode\W+exclusive)", re.IGNORECASE)
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
 """Outcomes that were taken from the log in search of another."""
@@ -108,19 +112,42 @@ class Session:
         self._copied_rows = 0
         self._batches: dict[int, Callable[[], None]] = {}
         """By thread, what logs the rows that it has run from an iterator so far."""
+        self.use, self.transaction = Use(), Transaction()
+        self.has_private_state = False
+        """A new connection would lack something that this one has been given, such as a temporary table."""
+        self._settings: dict[str, Statement] = {}
+        self._last_run: Outcome | None = None
+        self._queries: weakref.WeakSet[_sqlite3.Cursor] = weakref.WeakSet()
+        """Those that have more rows to give."""
+
+    def can_be_renewed(self) -> bool:
+        is_busy = self.use.depth or self._queries
+        return self.transaction.is_whole and not (is_busy or self.has_private_state or self._is_gone)
+
+    def renew(self, connection: Any) -> None:
+        """That has just been opened again, so it is where a replay's would be."""
+        held, self.transaction = self.transaction.statements + self.held, Transaction()
+        for setting in list(self._settings.values()):
+            if (error := self._execute(connection, setting)[0].error) and _is_busy(error):
+                raise error
+        self.held, self._last_skipped = held, self._last_skipped or self._last_run
+        self.disk, self.transaction = disks.disk_of(self.path), Transaction()
 
     def run(self, connection: Any, frame: FrameType | None, statement: Statement) -> tuple[Outcome, Any]:
         """Also returns the cursor that has the rest of the rows, if there is one."""
         verb = statement.verb
         self._end_batch()
         if frame is None:
-            self.go_live(connection)
-            outcome, cursor = self._execute(connection, statement)
+            with self.use:
+                self.go_live(connection)
+                self.transaction.forget()  # No cut need go ahead of its commit.
+                outcome, cursor = self._execute(connection, statement)
         else:
             may_write = verb not in _READS or statement.method == "executescript" or _is_lasting(statement)
+            self.use.may_write = may_write
             commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
             if may_write and not connection.in_transaction and Nondeterminism.has_new_draw():
-                Nondeterminism.save_ahead()  # A cut ahead of the commit is of no use once that has been made.
+                Nondeterminism.save_ahead()  # This serves a connection that cannot be renewed too.
             if commits_itself and not (self.path and disks.is_remade(self.path)):  # That is a replay's scratch.
                 outside.save_news()
             self._has_written |= may_write
@@ -136,24 +163,41 @@ class Session:
     ) -> tuple[Outcome, Any]:
         found, checksum = self._find(frame, statement.method, statement.text, parameters=statement.parameters)
         if isinstance(found, Outcome):
-            self._skip(connection, statement, found)
+            with self.use:
+                self._skip(connection, statement, found)
             return found, None
         is_commit = statement.verb in _COMMITS and self._has_written
         is_lone_change = commits_itself and (statement.verb in _OPENERS or statement.method == "executescript")
-        # A row that had been added would show in the next one's number. Nothing shows an update.
-        is_hidden = is_lone_change or (is_commit and any(it.verb == "update" for it, _ in self.held))
-        if self.go_live(connection, may_be_committed=is_commit and found.intent == checksum):
-            outcome, cursor = Outcome(disk=self.disk), None
-        elif is_hidden and found.intent == checksum and (refusal := self._refusal_to_repeat(connection)):
-            outcome, cursor = Outcome(error=refusal), None
-        else:
-            if is_commit or is_lone_change:
-                found.begin(checksum)
-            with unrecorded():
-                outcome, cursor = self._execute_and_copy(connection, statement)
-        found.end(outcome._replace(checksum=checksum, last_changes=_last_changes(connection, outcome)))
+
+        def settle() -> Outcome | None:
+            """Its outcome, unless it is to be run."""
+            is_in_doubt = found.intent == checksum
+            # A row that had been added would show in the next one's number. Nothing shows an update.
+            is_hidden = is_lone_change or (is_commit and any(it.verb == "update" for it, _ in self.held))
+            if self.go_live(connection, may_be_committed=is_commit and is_in_doubt):
+                return Outcome(disk=self.disk)
+            refusal = self._refusal_to_repeat(connection) if is_hidden and is_in_doubt else None
+            return Outcome(error=refusal) if refusal else None
+
+        with self.use:
+            restores, outcome, cursor = outside.restores, settle(), None
+        if outcome is None and (is_commit or is_lone_change):
+            found.begin(checksum)
+        with self.use:
+            if outcome is None and outside.restores != restores:
+                outcome = settle()
+            if outcome is None:
+                with unrecorded():
+                    outcome, cursor = self._execute_and_copy(connection, statement)
+            else:
+                self.transaction = Transaction()
+            logged = outcome._replace(checksum=checksum, last_changes=_last_changes(connection, outcome))
+            if outcome.lastrowid is not None:
+                self._last_run = Outcome(lastrowid=outcome.lastrowid, last_changes=logged.last_changes)
+        found.end(logged)
         self._has_written |= outcome.changes > 0
-        if self._has_written and not outcome.in_transaction and not found.was_begun:
+        # After a draw, only a cut can tell a recovery that the commit has been made.
+        if self._has_written and not outcome.in_transaction and (not found.was_begun or Nondeterminism.has_drawn()):
             outside.save()
         return outcome, cursor
 
@@ -201,18 +245,20 @@ class Session:
         found, checksum = self._find(frame, "drawn", text, parameters=row)
         self._has_written = True
         if isinstance(found, Outcome):
-            rows = list(map(_fixed, itertools.chain([row], itertools.islice(rest, found.drawn - 1))))
-            self._skip(connection, Statement("executemany", text, rows), found)
+            rows = list(map(fixed, itertools.chain([row], itertools.islice(rest, found.drawn - 1))))
+            with self.use:
+                self._skip(connection, Statement("executemany", text, rows), found)
             if found.error:
                 raise found.error
             return found.rowcount, next(rest, _END)
-        self.go_live(connection)
+        with self.use:
+            self.go_live(connection)
         cursor, before, owner = _sqlite3.Cursor(connection), connection.total_changes, threading.get_ident()
         count, drawn, outcome = 0, 0, Outcome([], disk=self.disk, checksum=checksum)
         (dice := connection._setup.dice).begin_statement()
 
         def log() -> None:
-            changes, is_open = connection.total_changes - before, _is_in_transaction(connection)
+            changes, is_open = connection.total_changes - before, connection.in_transaction
             ended = outcome._replace(rowcount=count, changes=changes, in_transaction=is_open)
             found.end(ended._replace(drawn=drawn, seed=dice.seed))
 
@@ -221,8 +267,9 @@ class Session:
             while row is not _END and owner in self._batches and drawn < ROWS_AT_A_TIME:
                 drawn += 1
                 try:
-                    with unrecorded():
-                        count += cursor.executemany(text, (row,)).rowcount
+                    with self.use, unrecorded():
+                        self.go_live(connection)
+                        count += self._run_row(cursor, text, row)
                 except Exception as error:
                     outcome = outcome._replace(rows=(), error=error)
                     raise
@@ -230,6 +277,16 @@ class Session:
         finally:
             self._end_batch()
         return count, row
+
+    def _run_row(self, cursor: _sqlite3.Cursor, text: str, row: Any) -> int:
+        if not self.transaction.is_whole:
+            return cursor.executemany(text, (row,)).rowcount
+        outcome, _ = self._execute(cursor.connection, Statement("executemany", text, (row,)), goes_on=True)
+        if outcome.seed:  # That is the whole batch's.
+            self.transaction.forget()
+        if outcome.error:
+            raise outcome.error
+        return outcome.rowcount
 
     def _end_batch(self) -> None:
         if self._batches and (log := self._batches.pop(threading.get_ident(), None)):
@@ -242,20 +299,27 @@ class Session:
         track = site, input_stream and input_stream.step, input_stream and input_stream.id
         if waiting := _ahead.get((*track, checksum)):
             return waiting.popleft(), checksum
+        has_differed = False
         while (request := Request(site)).is_logged:
             if (outcome := request.outcome()).checksum == checksum:
                 return outcome, checksum
             if Nondeterminism.has_new_draw():
                 repeats.doubt()
+            has_differed = True
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
+        if has_differed and self._has_written and Nondeterminism.has_drawn() and Recorder.has_changes_ahead():
+            notices.warn(self.path, f"was recovered with no cut, and may add its rows to {self.path} twice.")
         return request, checksum
 
     def _repeat(self, connection: Any, statement: Statement, past: Outcome) -> Outcome:
         connection._setup.dice.logged_seed = past.seed
         return self._execute(connection, statement)[0]
 
-    def _execute(self, connection: Any, statement: Statement) -> tuple[Outcome, Any]:
-        (dice := connection._setup.dice).begin_statement()
+    def _execute(self, connection: Any, statement: Statement, *, goes_on: bool = False) -> tuple[Outcome, Any]:
+        """If it `goes_on` with a batch, it shares that one's seed."""
+        dice = connection._setup.dice
+        if not goes_on:
+            dice.begin_statement()
         method, text, parameters = statement
         before, cursor, outcome = connection.total_changes, None, Outcome()
         try:
@@ -274,7 +338,20 @@ class Session:
             method in ("commit", "rollback") and not outcome.error
         )  # `autocommit=False` begins the next at once.
         state = _is_in_transaction(connection) and not has_ended, connection.total_changes - before, self.disk
-        return Outcome(*outcome[:6], *state)._replace(seed=dice.seed), cursor if outcome.has_more else None
+        outcome = Outcome(*outcome[:6], *state, seed=dice.seed)
+        self.transaction.add(statement, outcome)
+        if not goes_on:
+            self._note_settings(statement)
+        if cursor and outcome.has_more:
+            self._queries.add(cursor)
+        return outcome, cursor if outcome.has_more else None
+
+    def _note_settings(self, statement: Statement) -> None:
+        if statement.method == "executescript" or statement.verb in ("pragma", "create", "attach"):
+            self.has_private_state |= bool(_UNRENEWABLE.search(statement.text))
+            for part in _parts_of(statement) if _SETTING.search(statement.text) else ():
+                if part.verb == "pragma" and not _is_lasting(part) and (name := _SETTING.search(part.text)):
+                    self._settings[name[1].lower()] = Statement("execute", part.text)
 
     def more_rows(
         self, connection: Any, frame: FrameType | None, query: Statement, cursor: Any, last: Any, count: int
@@ -283,11 +360,10 @@ class Session:
         found, checksum = self._find(frame, query.text, count, parameters=query.parameters) if frame else (None, 0)
         if isinstance(found, Outcome):
             return found, None
-        if cursor is None:
-            self.go_live(connection)
-        with unrecorded(), native_reads.unseen():
+        with self.use, unrecorded(), native_reads.unseen():
             if cursor is None:
-                cursor = _sqlite3.Cursor(connection).execute(query.text, query.parameters)
+                self.go_live(connection)
+                self._queries.add(cursor := _sqlite3.Cursor(connection).execute(query.text, query.parameters))
                 if [row for _, row in zip(range(count), cursor, strict=False)][count - 1 :] != [last]:
                     outside.report_change(f"a long query's result in {self.path}")
             outcome = Outcome(*_batch_of(cursor), checksum=checksum)
@@ -302,7 +378,7 @@ class Session:
                     self._repeat(connection, statement, outcome)
             return
         if statement.method != "backup":
-            statement = statement._replace(parameters=_fixed(statement.parameters))
+            statement = statement._replace(parameters=fixed(statement.parameters))
         self.held.append((statement, outcome))
         self.skipped_changes += outcome.changes
         if outcome.lastrowid is not None:
@@ -319,6 +395,7 @@ class Session:
                         temporary_tables.put_back(connection, rows)
                     self.skipped_changes -= connection.total_changes - before
                 _sqlite3.Connection.commit(connection)
+                self.transaction = Transaction()
 
     def _is_private(self, statement: Statement) -> bool:
         """Whether its effect is on the connection, and has died with that."""
@@ -375,21 +452,9 @@ class Session:
                 insert into _row select x from up limit {changes};
                 drop table temp._row
             """
+            had_private_state = self.has_private_state
             self.skipped_changes -= self._execute(connection, Statement("executescript", script))[0].changes
-
-
-def _fixed(value: Any) -> Any:
-    """Parameters may be held back, and their owner may change them meanwhile."""
-    if value is None or type(value) in (int, float, str, bytes):
-        return value
-    if type(value) in (list, tuple):
-        return tuple(map(_fixed, value)) if type(value) is tuple else list(map(_fixed, value))
-    if type(value) is dict:
-        return {name: _fixed(it) for name, it in value.items()}
-    try:
-        return bytes(value) if type(value) is memoryview else copy.deepcopy(value)
-    except Exception:
-        return value
+            self.has_private_state = had_private_state
 
 
 def _last_changes(connection: Any, outcome: Outcome) -> int:

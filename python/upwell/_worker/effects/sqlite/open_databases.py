@@ -1,0 +1,112 @@
+"""Lets a cut outlast what is done to a SQLite file after it, by its own next commit or by anybody else.
+
+The restored library's memory would no longer describe the file. So its connections are *renewed*: they are closed with
+no effect on any file, and opened again. SQLite then recovers the file as after any crash, and a transaction that was
+open is run again, as in a replay. See journal/bugs/F480-native-change-ahead-of-the-log.md.
+"""
+
+from __future__ import annotations
+
+import _thread
+import collections
+import os
+import time
+import weakref
+from typing import TYPE_CHECKING
+
+from upwell._native import open_descriptors
+from upwell._worker.replay import owned
+
+if TYPE_CHECKING:
+    from upwell._worker.effects.sqlite.file_connections import Connection
+    from upwell._worker.effects.sqlite.statements import Session
+
+SUFFIXES = "", "-journal", "-wal", "-shm"
+_TICK_S = 0.001
+_WRITE_TIMEOUT_TICKS, _READ_TIMEOUT_TICKS = 2000, 20
+"""Cuts wait so long for one statement, since that may be waiting for an output of this very process."""
+
+
+class _Barrier(_thread.RLock):  # type: ignore[misc]
+    """Keeps the methods that are replaced in order to record the program's own locks."""
+
+    __enter__, __exit__ = _thread.RLock.__enter__, _thread.RLock.__exit__
+
+
+_connections: weakref.WeakValueDictionary[int, Connection] = weakref.WeakValueDictionary()
+_renewable: dict[str, list[Connection]] = {}
+"""By their files, while a cut is being taken."""
+barrier = _Barrier()
+"""No thread enters SQLite between a cut's look at the connections and its pause."""
+os.register_at_fork(after_in_child=barrier._at_fork_reinit)  # type: ignore[attr-defined]
+
+
+class Use:
+    """Of one connection. It lasts for as long as a thread is in SQLite, where nothing can be renewed."""
+
+    def __init__(self) -> None:
+        self.depth = self.awaited_ticks = 0
+        self.may_write = False
+
+    def __enter__(self) -> None:
+        with barrier:
+            self.awaited_ticks *= self.depth > 0
+            self.depth += 1
+
+    def __exit__(self, *_: object) -> None:
+        self.depth -= 1
+
+
+def add(connection: Connection) -> None:
+    _connections[id(connection)] = connection
+
+
+def hold() -> dict[str, int]:
+    """Ahead of a cut, until `release`. Returns how many connections each file has, if all of them can be renewed."""
+    barrier.acquire()
+    by_file = collections.defaultdict(list)
+    for reference in _connections.valuerefs():
+        if (connection := reference()) and not connection._setup.is_closed:
+            by_file[os.path.realpath(owned.find(connection._session.path))].append(connection)
+    for path, connections in by_file.items():
+        _await_statements(connections)
+        if all(it.can_be_renewed() for it in connections):
+            _renewable[path] = connections
+    return {path: len(connections) for path, connections in _renewable.items()}
+
+
+def _await_statements(connections: list[Connection]) -> None:
+    """Unless they may be waiting for a transaction that cannot go on meanwhile."""
+    sessions = [it._session for it in connections]
+    while not any(it.transaction.is_open and not it.use.depth for it in sessions):
+        if not (awaited := [it.use for it in sessions if it.use.depth and it.use.awaited_ticks < _timeout_for(it)]):
+            return
+        time.sleep(_TICK_S)
+        for use in awaited:
+            use.awaited_ticks += 1
+
+
+def _timeout_for(session: Session) -> int:
+    return _WRITE_TIMEOUT_TICKS if session.use.may_write or session.transaction.is_open else _READ_TIMEOUT_TICKS
+
+
+def release() -> None:
+    _renewable.clear()
+    if barrier._is_owned():  # type: ignore[attr-defined]
+        barrier.release()
+
+
+def renew(path: str, descriptors: list[int]) -> None:
+    """In a restored process, where the `descriptors` of that database and its journals lead to a blank file."""
+    blank = os.fstat(descriptors[0])
+    # All that SQLite does by these now fails, so it never comes to remove a journal, which it would do by the name.
+    useless = os.open(f"/proc/self/fd/{descriptors[0]}", os.O_PATH)
+    for descriptor in descriptors:
+        os.dup2(useless, descriptor, inheritable=False)
+    os.close(useless)
+    openers = [connection.abandon() for connection in _renewable[path]]
+    # A new connection would share the old ones' memory of their locks.
+    if any(it.number in descriptors and it.identity[1] == blank.st_ino for it in open_descriptors()):
+        raise OSError(f"SQLite has not let go of {path}")
+    for open_again in openers:
+        open_again()
