@@ -533,6 +533,10 @@ class CoveredChanges:
         """Those that have been deferred."""
 
     @staticmethod
+    def note_recovery_without_cuts(driver: str) -> None:
+        """From now on this actor warns of each file to which it may repeat an append or a store."""
+
+    @staticmethod
     def was_covered() -> bool:
         """Whether the last had its cut."""
 
@@ -603,6 +607,10 @@ class ProtectedMaps:
     @staticmethod
     def rest() -> None:
         """The same, at a point to which this thread comes in every attempt. A restored process has then caught up."""
+
+    @staticmethod
+    def note_copies(addresses: list[int]) -> None:
+        """This thread's turn has begun with copies of just the maps that are there."""
 
     @staticmethod
     def begin_copied(address: int, shown: bytes | None, was_completed: bool) -> None:

@@ -157,6 +157,11 @@ impl<'a> Recorder<'a> {
         state.session.work().reader(self.context()).map(|(step, input_stream)| (step.id, input_stream))
     }
 
+    /// Of the thread's step.
+    pub fn driver(self) -> Option<upwell_protocol::CallerId> {
+        self.state()?.session.work().member(self.context()).map(|(step, _)| step.driver)
+    }
+
     /// For a thread that belongs to none of them.
     pub fn running_steps(self) -> Vec<TaskId> {
         self.state().map(|state| state.session.work().begun()).unwrap_or_default()

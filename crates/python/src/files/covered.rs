@@ -22,6 +22,8 @@ use super::input_log::InputLog;
 use super::repeats::{self, WriteMode};
 use super::{barrier, deferred, held, native, opened, reservations, sessions, unlogged};
 
+const MAX_ATTRIBUTE_NAMES_BYTES: usize = 64 << 10;
+
 enum Change {
     /// It does the same if it is made twice.
     Placed(RawFd),
@@ -118,13 +120,14 @@ impl Change {
             .unwrap_or_else(|| calls::perform(call))
     }
 
-    /// For a replay that would come to it again. A restore puts a claimed file back, and a log has a count of its own.
+    /// For a replay that would come to it again. A restore puts a claimed file back.
     fn note(&self, call: &Syscall) -> Vec<InputLog> {
         match (self, calls::by_path(call)) {
             _ if crate::claims::is_claimed(call) => Vec::new(),
-            (Change::Placed(descriptor) | Change::Append(descriptor), _) if !opened::is_log(*descriptor) => {
+            (Change::Placed(descriptor) | Change::Append(descriptor), _) if !is_counted(*descriptor) => {
+                let write_mode = if opened::is_log(*descriptor) { WriteMode::Tolerable } else { WriteMode::InPlace };
                 let path = fs::read_link(opened::link_to(*descriptor));
-                path.map(|path| repeats::note_change(&path, WriteMode::InPlace)).unwrap_or_default()
+                path.map(|path| repeats::note_change(&path, write_mode)).unwrap_or_default()
             }
             (Change::Naming(source), Some((ByPath::Move, _))) => repeats::note_change(source, WriteMode::Afresh),
             _ => Vec::new(),
@@ -155,6 +158,13 @@ impl Change {
             Change::Placed(_) | Change::Release(_) => None,
         }
     }
+}
+
+/// Whether it is a log that Python's threads append to. A replay leaves out what they have written there.
+fn is_counted(descriptor: RawFd) -> bool {
+    let mut names = vec![0_u8; if opened::is_log(descriptor) { MAX_ATTRIBUTE_NAMES_BYTES } else { return false }];
+    let length = rustix::fs::flistxattr(opened::borrow(descriptor), &mut names[..]).unwrap_or(0);
+    memchr::memmem::find(&names[..length], b"user.upwell.appended.").is_some()
 }
 
 /// For changes that have been made, and that the input log no longer answers for.

@@ -45,8 +45,13 @@ pub fn gate() -> Option<Gate<'static>> {
     crate::inputs::session().filter(|it| Recorder(Some(it)).is_durable()).map(Gate)
 }
 
+/// Whether the work item has turned out to be of a kind that has none.
+pub fn is_forbidden() -> bool {
+    IS_FORBIDDEN.load(SeqCst)
+}
+
 pub fn is_possible() -> bool {
-    BEGIN.get().is_some() && !IS_FORBIDDEN.load(SeqCst) && gate().is_some_and(|it| it.may_cut().unwrap_or(true))
+    BEGIN.get().is_some() && !is_forbidden() && gate().is_some_and(|it| it.may_cut().unwrap_or(true))
 }
 
 pub fn without_interpreter<T>(work: impl FnOnce() -> T) -> T {

@@ -237,6 +237,12 @@ impl CoveredChanges {
     }
 
     #[staticmethod]
+    fn note_recovery_without_cuts(driver: &str) -> PyResult<()> {
+        _ = super::repeats::RECOVERED_WITHOUT_CUTS.set(crate::text::parse_id(driver)?);
+        Ok(())
+    }
+
+    #[staticmethod]
     fn threads() -> Vec<libc::pthread_t> {
         lock(&COVERING).iter().copied().collect()
     }

@@ -5,8 +5,8 @@ use std::ptr;
 use pyo3::ffi;
 use upwell_client::{Recorder, Site, TaskContext};
 use upwell_files::entries::{Entry, Output};
-use upwell_protocol::TaskId;
 use upwell_protocol::session::{InputStream, PutKind};
+use upwell_protocol::{CallerId, TaskId};
 
 use super::cutting::InSyscall;
 use super::{cutting, held, reservations, unlogged};
@@ -121,6 +121,10 @@ impl InputLog {
     /// For any thread.
     pub fn is_replaying(self) -> bool {
         self.as_input_stream(self.input_stream.id, || self.recorder.is_replaying()).unwrap_or(false)
+    }
+
+    pub fn driver(self) -> Option<CallerId> {
+        self.as_input_stream(self.input_stream.id, || self.recorder.driver())?
     }
 
     pub fn is_durable(self) -> bool {

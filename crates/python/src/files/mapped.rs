@@ -83,6 +83,11 @@ impl ProtectedMaps {
     }
 
     #[staticmethod]
+    fn note_copies(addresses: Vec<usize>) {
+        protected::note_copies(&addresses)
+    }
+
+    #[staticmethod]
     fn begin_copied(address: usize, shown: Option<&[u8]>, was_completed: bool) {
         protected::begin_copied(address, shown, was_completed)
     }

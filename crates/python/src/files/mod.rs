@@ -53,6 +53,7 @@ mod native {
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod repeats {
+    pub static RECOVERED_WITHOUT_CUTS: std::sync::OnceLock<upwell_protocol::CallerId> = std::sync::OnceLock::new();
     pub fn handle_image() {}
 }
 #[cfg(not(target_arch = "x86_64"))]

@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use upwell_client::Site;
 use upwell_files::entries::{Entry, Place, Stamp};
-use upwell_protocol::TaskId;
+use upwell_protocol::{CallerId, TaskId, session::Warning};
 
 use super::input_log::InputLog;
 use super::{held, sessions};
@@ -38,6 +38,9 @@ struct Files {
 }
 
 static STEPS: Mutex<BTreeMap<TaskId, Files>> = Mutex::new(BTreeMap::new());
+/// The driver, if this is an actor that has been recovered and can have no cuts. Its threads may have changed files between
+/// its calls, where no input log would name them.
+pub static RECOVERED_WITHOUT_CUTS: OnceLock<CallerId> = OnceLock::new();
 
 fn steps() -> MutexGuard<'static, BTreeMap<TaskId, Files>> {
     STEPS.lock().unwrap_or_else(PoisonError::into_inner)
@@ -103,11 +106,32 @@ pub enum WriteMode {
     InPlace,
     /// It leaves nothing of what was there, so it may as well be made twice, unless it rests on that.
     Afresh,
+    /// It is a line of a log, or a store to a map. Most do no harm if they are made twice, so the driver is only warned.
+    Tolerable,
+}
+
+pub fn warn(driver: CallerId, text: String) {
+    crate::inputs::session().map(|session| session.warn_once(driver, Warning { key: text.clone(), text }));
+}
+
+fn warn_of_repeat(driver: CallerId, path: &Path) {
+    let text = "A task or actor was recovered after a failure, with no cut of its latest changes to";
+    warn(driver, format!("{text} {}. It may make some of them twice.", path.display()));
 }
 
 /// Ahead of a change to the file at this path. Returns the input logs that must be saved, if no cut is.
 pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
     let place @ Place { file, .. } = sessions::place_of(path);
+    let may_be_unnamed = || match write_mode {
+        WriteMode::Tolerable => true,
+        WriteMode::InPlace => InputLog::of_this_thread().is_none(),
+        WriteMode::Afresh => false,
+    };
+    if let Some(driver) = RECOVERED_WITHOUT_CUTS.get().filter(|_| may_be_unnamed()) {
+        static WARNED: Mutex<BTreeSet<Identity>> = Mutex::new(BTreeSet::new());
+        let is_first = WARNED.lock().unwrap_or_else(PoisonError::into_inner).insert(file);
+        is_first.then(|| warn_of_repeat(*driver, path));
+    }
     let is_news = |input_log: &InputLog| {
         let mut steps = steps();
         let files = steps.entry(input_log.step).or_default();
@@ -116,9 +140,11 @@ pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
             if write_mode == WriteMode::Afresh { std::mem::take(&mut files.has_read_ahead) } else { was_changed };
         let is_news = file != Identity::default() && files.by_this_attempt.insert(file);
         drop(steps);
+        let is_tolerable = write_mode == WriteMode::Tolerable;
+        (is_repeat && is_tolerable).then(|| input_log.driver().map(|driver| warn_of_repeat(driver, path)));
         input_log.as_input_stream(CHANGED, || {
             let reason = || format!("it came to changes to {} that it had made before, with no cut", path.display());
-            is_repeat.then(|| input_log.give_up(reason()));
+            (is_repeat && !is_tolerable).then(|| input_log.give_up(reason()));
             if is_news {
                 input_log.record(Site(CHANGED), &Entry::Opened { token: 0, is_new: false, stamp: (0, 0), place });
                 input_log.send();

@@ -122,6 +122,9 @@ class ActorInstance:
     @excused
     def settle_in(self, settings: ActorSettings) -> None:
         self.settings = settings
+        has_cuts = self.may_have_cuts() and not self._stage.snapshots.obstacle()
+        if self.recovered and not (has_cuts or settings.keeps_no_history or settings.deterministic):
+            CoveredChanges.note_recovery_without_cuts(self.driver)
         if not settings.keeps_no_history:
             adopt_threads(self.cls, None if settings.deterministic else lambda: self.get_background().turns)
         if concurrency := settings.concurrency:

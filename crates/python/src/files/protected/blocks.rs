@@ -62,8 +62,9 @@ pub struct MappedFile {
     /// Those that are only read. They must show its views too.
     pub readers: Vec<Map>,
     pub originals: Originals,
-    /// Its path, if it is a segment of shared memory.
-    pub segment: Option<PathBuf>,
+    pub path: PathBuf,
+    /// The threads whose present turns began with a copy of it. They are of an actor that has no cuts.
+    pub copied_for: Vec<pthread_t>,
     /// By their first places.
     pub runs: BTreeMap<usize, Run>,
     /// The memory that each thread's system call may be filling, and that so stays open.

@@ -12,7 +12,7 @@ use libc::*;
 use upwell_interpose::{Effect, Syscall, read_memory};
 
 use super::blocks::{Identity, Map, MappedFile, Originals, PAGE_BYTES};
-use super::{IS_OPEN, STATE, State, admit, faults, lock, segments, spans, this_thread, with_state};
+use super::{IS_OPEN, STATE, State, admit, faults, lock, spans, this_thread, with_state};
 use crate::files::calls::{self, ByDescriptor};
 use crate::files::input_log::fill;
 use crate::files::{cutting, held, native, opened};
@@ -251,9 +251,7 @@ pub fn note_map(call: &Syscall, result: i64) {
         let path = fs::read_link(opened::link_to(descriptor as c_int)).ok();
         let identity = (status.st_dev, status.st_ino);
         add_map(identity, result, length, offset, protection as c_int == spans::WRITABLE);
-        with_state(|state| {
-            state.files.get_mut(&identity).map(|it| it.segment = path.filter(|it| segments::is_one(it)))
-        });
+        with_state(|state| state.files.get_mut(&identity).map(|it| it.path = path.unwrap_or_default()));
     }
 }
 
@@ -271,9 +269,11 @@ fn add_map(identity: Identity, result: i64, length: usize, offset: usize, is_wri
 
 fn resize(call: &Syscall) -> Option<i64> {
     let [address, old_length, length, ..] = call.arguments;
+    let path = spans::overlaps(&span(address, 1)).then(|| with_state(|it| Some(it.file_at(address)?.path.clone())));
     let (identity, map) = remove_maps(span(address, old_length)).pop()?;
     // SAFETY: it is the program's own call.
     let result = unsafe { call.perform() };
     add_map(identity, result, length, map.offset + address.saturating_sub(map.span.start), true);
+    with_state(|state| state.files.get_mut(&identity).zip(path.flatten()).map(|(file, path)| file.path = path));
     Some(result)
 }

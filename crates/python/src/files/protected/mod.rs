@@ -31,8 +31,8 @@ use self::blocks::{Identity, MappedFile, Originals};
 pub use self::calls::{makes_map, note_map};
 pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
-use super::held;
 use super::input_log::{InputLog, fill};
+use super::{held, repeats};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Blocks stay open for so long after a cut, or for so many times as long as that took.
@@ -208,12 +208,17 @@ fn save_and_open(wanted: &Range<usize>) {
         let files = state.files.values_mut().filter(|it| it.places_of(wanted.clone()).next().is_some());
         files.map(|file| (file.originals, file.add_runs(wanted, has_cuts))).collect()
     });
-    let is_logged = |(originals, runs): &(Originals, Vec<_>)| match *originals {
+    let mut lacks_originals = false;
+    let mut is_logged = |(originals, runs): &(Originals, Vec<_>)| match *originals {
         Originals::Copied(_) => true,
         Originals::Logged { input_log, site, is_enough } => {
-            runs.iter().all(|it| record(input_log, site, it)) && is_enough
+            lacks_originals |= !runs.iter().all(|it| record(input_log, site, it));
+            is_enough && !lacks_originals
         }
-        Originals::Unsaved => false,
+        Originals::Unsaved => {
+            lacks_originals = true;
+            false
+        }
     };
     let needs_cut = added.iter().filter(|it| !is_logged(it)).count() > 0;
     let input_logs = || added.iter().filter_map(|(originals, _)| originals.input_log());
@@ -229,6 +234,9 @@ fn save_and_open(wanted: &Range<usize>) {
         held::await_locks();
         matches!(outcome, Taken)
     };
+    if !is_cut && lacks_originals {
+        note_unsaved_stores(wanted);
+    }
     if !is_cut && !is_past {
         input_logs()
             .for_each(|input_log| _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save()));
@@ -243,7 +251,8 @@ fn save_and_open(wanted: &Range<usize>) {
         state.open();
         state.has_opened_since_copy = state.has_opened_since_copy.map(|_| true);
         state.open_for = Duration::ZERO;
-        state.files.values().filter(|it| !it.runs.is_empty()).flat_map(|it| &it.segment).for_each(segments::note_store);
+        let opened = state.files.values().filter(|it| !it.runs.is_empty()).map(|it| &it.path);
+        opened.filter(|path| segments::is_one(path)).for_each(segments::note_store);
         if !state.has_restored_views {
             state.opening = began.elapsed().min(LEAST_OPENING) * OPENING_RATIO;
         }
@@ -251,6 +260,27 @@ fn save_and_open(wanted: &Range<usize>) {
     });
     if starts_ticking && thread::Builder::new().name("upwell-maps".into()).spawn(tick).is_err() {
         with_state(|state| state.is_ticking = false);
+    }
+}
+
+/// For stores that a recovery would make again, so that it says so.
+fn note_unsaved_stores(wanted: &Range<usize>) {
+    let unsaved = |state: &mut State| {
+        let file = state.file_at(wanted.start).filter(|it| !it.copied_for.contains(&this_thread()))?;
+        Some(file.path.clone())
+    };
+    if let Some(path) = with_state(unsaved).filter(|_| cutting::gate().is_some() && !cutting::is_unrecorded()) {
+        repeats::save(&repeats::note_change(&path, repeats::WriteMode::Tolerable));
+    }
+}
+
+/// The calling thread's turn has begun with copies of just the maps at these addresses.
+pub fn note_copies(addresses: &[usize]) {
+    if spans::has_any() {
+        with_state(|state| {
+            state.files.values_mut().for_each(|file| file.copied_for.retain(|it| *it != this_thread()));
+            addresses.iter().for_each(|it| _ = state.file_at(*it).map(|file| file.copied_for.push(this_thread())));
+        });
     }
 }
 

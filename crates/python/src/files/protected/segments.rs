@@ -11,10 +11,11 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
-use upwell_client::Clock;
+use upwell_client::{Clock, Recorder};
+use upwell_protocol::CallerId;
 
 use super::{lock, spans};
-use crate::files::{cutting, held, is_own};
+use crate::files::{cutting, held, is_own, repeats};
 
 const ASKED: &str = "user.upwell.asked";
 /// When the maker began the last cut that it has saved.
@@ -25,6 +26,8 @@ const IDLE_GAP: Duration = Duration::from_millis(20);
 const BUSY_NS: i64 = 1_000_000_000;
 /// A maker that has not looked for so long has ended.
 const TIMEOUT_NS: i64 = 20_000_000_000;
+const NO_CUTS: &str = "A task or actor that can have no cut has made shared memory, to which others store. If its machine dies, \
+    what they have stored since its last reply is lost. Have an actor with no GPU and no pickles make it.";
 
 static CARRIED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 static UNSAVED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
@@ -48,16 +51,17 @@ fn write(path: &Path, name: &str, time_ns: i64) {
 pub fn carry(path: PathBuf) {
     if upwell_interpose::is_up() && !spans::is_in_fork() && cutting::gate().is_some() {
         write(&path, LOOKED, Clock::Wall.real_ns());
-        let mut carried = lock(&CARRIED);
+        let driver = Recorder(crate::inputs::session()).driver();
+        let (mut carried, serve) = (lock(&CARRIED), move || serve(driver));
         if !carried.is_empty() || thread::Builder::new().name("upwell-segments".into()).spawn(serve).is_ok() {
             carried.insert(path);
         }
     }
 }
 
-fn serve() {
+fn serve(driver: Option<CallerId>) {
     super::begin_thread();
-    let mut gap = IDLE_GAP;
+    let (mut gap, mut has_warned) = (IDLE_GAP, false);
     loop {
         thread::sleep(gap);
         let (now_ns, mut carried) = (Clock::Wall.real_ns(), lock(&CARRIED));
@@ -70,6 +74,9 @@ fn serve() {
         if paths.iter().any(|it| read(it, ASKED) > read(it, SAVED)) && !held::is_unsettled() {
             held::note_changes();
             cutting::is_possible().then(|| held::take_cut(None));
+            if let Some(driver) = driver.filter(|_| cutting::is_forbidden() && !mem::replace(&mut has_warned, true)) {
+                repeats::warn(driver, NO_CUTS.into());
+            }
             paths.iter().for_each(|it| write(it, SAVED, now_ns));
         }
         gap = if paths.iter().any(|it| now_ns - read(it, ASKED) < BUSY_NS) { BUSY_GAP } else { IDLE_GAP };

@@ -10,6 +10,7 @@ pub fn watch(_: Option<PathBuf>) {}
 pub fn release(_: usize) {}
 pub fn carry(_: PathBuf) {}
 pub fn close() {}
+pub fn note_copies(_: &[usize]) {}
 pub fn begin_copied(_: usize, _shown: Option<&[u8]>, _was_completed: bool) {}
 pub fn begin_logged(_: usize, _: Site, _has_views: bool, _is_enough: bool) {}
 pub unsafe fn show_originals(_: Range<usize>, _: usize, _: Site) {}

@@ -437,10 +437,12 @@ class _Overlapping:
     def __init__(self) -> None:
         self.is_in_use = False
         self._link = 0
+        self._addresses: dict[tuple[str, int], int] = {}
 
     def look(self, point: object = None, *, is_coroutine: bool = False) -> None:
         """`point` tells a thread's turns apart, since one may have been taken before there was a map."""
         ProtectedMaps.close() if point and not is_coroutine else ProtectedMaps.rest()
+        ProtectedMaps.note_copies([])
         run, logical_thread = thread.run, here.logical_thread
         is_own_code = logical_thread and logical_thread.is_background and (is_coroutine or not logical_thread.loop)
         is_background = bool(is_own_code and Recorder.is_recording())
@@ -458,6 +460,7 @@ class _Overlapping:
                 self._look_now(site)
             elif not (_views or _private or point):
                 self._spare_files()
+            ProtectedMaps.note_copies([self._addresses[key] for key in _saved.keys() & self._addresses.keys()])
         finally:
             if logical_thread:
                 logical_thread.is_pinned = was_pinned
@@ -470,7 +473,12 @@ class _Overlapping:
             self._link = link
             for key, entry in entries.items():
                 _load(key, entry)
-            _show_saved(_mapped())
+            _show_saved(self._list())
+
+    def _list(self) -> dict[tuple[str, int], _Region]:
+        mapped = _mapped()
+        self._addresses = {key: it.address for key, it in mapped.items()}
+        return mapped
 
     def _spare_files(self) -> None:
         """This call's stores were left to cuts, none of which could be restored. They are in the files already."""
@@ -486,7 +494,7 @@ class _Overlapping:
         made."""
         _end_views(is_news=True)
         _share_again()
-        if can_protect() or not (mapped := _mapped()):
+        if can_protect() or not (mapped := self._list()):
             return _saved.clear()
         if not Recorder.input_stream() and any(it.size_bytes > Recorder.room_bytes() for it in _unsaved(mapped)):
             return None  # A thread of no step has no room for a whole copy.
