@@ -672,6 +672,10 @@ class OwnFiles:
         """A restore has made these again, so native code's logged changes to and within them are made again too."""
 
     @staticmethod
+    def keep_inodes(rebuilt: list[tuple[tuple[int, int], tuple[int, int]]]) -> None:
+        """Native code is told the first device and inode of each pair in place of the second."""
+
+    @staticmethod
     def take_written() -> list[str]:
         """What native code has opened for writing since last time, whoever made it."""
 

@@ -11,8 +11,9 @@ from _own_disks import *
 
 @ray.remote
 class Table:
-    def __init__(self, journal):
-        self.database = sqlite3.connect(OWN / journal)
+    def __init__(self, journal, is_recorded):
+        connect = sqlite3.connect if is_recorded else sqlite3.Connection  # The latter is as a library's own SQLite.
+        self.database = connect(OWN / f"{journal}-{is_recorded}")
         self.database.executescript(f"pragma journal_mode = {journal}; create table keys (key)")
 
     async def add(self, commits):
@@ -28,7 +29,7 @@ class Table:
 
 def main():
     start_machines()
-    tables = [on(4, Table).remote(journal) for journal in ("delete", "wal")]
+    tables = [on(4, Table).remote(*kind) for kind in (("delete", True), ("wal", True), ("delete", False))]
     added = [[outcome(table.add.remote(commits)) for commits in (True, False)] for table in tables]
     kill_machine(4)
     added = [[*keys, outcome(table.add.remote(True))] for keys, table in zip(added, tables, strict=True)]

@@ -13,6 +13,8 @@ pub mod cutting;
 mod deferred;
 mod displaced;
 mod forks;
+#[cfg(target_arch = "x86_64")]
+mod former_inodes;
 mod held;
 #[cfg(target_arch = "x86_64")]
 mod input_log;
@@ -67,6 +69,11 @@ mod reservations {
 mod unlogged {
     pub use super::native::{end_task as cover_reads, end_task as note_read};
     pub use super::native::{is_logging as has_read, is_logging as take_read};
+}
+#[cfg(not(target_arch = "x86_64"))]
+mod former_inodes {
+    pub use super::native::end_task;
+    pub fn note(_rebuilt: Vec<([u64; 2], [u64; 2])>) {}
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod deferred {
@@ -255,6 +262,7 @@ impl OwnFiles {
         cutting::end_task();
         crate::nondeterminism::output_gate::take_draw();
         held::end_task();
+        former_inodes::end_task();
         mapped::forget_unrecorded();
         if displaced::has_any() {
             displaced::set(BTreeMap::new());
@@ -283,6 +291,11 @@ impl OwnFiles {
     #[staticmethod]
     fn set_rebuilt(places: Vec<PathBuf>) {
         native::set_rebuilt(places.into_iter().collect());
+    }
+
+    #[staticmethod]
+    fn keep_inodes(rebuilt: Vec<([u64; 2], [u64; 2])>) {
+        former_inodes::note(rebuilt);
     }
 
     #[staticmethod]

@@ -5,7 +5,8 @@ use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
 use super::{
-    covered, deferred, displaced, held, lending, locks, mapped, native, opened, protected, reservations, unlogged,
+    covered, deferred, displaced, former_inodes, held, lending, locks, mapped, native, opened, protected, reservations,
+    unlogged,
 };
 
 pub struct Files;
@@ -27,6 +28,7 @@ impl Observer for Files {
             Some((_, arguments)) if arguments.iter().all(|it| is_machines(call, *it)) => None,
             Some((kind, arguments)) => handle_path(call, kind, arguments),
         };
+        (result == Some(0)).then(|| former_inodes::correct(call));
         result.or_else(|| covered::make_behind_barrier(call)).map_or(Verdict::Unknown, Verdict::Answer)
     }
 
@@ -39,12 +41,18 @@ impl Observer for Files {
     }
 
     fn wants_result(&self, call: &Syscall) -> bool {
-        protected::makes_map(call) || (locks::is_taking(call) && !upwell_interpose::is_in_handler())
+        protected::makes_map(call)
+            || former_inodes::status_of(call).is_some()
+            || (locks::is_taking(call) && !upwell_interpose::is_in_handler())
     }
 
     fn after(&self, call: &Syscall, result: i64) -> i64 {
         if protected::makes_map(call) {
             protected::note_map(call, result);
+            return result;
+        }
+        if former_inodes::status_of(call).is_some() {
+            (result == 0).then(|| former_inodes::correct(call));
             return result;
         }
         let session = || (!is_stand_ins(call)).then(|| native::token_of(call.arguments[0] as i32));

@@ -57,7 +57,7 @@ class Expected(NamedTuple):
     stamps: dict[str, tuple[int, int] | None]
     """Of those that no other process could write to."""
     databases: list[str]
-    """Even a copy of one of these would not do, since SQLite knows its file by the inode."""
+    """No copy will do, since SQLite knows its file by the inode, and Python's is told the truth."""
     renewable: tuple[str, ...] = ()
     """The databases whose connections can be renewed."""
 
@@ -109,6 +109,12 @@ def _stamp_of(path: str) -> tuple[int, int] | None:
         status = os.stat(path)
         return status.st_size, status.st_mtime_ns
     return None
+
+
+def _inode_of(file: str | int) -> tuple[int, int]:
+    with contextlib.suppress(OSError):  # Another thread may have closed it.
+        return (status := os.stat(file)).st_dev, status.st_ino
+    return 0, 0
 
 
 def _open_files() -> Iterator[_File]:
@@ -167,9 +173,13 @@ class HeldFiles:
         self._stored = self._updated & ({path for path, _ in mapped} | maps.paths) - locked
         self._mutexes = CoveredChanges.held_mutexes() if self._tables else []
         self.expected: Expected | None = None
+        self._inodes: dict[str, tuple[int, tuple[int, int]]] = {}
+        """Of the databases that a library's own SQLite has open, each with a descriptor."""
         if self._updated:
             guarded = self._guarded()
-            databases = [it.path for it in self._files if it.is_updated and locked_files.is_database(it.descriptor)]
+            found = [it for it in self._files if it.is_updated and locked_files.is_database(it.descriptor)]
+            databases = [it.path for it in found if it.path in connections]
+            self._inodes = {it.path: (it.descriptor, _inode_of(it.path)) for it in found if it.path not in connections}
             identities = {
                 path: Identity.of(path)
                 for path in sorted((self._updated | guarded) - segments.attached(self.mapped).keys())
@@ -232,6 +242,8 @@ class HeldFiles:
     def come_back(self) -> None:
         """In the restored process. Another may have had the locks since the check, so this may raise too."""
         blanked = self._renew_databases()
+        inodes = [(then, _inode_of(descriptor)) for descriptor, then in self._inodes.values()]
+        OwnFiles.keep_inodes([(then, now) for then, now in inodes if then != now])
         for file in self._files:
             if owned.is_rebuilt(file.path) and (handle := handles.by_descriptor.get(file.descriptor)):
                 handle.note_reopening(is_gone=False)

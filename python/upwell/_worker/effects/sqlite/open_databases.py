@@ -62,7 +62,7 @@ def add(connection: Connection) -> None:
 
 
 def hold() -> dict[str, int]:
-    """Ahead of a cut, until `release`. Returns how many connections each file has, if all of them can be renewed."""
+    """Ahead of a cut, until `release`. Returns how many connections each file has, or 0 unless all can be renewed."""
     barrier.acquire()
     by_file = collections.defaultdict(list)
     for reference in _connections.valuerefs():
@@ -72,7 +72,7 @@ def hold() -> dict[str, int]:
         _await_statements(connections)
         if all(it.can_be_renewed() for it in connections):
             _renewable[path] = connections
-    return {path: len(connections) for path, connections in _renewable.items()}
+    return {path: len(_renewable.get(path, ())) for path in by_file}
 
 
 def _await_statements(connections: list[Connection]) -> None:
