@@ -1119,6 +1119,9 @@ class Gate:
     def cover(self, waits: bool) -> None:
         """Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind."""
 
+    def is_awaited(self) -> bool:
+        """Whether a thread may be waiting for the cut that is due."""
+
     def wish_for_cut(self) -> None:
         """Has one taken soon, even if no output needs it."""
 

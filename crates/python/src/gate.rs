@@ -117,6 +117,10 @@ impl Gate {
         self.client().cover(&self.session.get().host(py), waits).or_raise()
     }
 
+    fn is_awaited(&self) -> PyResult<bool> {
+        self.client().is_awaited().or_raise()
+    }
+
     fn forget_pins(&self) {
         self.pins.lock().clear();
     }

@@ -349,6 +349,12 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.is_urgent
     }
 
+    /// Whether a thread may be waiting for something that is held.
+    pub fn is_cut_awaited(&self) -> bool {
+        let can_wait = |it: &Request| class_of(it) == Class::Rider || matches!(it.op, Op::Hold(_) | Op::Release(_));
+        self.gate.is_urgent || !self.gate.held.iter().all(|(request, _)| can_wait(request))
+    }
+
     pub fn is_cut_urgent(&self) -> bool {
         self.gate.is_urgent
     }

@@ -151,6 +151,10 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().is_ok_and(|state| state.session.has_chain())
     }
 
+    pub fn is_awaited(self) -> Result<bool, Error> {
+        Ok(self.0.submitter.exchange.open()?.session.is_cut_awaited())
+    }
+
     pub fn may_cut(self) -> Result<bool, Error> {
         Ok(self.0.submitter.exchange.open()?.session.may_cut())
     }

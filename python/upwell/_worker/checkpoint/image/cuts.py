@@ -265,7 +265,7 @@ class Cuts:
     def _try_cut(self, has_chain: bool) -> Exception | None:
         try:
             thread.attachment, thread.run = self._attachment, self.task
-            self._held = HeldFiles()
+            self._held = HeldFiles(self.gate.is_awaited)
             self._cut(has_chain)
             return None
         except SessionLost:

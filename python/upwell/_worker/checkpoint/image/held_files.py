@@ -14,7 +14,7 @@ import functools
 import os
 import re
 import struct
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any, NamedTuple
 
 from upwell._native import (
@@ -153,8 +153,8 @@ def _take_mutexes(descriptor: int, span: tuple[int, int]) -> bool:
 class HeldFiles:
     """As they are for one cut. Call `end` once that has been taken, or could not be."""
 
-    def __init__(self) -> None:
-        connections = open_databases.hold()
+    def __init__(self, is_awaited: Callable[[], bool]) -> None:
+        connections = open_databases.hold(is_awaited)
         token, self._released = CoveredChanges.begin_cut()
         # Without the net, nothing would go ahead of the next change.
         self._files = list(_open_files()) if Nondeterminism.has_net() else []

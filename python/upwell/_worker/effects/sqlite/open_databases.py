@@ -12,6 +12,7 @@ import collections
 import os
 import time
 import weakref
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from upwell._native import open_descriptors
@@ -25,6 +26,7 @@ SUFFIXES = "", "-journal", "-wal", "-shm"
 _TICK_S = 0.001
 _WRITE_TIMEOUT_TICKS, _READ_TIMEOUT_TICKS = 2000, 20
 """Cuts wait so long for one statement, since that may be waiting for an output of this very process."""
+_UNAWAITED_TIMEOUT_TICKS = 20_000
 
 
 class _Barrier(_thread.RLock):  # type: ignore[misc]
@@ -45,13 +47,14 @@ class Use:
     """Of one connection. It lasts for as long as a thread is in SQLite, where nothing can be renewed."""
 
     def __init__(self) -> None:
-        self.depth = self.awaited_ticks = 0
+        self.depth = self.count = self.awaited_ticks = 0
         self.may_write = False
 
     def __enter__(self) -> None:
         with barrier:
             self.awaited_ticks *= self.depth > 0
             self.depth += 1
+            self.count += 1
 
     def __exit__(self, *_: object) -> None:
         self.depth -= 1
@@ -61,18 +64,31 @@ def add(connection: Connection) -> None:
     _connections[id(connection)] = connection
 
 
-def hold() -> dict[str, int]:
+def hold(is_awaited: Callable[[], bool]) -> dict[str, int]:
     """Ahead of a cut, until `release`. Returns how many connections each file has, or 0 unless all can be renewed."""
+    _await_writes(is_awaited)
     barrier.acquire()
     by_file = collections.defaultdict(list)
-    for reference in _connections.valuerefs():
-        if (connection := reference()) and not connection._setup.is_closed:
-            by_file[os.path.realpath(owned.find(connection._session.path))].append(connection)
+    for connection in _open_connections():
+        by_file[os.path.realpath(owned.find(connection._session.path))].append(connection)
     for path, connections in by_file.items():
         _await_statements(connections)
         if all(it.can_be_renewed() for it in connections):
             _renewable[path] = connections
     return {path: len(_renewable.get(path, ())) for path in by_file}
+
+
+def _open_connections() -> list[Connection]:
+    return [it for reference in _connections.valuerefs() if (it := reference()) and not it._setup.is_closed]
+
+
+def _await_writes(is_awaited: Callable[[], bool]) -> None:
+    """A cut in the middle of a slow commit would replace a better one."""
+    writes = [(use, use.count) for use in (it._session.use for it in _open_connections()) if use.may_write]
+    for _ in range(_UNAWAITED_TIMEOUT_TICKS):
+        if not any(use.depth and use.count == count for use, count in writes) or is_awaited():
+            return
+        time.sleep(_TICK_S)
 
 
 def _await_statements(connections: list[Connection]) -> None:
