@@ -569,6 +569,10 @@ class CoveredChanges:
         """The other threads change no file from `begin_cut` until this. Returns False if one could not wait."""
 
     @staticmethod
+    def watch_for_reads(inodes: list[int]) -> None:
+        """A cut is to hold these files open. Once native code has read one, its next write there waits for another."""
+
+    @staticmethod
     def end_cut() -> None:
         """Until then no thread of a restored process changes a file or a lock."""
 

@@ -149,7 +149,8 @@ pub fn cover_answer() -> bool {
     cover(true)
 }
 
-fn cover(forbids_replay: bool) -> bool {
+/// Returns whether a cut of this moment has been saved.
+pub fn cover(forbids_replay: bool) -> bool {
     if cutting::is_unrecorded() || !cutting::is_possible() {
         return false;
     }
@@ -176,6 +177,7 @@ pub fn was_covered() -> bool {
 pub fn end_task() {
     HAS_CHANGES.store(false, SeqCst);
     barrier::end_task();
+    super::read_back::watch(Vec::new());
     super::lending::end_task();
 }
 
@@ -285,6 +287,11 @@ impl CoveredChanges {
                 .or_else(super::reservations::being_released)
                 .unwrap_or(-1),
         )
+    }
+
+    #[staticmethod]
+    fn watch_for_reads(inodes: Vec<u64>) {
+        super::read_back::watch(inodes);
     }
 
     #[staticmethod]

@@ -32,6 +32,8 @@ mod opened;
 #[cfg_attr(not(target_arch = "x86_64"), path = "protected/unsupported.rs")]
 pub mod protected;
 #[cfg(target_arch = "x86_64")]
+mod read_back;
+#[cfg(target_arch = "x86_64")]
 mod repeats;
 #[cfg(target_arch = "x86_64")]
 mod reservations;
@@ -52,6 +54,10 @@ mod native {
     pub fn is_logging() -> bool {
         false
     }
+}
+#[cfg(not(target_arch = "x86_64"))]
+mod read_back {
+    pub fn watch(_inodes: Vec<u64>) {}
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod repeats {

@@ -17,6 +17,7 @@ impl Observer for Files {
         if let Some(result) = (!call.is_claimed).then(|| deferred::go_ahead_of(call)).flatten() {
             return Verdict::Answer(result);
         }
+        (!call.is_claimed).then(|| super::read_back::go_ahead_of(call));
         let by_path = calls::by_path(call);
         let unnamed = by_path
             .filter(|(kind, _)| matches!(kind, ByPath::Remove | ByPath::Move) && !upwell_interpose::is_in_handler());

@@ -162,6 +162,7 @@ class HeldFiles:
         self._files = [it for it in self._files if it not in self._doomed]
         self.written = {it.path: Identity.of(it.path) for it in self._files if it.flags & os.O_ACCMODE}
         """Its next change may be to move one."""
+        CoveredChanges.watch_for_reads([it.inode for it in self.written.values() if it])
         self.mapped = set(open_files.writable_maps() if Nondeterminism.has_net() and maps.has_any() else ())
         self.mapped -= {it.path for it in self._doomed}
         updated = {it.path for it in self._files if it.is_updated} | self.mapped

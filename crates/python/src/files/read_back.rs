@@ -1,0 +1,57 @@
+//! A write to a file that was begun afresh waits for no cut, since it may as well be made twice. That is not so once a cut
+//! holds the file open and the library has read it back: restored from there, it would read its own later writes.
+
+use std::os::fd::RawFd;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use upwell_interpose::Syscall;
+
+use super::calls::{self, ByDescriptor, ByPath};
+use super::{held, opened};
+
+/// The inodes of the files that the last cut has open for writing, each with whether it has been read since.
+/// Its holder never allocates, since the C library may read with the allocator's lock held.
+static HELD: Mutex<Vec<(u64, bool)>> = Mutex::new(Vec::new());
+static HAS_ANY: AtomicBool = AtomicBool::new(false);
+
+fn held_files() -> MutexGuard<'static, Vec<(u64, bool)>> {
+    HELD.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub fn watch(inodes: Vec<u64>) {
+    if HAS_ANY.swap(!inodes.is_empty(), SeqCst) || !inodes.is_empty() {
+        let mut files = Vec::from_iter(inodes.into_iter().map(|inode| (inode, false)));
+        let mut held = held_files();
+        // This cut may come to nothing.
+        files.iter_mut().for_each(|(inode, is_read)| *is_read = held.contains(&(*inode, true)));
+        std::mem::swap(&mut *held, &mut files);
+    }
+}
+
+/// Returns whether it had been read.
+fn set_read(inode: u64, is_read: bool) -> bool {
+    held_files().iter_mut().find(|it| it.0 == inode).is_some_and(|it| std::mem::replace(&mut it.1, is_read))
+}
+
+/// Ahead of each of the program's own calls on files. A file's size counts as read too.
+pub fn go_ahead_of(call: &Syscall) -> Option<()> {
+    (HAS_ANY.load(SeqCst) && !upwell_interpose::is_in_handler()).then_some(())?;
+    let descriptor = call.arguments[0] as RawFd;
+    let inode = || Some(rustix::fs::fstat(opened::borrow(Some(descriptor).filter(|it| *it >= 0)?)).ok()?.st_ino);
+    match (calls::by_path(call), calls::by_descriptor(call)) {
+        (Some((ByPath::Ask { output: Some(_) }, [name])), _) if !name.is_installed(call) => {
+            set_read(name.absolute(call)?.metadata().ok()?.ino(), true)
+        }
+        (None, ByDescriptor::Read | ByDescriptor::Ask { output: Some(_) }) => set_read(inode()?, true),
+        (None, _) if call.number == libc::SYS_lseek && call.arguments[2] as i32 == libc::SEEK_END => {
+            set_read(inode()?, true)
+        }
+        (None, ByDescriptor::Write | ByDescriptor::Change) if upwell_interpose::is_rewritten(descriptor) => {
+            set_read(inode()?, false) && held::cover(false)
+        }
+        _ => false,
+    };
+    Some(())
+}
