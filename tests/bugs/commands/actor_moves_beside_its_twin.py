@@ -10,6 +10,7 @@ from _own_disks import *
 @ray.remote(num_cpus=0)
 class Keeper:
     def __init__(self, kind, value):
+        assert int((OWN / "name").read_text()) == value, "it would begin beside its twin"
         self.kind, self.path = kind, str(OWN / kind)
         self.save(value)
 
@@ -36,12 +37,20 @@ class Keeper:
         return int(subprocess.getoutput(f"cat {self.path}") if self.kind == "command" else Path(self.path).read_text())
 
 
+def has_begun(keeper):
+    try:
+        return get(keeper.__ray_ready__.remote())
+    except ray.exceptions.RayError as error:
+        assert "it would begin beside its twin" in str(error)
+        return False
+
+
 def main():
     start_machines()
-    keepers = {
-        (kind, n): on(n, Keeper).remote(kind, n) for kind in ("h5", "sqlite", "command", "text") for n in NUMBERS
-    }
-    get([keeper.__ray_ready__.remote() for keeper in keepers.values()])
+    keepers, missing = {}, [(kind, n) for kind in ("h5", "sqlite", "command", "text") for n in NUMBERS]
+    while missing:  # A machine that is slow may be passed over.
+        keepers |= {(kind, n): on(n, Keeper).remote(kind, n) for kind, n in missing}
+        missing = [key for key in missing if not has_begun(keepers[key])]
     kill_machine(4)
     wrong = {key: got for key, keeper in keepers.items() if (got := outcome(keeper.read.remote())) != key[1]}
     get([keeper.save.remote(number + 10) for (_, number), keeper in keepers.items()])
