@@ -573,6 +573,10 @@ class CoveredChanges:
         """A cut is to hold these files open. Once native code has read one, its next write there waits for another."""
 
     @staticmethod
+    def cover_commit(path: str) -> None:
+        """Waits for a cut, just before or after a commit that no input log has. A replay that repeats it warns."""
+
+    @staticmethod
     def end_cut() -> None:
         """Until then no thread of a restored process changes a file or a lock."""
 

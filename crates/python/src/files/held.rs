@@ -295,6 +295,11 @@ impl CoveredChanges {
     }
 
     #[staticmethod]
+    fn cover_commit(path: PathBuf) {
+        super::repeats::cover_or_note(&path);
+    }
+
+    #[staticmethod]
     fn end_cut() {
         if is_unsettled() {
             crate::claims::resume();

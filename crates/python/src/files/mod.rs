@@ -63,6 +63,7 @@ mod read_back {
 mod repeats {
     pub static RECOVERED_WITHOUT_CUTS: std::sync::OnceLock<upwell_protocol::CallerId> = std::sync::OnceLock::new();
     pub fn handle_image() {}
+    pub fn cover_or_note(_path: &super::Path) {}
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod reservations {

@@ -106,7 +106,7 @@ pub enum WriteMode {
     InPlace,
     /// It leaves nothing of what was there, so it may as well be made twice, unless it rests on that.
     Afresh,
-    /// It is a line of a log, or a store to a map. Most do no harm if they are made twice, so the driver is only warned.
+    /// It is a line of a log, a row, or a store to a map. Many do no harm twice, so the driver is only warned.
     Tolerable,
 }
 
@@ -153,6 +153,12 @@ pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
         is_news
     };
     running_input_logs().into_iter().filter(is_news).collect()
+}
+
+/// For a change to this file that no system call stands for.
+pub fn cover_or_note(path: &Path) {
+    let unsaved = note_change(path, WriteMode::Tolerable);
+    _ = held::cover(true) || save(&unsaved);
 }
 
 /// Returns whether they are saved. If not, this attempt must change nothing.

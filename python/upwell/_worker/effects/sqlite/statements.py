@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import attached, thread
 from upwell._core.recording import site_of, unrecorded, with_excused_methods
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.effects.sqlite import temporary_tables
 from upwell._worker.effects.sqlite.open_databases import Use
 from upwell._worker.effects.sqlite.transactions import Transaction, fixed
@@ -94,6 +94,22 @@ class Failure:
         return isinstance(other, Failure) and type(other.error) is type(self.error)
 
 
+class _CoveredRequest:
+    """In place of a `Request`, for a thread that has no input log, as aiosqlite's. Cuts enclose its commits."""
+
+    def __init__(self, path: str) -> None:
+        self._path, self.was_begun = path, False
+        self.intent: int | None = None
+
+    def begin(self, intent: int) -> None:
+        self.was_begun, self.intent = True, intent
+        CoveredChanges.cover_commit(self._path)
+
+    def end(self, _outcome: Outcome) -> None:
+        if self.was_begun:
+            CoveredChanges.cover_commit(self._path)
+
+
 @with_excused_methods
 class Session:
     """Of one connection."""
@@ -137,7 +153,7 @@ class Session:
         """Also returns the cursor that has the rest of the rows, if there is one."""
         verb = statement.verb
         self._end_batch()
-        if frame is None:
+        if frame is None and not outside.is_stray():
             with self.use:
                 self.go_live(connection)
                 self.transaction.forget()  # No cut need go ahead of its commit.
@@ -146,9 +162,11 @@ class Session:
             may_write = verb not in _READS or statement.method == "executescript" or _is_lasting(statement)
             self.use.may_write = may_write
             commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
-            if may_write and not connection.in_transaction and Nondeterminism.has_new_draw():
+            if isinstance(statement.parameters, Iterator):
+                self.transaction.forget()
+            if frame and may_write and not connection.in_transaction and Nondeterminism.has_new_draw():
                 Nondeterminism.save_ahead()  # This serves a connection that cannot be renewed too.
-            if commits_itself and not (self.path and disks.is_remade(self.path)):  # That is a replay's scratch.
+            if frame and commits_itself and not disks.is_remade(self.path):  # That is a replay's scratch.
                 outside.save_news()
             self._has_written |= may_write
             with native_reads.unseen():
@@ -159,9 +177,13 @@ class Session:
         return outcome, cursor
 
     def _run_once(
-        self, connection: Any, frame: FrameType, statement: Statement, commits_itself: bool
+        self, connection: Any, frame: FrameType | None, statement: Statement, commits_itself: bool
     ) -> tuple[Outcome, Any]:
-        found, checksum = self._find(frame, statement.method, statement.text, parameters=statement.parameters)
+        found: Outcome | Request | _CoveredRequest
+        if frame:
+            found, checksum = self._find(frame, statement.method, statement.text, parameters=statement.parameters)
+        else:
+            found, checksum = _CoveredRequest(self.path), 0
         if isinstance(found, Outcome):
             with self.use:
                 self._skip(connection, statement, found)
@@ -197,7 +219,8 @@ class Session:
         found.end(logged)
         self._has_written |= outcome.changes > 0
         # After a draw, only a cut can tell a recovery that the commit has been made.
-        if self._has_written and not outcome.in_transaction and (not found.was_begun or Nondeterminism.has_drawn()):
+        has_committed = self._has_written and not outcome.in_transaction
+        if frame and has_committed and (not found.was_begun or Nondeterminism.has_drawn()):
             outside.save()
         return outcome, cursor
 
