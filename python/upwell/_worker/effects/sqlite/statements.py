@@ -218,9 +218,9 @@ class Session:
                 self._last_run = Outcome(lastrowid=outcome.lastrowid, last_changes=logged.last_changes)
         found.end(logged)
         self._has_written |= outcome.changes > 0
-        # After a draw, only a cut can tell a recovery that the commit has been made.
+        # Or else a process that went on from the reserve would be in doubt of this commit.
         has_committed = self._has_written and not outcome.in_transaction
-        if frame and has_committed and (not found.was_begun or Nondeterminism.has_drawn()):
+        if frame and has_committed and (not found.was_begun or outside.is_cut_in_reserve):
             outside.save()
         return outcome, cursor
 
