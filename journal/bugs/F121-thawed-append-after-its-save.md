@@ -22,7 +22,25 @@ That left a saver's writes, and a freeze between the look and the system call. E
 
 **Tests.** `thawed_task_appends_in_the_act.py` and `thawed_savers_write_over_later_versions.py`.
 
-**Still open.** Stores to a shared map pass no check, and nor do the calls of child processes.
+## Stores, children, and a node that stays cut off
+
+**A store** to a block that was open at the freeze passes no check.
+
+| Option | Why not |
+|---|---|
+| A thread that closes the blocks when the lease has run out | It races with the storing thread at the thaw |
+| Check as each wait ends | A loop of stores has none |
+| A timer that kills the worker | A pause would become a death |
+| **A timer for each thread, at the end of the lease** | Chosen. Its signal is pending at the thaw, and the handler waits (`files/protected/fence.rs`) |
+
+A thread puts the timers off, so none fires unless the whole process has stood still. A native sleep may then end early. `thawed_loop_stores_to_a_map.py` was wrong before, and right ten times of ten afterwards.
+
+**A child's call** was let through by an answer that had lain waiting for the supervisor. The answer now has the lease's end in it. An earlier test froze the child while it slept, and showed nothing.
+With one that writes all the time, two runs of three were wrong before, and none of ten afterwards (`thawed_command_writes_over_a_later_version.py`).
+
+**A node that no neighbour heard** took its lease after 20 s, in case it lived on through the leader alone. It now needs the leader's probes for that long. Only a unit test of the lease covers this.
+
+**Still open.** A child's stores to a map pass no check, nor do the calls of a child that has no filter. The supervisor may also be stopped in the few instructions between its look at the clock and its answer.
 
 ## What no system can prevent
 

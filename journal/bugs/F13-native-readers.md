@@ -36,3 +36,5 @@ DuckDB and LMDB in a task are still open (`task_adds_to_databases_twice.py`).
 
 That limit has gone. And a library that keeps the interpreter while its thread writes is now [made to lend it](../covered-changes.md) (`library_keeps_the_interpreter_while_it_writes.py`).
 A job with no cut now fails before it repeats such a write (`job_with_no_cuts_repeats_nothing.py`). That costs a program whose repeat would have been harmless.
+
+**A native thread's appends** to a log are now named in the input log too, and their repeat is warned of (`tests/net/test_uncut_changes.py`). So is each change that no input log has, in a recovered actor that can have no cuts, if it comes between calls.

@@ -30,6 +30,40 @@ To cover each of SQLite's own writes instead was tried. Its last cut could not b
 
 A cut inside `fork` deadlocked on Python 3.14, so Python's passes the gate in a hook ahead of it.
 
+## A cut that outlasts a commit
+
+A draw in the middle of a transaction, or in an async actor, had only the cut ahead of the commit. That was refused once the file had changed, and the replay drew other keys.
+
+| Option | Why not |
+|---|---|
+| A cut ahead of each of SQLite's writes | One for each page. And any reader that rolls a hot journal back spoils the last |
+| Roll back, cut, and run the transaction again | Another writer could get in between, with no failure at all |
+| Make the same physical writes again | Right only if nobody else has opened the file, and a mistake corrupts it |
+| Log native draws | A generator that was seeded earlier draws unseen, and a replayed nonce is a weakness |
+| **Renew the connection in the restored process** | Chosen. SQLite does its own recovery, and the rest is what a replay does already |
+
+A restore puts a blank file behind the database and its journals, makes those descriptors useless, and closes the connections. SQLite's rollback then fails at its first read, so it never removes a journal that may be another's by now.
+They are opened again with their functions and pragmas, and the open transaction's statements are held back as in a replay (`effects/sqlite/open_databases.py`). That also serves a file that was rebuilt on another disk.
+
+- **No connection can be renewed from inside SQLite.** So a cut waits up to 2 s for a write, or 20 s if nothing waits for the cut.
+- **A WAL is always renewed.** At first that was only if it had changed. A reader that came and went between the look and the restore removed it, and ended three storms of five.
+- **A library's own SQLite,** as apsw's, has a cut ahead of each write anyway. It is now told its rebuilt file's old inode (`files/former_inodes.rs`).
+
+In storms, a task and a plain, an async and a threaded actor each committed 40 transactions through 11 to 13 kills, beside a reader. With a rollback journal all four were exact, once each. With a WAL all three storms after that change were. The async actor had died before.
+
+**Cost.** An open transaction keeps copies of its parameters, up to 64 MB. A commit waits for a second cut if the first was in reserve. Neither was timed.
+A WAL transaction that has read back `current_timestamp` now fails if it was open at the death, as in a replay. And a renewed connection no longer checks its thread.
+
+**Tests.** `tests/net/test_drawn_rows.py` and `own_database_has_drawn_keys.py`.
+
+## An async actor's first call
+
+Its replay had no finished call to repeat, so it might take cuts at once. The first, for which nothing was waiting, replaced the reserve. A trace of the cuts showed that; no refusal had.
+Such a cut is now left out while a step has logged changes ahead, and the node keeps no base that lacks a call of the reserve's with changes. A process also turned to a reserve of its own, at every change, and no longer does.
+
+An `id` now counts as a draw (`file_named_by_id_is_made_twice.py`).
+
 ## Still open
 
-A draw in the middle of a transaction, or in an async actor, has only that cut. An `id` does not count as a draw. And an async actor's first call made a second file in two storms of three, for a reason that is not known.
+A connection is not renewed if it has temporary tables, attached databases, a hook, an extension, a blob, an exclusive lock for life, a query of over 1 MB half read or a transaction of over 64 MB. Nor is it while another thread waits for that file's lock, or on Python 3.10, where only its own thread can close it.
+A replay that differs then warns, or its actor dies.

@@ -51,3 +51,8 @@ An actor with threads or coroutines has no protection. Its cuts now hold the map
 Its small maps still refuse cuts. Each turn saves such a map, and so waited for a cut: 120 calls with two recoveries took 20 to 38 s and not 8, and their checkpoints fell behind.
 
 **The latest fix.** [Every map is now protected](../stores-to-maps.md), for every thread, and a cut stands in where no tape will do. The tests are `every_strand_stores_once.py` and `every_way_of_storing_is_once.py`.
+
+**With no cut, a repeat is now warned of.** A store that neither a cut nor a copy covers names its file in the input log, and a later attempt that comes to it tells the driver. A recovered actor that can have no cuts does so at any such store,
+since its threads may have made them between its calls (`tests/net/test_uncut_changes.py`). To fail was weighed, but most stores do no harm twice.
+
+**Still silent** is a store whose place rested on a race. The bytes that stay in doubt would show it, but they show every other process's stores too, so each recovery beside a shared counter would warn.

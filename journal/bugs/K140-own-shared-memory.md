@@ -27,3 +27,5 @@ and otherwise for ten seconds on each node. Each such cut reads the whole segmen
 To have every user carry a copy was weighed. The newest has all that was acknowledged, but none could go on until all were back, and a task that has ended has no checkpoint.
 
 **Still open.** A process that stays on the old machine, such as the driver, keeps the old segment, and is now warned. A maker with no cuts saves others' stores only with its own replies. A user that does not find its maker in eight nodes, or whose maker has ended, dies.
+
+**A maker with no cuts** now says so, when another first stores to its segment. It cannot wait for a recovery to do that: what showed that others had stored goes with the machine.
