@@ -6,11 +6,13 @@ import functools
 import logging
 import multiprocessing
 import os
+import pty
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
+import threading
 
 import numpy as np
 import psutil
@@ -192,7 +194,60 @@ class Loader:
         assert [it.exitcode for it in workers] == [0, 0]
 
 
-SUBJECTS = {it.__name__: it for it in (Command, Server, Pool, Executor, Manager, Environments, Loader)}
+class Script:
+    """The shell's `$0` is Python, and its `$1` the diary."""
+
+    def __init__(self, script):
+        self.child = subprocess.Popen(["sh", "-c", script, sys.executable, DIARY], bufsize=0, **PIPES)
+
+    step = Command.step
+
+    def close(self):
+        self.child.stdin.close()
+        assert self.child.wait() == 0
+
+
+SCRIPTS = {
+    "timer": 'timeout 999 "$0" -c "$1"',
+    "named pipe": 'cd $(mktemp -d); mkfifo pipe; cat pipe & "$0" -c "$1" > pipe; wait; rm -r $PWD',
+    "daemon": 'exec 3<&0; ( ("$0" -c "$1" <&3 &) ) | cat',
+    "removed folder": 'cd $(mktemp -d); rmdir $PWD; "$0" -Ic "$1" 5< /proc/meminfo',
+}
+
+
+class Terminal:
+    """A shell has the diary as its foreground job. Half a line has always been typed, and its echo is unread."""
+
+    def __init__(self):
+        self.pid, self.master = pty.fork()
+        if not self.pid:
+            os.execlpe("sh", "sh", "-i", os.environ | {"PYTHON": sys.executable, "CODE": DIARY, "PS1": "<>"})
+        self.read_until(b"<>")
+        os.write(self.master, b'sed -un s/^half$//p | "$PYTHON" -c "$CODE    os.write(1, bytes([35]))"\nha')
+        self.read_until(b"\nha")
+
+    def read_until(self, end):
+        text = b""
+        while not text.endswith(end):
+            text += os.read(self.master, 1)
+        return text.removesuffix(end)
+
+    def step(self):
+        os.write(self.master, b"lf\n")
+        echo, *diary = self.read_until(b"#").split()
+        assert echo == (b"half" if diary[1:] else b"lf")
+        os.write(self.master, b"ha")
+        return diary
+
+    def close(self):
+        os.write(self.master, b"\x03")
+        self.read_until(b"<>")
+        os.write(self.master, b"exit 3\n")
+        assert os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1]) == 3
+
+
+SUBJECTS = {it.__name__: it for it in (Command, Server, Pool, Executor, Manager, Environments, Loader, Terminal)}
+SUBJECTS |= {name: functools.partial(Script, script) for name, script in SCRIPTS.items()}
 SUBJECTS |= {method: functools.partial(Queues, method) for method in ("fork", "spawn", "forkserver")}
 
 
@@ -234,6 +289,19 @@ def test_an_actors_children_come_back_as_they_were(on_cluster, tmp_path, subject
         until(lambda: not any(map(is_running, old)))  # noqa: B023
     get(keeper.close.remote())
     assert beginnings(tmp_path) == 1
+
+
+def test_a_thread_that_waits_for_a_child_keeps_no_cut_in_reserve(on_cluster, tmp_path):
+    def begin_cuts(_self):
+        threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
+
+    keeper = Keeper.remote("Pool", tmp_path)
+    get(keeper.__ray_call__.remote(begin_cuts))
+    diary = step(keeper, [])
+    get(keeper.__ray_call__.remote(lambda _: sign(tmp_path)))
+    kill_process_of(keeper, tmp_path)
+    step(keeper, diary)
+    assert beginnings(tmp_path) == 2
 
 
 def test_an_actor_is_saved_with_its_replies_again_once_its_child_has_closed_what_no_image_holds(on_cluster, tmp_path):

@@ -4,12 +4,13 @@ worker keeps dying, and the script was begun again each time. Right: each change
 
 from _storm import *
 
-SCRIPT = f"""set -eC; echo 0 > count
+SCRIPT = f"""set -eC; echo 0 > count; SCRATCH=$(mktemp -d)
 for n in $(seq {ROWS}); do
   mkdir in$n; echo $(($(cat count) + 1)) > in$n/new; mv in$n/new count; ln -s count in$n/link
-  echo row >> table
-  rm -r in$n
-done"""
+  flock count sh -c "echo row >> table"
+  mkdir $SCRATCH/$n; echo $n >> $SCRATCH/$n/number; sleep 0.05; [ "$(cat $SCRATCH/$n/number)" = $n ]
+  rm -r $SCRATCH/$n in$n
+done; rm -r $SCRATCH"""
 
 
 def main():
