@@ -33,11 +33,20 @@ pub enum Condition {
 pub struct Filter(Vec<sock_filter>);
 
 impl Filter {
-    /// It holds the [`WRITERS`](super::WRITERS) and these calls.
+    /// It holds the [`WRITERS`](super::WRITERS), the [`SIGNALLERS`](super::SIGNALLERS) and these calls.
     pub fn new(calls: impl Iterator<Item = (c_long, Condition)>) -> Self {
+        Self::for_signals_and(super::WRITERS.iter().map(|(number, _)| (*number, Condition::Always)).chain(calls))
+    }
+
+    pub fn for_signals() -> Self {
+        Self::for_signals_and(std::iter::empty())
+    }
+
+    fn for_signals_and(calls: impl Iterator<Item = (c_long, Condition)>) -> Self {
+        let signals = super::SIGNALLERS.map(|(number, place)| (number, Condition::HasAnyBit(place, u32::MAX)));
         let is_native = sock_filter { jt: 1, ..instruction(BPF_JMP | BPF_JEQ, X86_64, 0) };
         let mut code = vec![load(offset_of!(seccomp_data, arch)), is_native, ALLOW, load(offset_of!(seccomp_data, nr))];
-        for (number, condition) in super::WRITERS.iter().map(|(number, _)| (*number, Condition::Always)).chain(calls) {
+        for (number, condition) in calls.chain(signals) {
             let ask = |argument: usize, test, operand| {
                 let argument = load(offset_of!(seccomp_data, args) + argument * size_of::<u64>());
                 vec![argument, instruction(BPF_JMP | test, operand, 1), HOLD, ALLOW]

@@ -81,7 +81,8 @@ const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
 ];
 
 /// The first holds only changes. The second holds all uses of paths, for a work item whose files may be displaced.
-pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
+/// The third holds only signals, where nothing is saved.
+pub static FILTERS: LazyLock<[Filter; 3]> = LazyLock::new(|| {
     let changes = BY_PATH.iter().filter(|(_, kind, _)| *kind != Kind::Repeatable).map(|(number, _, arguments)| {
         let flags = arguments.iter().position(|it| *it == OpenFlags);
         (*number, flags.map_or(Condition::Always, |place| Condition::HasAnyBit(place, CHANGING_FLAGS as u32)))
@@ -96,10 +97,7 @@ pub static FILTERS: LazyLock<[Filter; 2]> = LazyLock::new(|| {
         (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
         (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
     ];
-    let signals =
-        upwell_link::supervisor::SIGNALLERS.map(|(number, place)| (number, Condition::HasAnyBit(place, u32::MAX)));
-    let others = others.into_iter().chain(signals);
-    [Filter::new(changes.chain(others.clone())), Filter::new(uses.chain(others))]
+    [Filter::new(changes.chain(others)), Filter::new(uses.chain(others)), Filter::for_signals()]
 });
 
 /// An `openat2` is known by the `openat` that does the same, if it is allowed to.

@@ -47,6 +47,8 @@ static IS_LISTENING: AtomicBool = AtomicBool::new(false);
 static MAY_BE_BEHIND: AtomicBool = AtomicBool::new(false);
 static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
 static HAVE_CONNECTED: AtomicBool = AtomicBool::new(false);
+/// There is no cluster, so only commands that are named are followed, and only for their signals.
+static SAVES_NOTHING: AtomicBool = AtomicBool::new(false);
 static MAY_BE_DISPLACED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
@@ -113,7 +115,7 @@ fn start_thread() -> io::Result<()> {
 
 fn enrol(command: u64) {
     let holds_all = MAY_BE_DISPLACED.load(SeqCst) || displaced::has_any();
-    _ = socket().enrol(&calls::FILTERS[usize::from(holds_all)], command);
+    _ = socket().enrol(&calls::FILTERS[if SAVES_NOTHING.load(SeqCst) { 2 } else { holds_all.into() }], command);
 }
 
 /// Where the work item's file of this name is, or is to be.
@@ -152,19 +154,24 @@ pub fn listen_for_change() {
     IS_LISTENING.store(true, SeqCst);
 }
 
+fn is_followed(needs_name: bool) -> bool {
+    COMMAND.get() != UNNAMED || !needs_name
+}
+
 struct Hooks;
 
 impl upwell_interpose::Children for Hooks {
     fn prepare(&self, is_claimed: bool) {
-        let is_wanted = COMMAND.get() != UNNAMED || !is_claimed;
-        if is_wanted && !self.wants(is_claimed) && cutting::gate().is_some() {
+        let has_cluster = cutting::gate().is_some();
+        if is_followed(is_claimed || !has_cluster) && !self.wants(is_claimed) {
+            SAVES_NOTHING.store(!has_cluster, SeqCst);
             let _turn = upwell_snapshot::take_turn();
             _ = upwell_interpose::exempt(|| start_supervisor().and_then(|()| start_thread()));
         }
     }
 
     fn wants(&self, is_claimed: bool) -> bool {
-        is_linked() && THREAD.get().is_some() && (COMMAND.get() != UNNAMED || !is_claimed)
+        is_linked() && THREAD.get().is_some() && is_followed(is_claimed || SAVES_NOTHING.load(SeqCst))
     }
 
     fn present_id(&self, known: i32) -> i32 {

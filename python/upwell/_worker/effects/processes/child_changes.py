@@ -41,6 +41,17 @@ class Touch(NamedTuple):
 def install() -> None:
     ChildChanges.install([sys.executable, "-ISc", _SUPERVISOR, _native.__file__], _note_change)
     os.register_at_fork(before=note_start)
+    os.register_at_fork(before=lambda: _name_fork(next(_numbers)), after_in_parent=lambda: _name_fork(None))
+
+
+def _may_be_killed_by_child() -> bool:
+    """With no cluster only a retry's children are followed, and only to learn that."""
+    return not Recorder.is_durable() and bool(thread.run and thread.run.replaying) and not disks.is_debugging()
+
+
+def _name_fork(number: int | None) -> None:
+    if _may_be_killed_by_child():
+        ChildChanges.name_command(number)
 
 
 def note_start() -> None:
@@ -75,7 +86,8 @@ class Command:
     @contextlib.contextmanager
     def starting(self) -> Iterator[None]:
         self._number = self._number or next(_numbers)
-        ChildChanges.name_command(self._number)
+        if Recorder.is_durable() or _may_be_killed_by_child():
+            ChildChanges.name_command(self._number)
         try:
             yield
         finally:
