@@ -1,5 +1,6 @@
 //! Gives the process a descriptor for each open file that only its members have.
 
+use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::{fs, io};
 
@@ -27,13 +28,15 @@ impl Lender {
 pub struct Borrowed {
     /// The process's own, and then those that it has borrowed.
     known: Vec<(RawFd, Stat)>,
+    /// Those of its own, with whether it has a lock by each, once that has been looked up.
+    locks: BTreeMap<RawFd, bool>,
     kept: Vec<OwnedFd>,
 }
 
 impl Borrowed {
     pub fn new() -> io::Result<Self> {
         let known = sys::open_descriptors()?.into_iter().filter_map(|it| Some((it, fstat(borrow(it)).ok()?)));
-        Ok(Borrowed { known: known.collect(), kept: Vec::new() })
+        Ok(Borrowed { known: known.collect(), locks: BTreeMap::new(), kept: Vec::new() })
     }
 
     pub fn add(&mut self, member: i32, options: &Options) -> Result<Vec<Held>, Declined> {
@@ -49,7 +52,8 @@ impl Borrowed {
             let mut same: Vec<RawFd> = same.collect();
             // To close the borrowed one would give up the process's lock.
             let is_own = |known: &&RawFd| self.kept.iter().all(|it| it.as_raw_fd() != **known);
-            if is_file && same.iter().filter(is_own).any(|known| is_locked(*known)) {
+            let has_lock = |known: &RawFd| *self.locks.entry(*known).or_insert_with(|| is_locked(*known));
+            if is_file && same.iter().filter(is_own).any(has_lock) {
                 let why = "is a child's, for a file that is locked".into();
                 return Err(Declined::Descriptor { number, target, why });
             }
@@ -64,6 +68,7 @@ impl Borrowed {
                     _ => error.into(),
                 })?,
             };
+            same.sort_by_key(|known| *known != number); // A fork has each under the same number.
             let original = same.into_iter().find(|known| are_duplicates(*known, lent.as_raw_fd()));
             let (is_lent, original) = (original.is_none(), original.unwrap_or(lent.as_raw_fd()));
             held.push(Held { number, closes_on_exec: flags & libc::O_CLOEXEC != 0, original, is_lent });
