@@ -2,7 +2,7 @@
 
     python -m benchmarks.net_cost
 
-Each is timed with the net, and under a filter that has the kernel refuse it. It needs root, for that filter.
+Each is timed with the net and without it.
 """
 
 import argparse
@@ -12,7 +12,6 @@ import json
 import os
 import sqlite3
 import statistics
-import struct
 import subprocess
 import sys
 import tempfile
@@ -22,17 +21,8 @@ from collections.abc import Callable
 import upwell
 
 Step = Callable[[], object]
-MANNERS = "without", "with", "traced"
+MANNERS = "without", "with"
 ROUNDS, ROUND_S = 9, 0.05
-
-
-def refuse_dispatch() -> None:
-    """By seccomp, for this process and its children: the `prctl` gives `EINVAL`, as in an old kernel."""
-    load, unless_equal, answer = 0x20, 0x15, 0x06
-    steps = [(load, 0, 0, 0), (unless_equal, 0, 3, 157), (load, 0, 0, 16), (unless_equal, 0, 1, 59)]
-    steps += [(answer, 0, 0, 0x50016), (answer, 0, 0, 0x7FFF0000)]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-    assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code)), 0, 0) == 0
 
 
 def harmless_call(_folder: str) -> Step:
@@ -147,14 +137,11 @@ def main() -> None:
     if only := parser.parse_args().only:
         if only == "without":
             os.environ["UPWELL_NET"] = "off"
-        elif only == "traced":
-            os.environ["UPWELL_NET"] = "trace"
-            refuse_dispatch()
         with upwell.init(num_cpus=1), tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
             return print(json.dumps([upwell.get(Timer.remote().step_us.remote(case, folder)) for case in CASES]))
     command = [sys.executable, "-m", "benchmarks.net_cost", "--only"]
     runs = (subprocess.run([*command, it], check=True, capture_output=True).stdout for it in MANNERS)
-    print(f"{'µs a step':20}{'no net':>10}{'net':>10}{'traced':>10}")
+    print(f"{'µs a step':20}{'no net':>10}{'net':>10}")
     for case, *times_us in zip(CASES, *map(json.loads, runs), strict=True):
         print(f"{case.__name__:20}" + "".join(f"{it:10.2f}" for it in times_us))
 

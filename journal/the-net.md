@@ -120,5 +120,5 @@ Only the last was built (`x86_64/tracer.rs`). A thread of the node serves each w
 
 That leaves out the tracer's own time. NumPy, PyTorch and CartPole were within the noise. The refusal was a seccomp filter on Linux 7.3: no old kernel and no gVisor has been tried.
 
-**It is off,** unless a node has `UPWELL_NET=trace`. A chain of 30 tasks hung in one run of 27: one worker and its tracer both spun. The cause is not known. The tracer tells a call's entry from its exit only by counting, which is the first suspect.
+**It has been deleted,** and was last whole in `b0d48d50`. A chain of 30 tasks hung in one run of 27: one worker and its tracer both spun. The cause is not known. The tracer tells a call's entry from its exit only by counting, which is the first suspect.
 Its three tests, which passed ten runs of ten, would have failed now and then too. They are in `0b729463`.

@@ -17,4 +17,4 @@ The handler decides, and not the stub, since only it knows whether one of the pr
 
 **Cost.** Two more traps for each `poll` or sleep, about 4 µs by the cost of one, and a `clock_gettime` for each read or write. Not measured.
 
-**Still open** where the kernel has no dispatch, since nothing then knows when a wait began. [A tracer](../the-net.md#where-the-kernel-has-no-dispatch) cures that, but is not yet fit to be the default.
+**Still open** where the kernel has no dispatch, since nothing then knows when a wait began. [A tracer](../the-net.md#where-the-kernel-has-no-dispatch) cured that, but hung now and then.

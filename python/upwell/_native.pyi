@@ -777,10 +777,6 @@ class Nondeterminism:
         """Whether native code has drawn entropy since the last logged change."""
 
     @staticmethod
-    def await_tracer() -> None:
-        """For a worker that has connected, in case only its node can catch its calls."""
-
-    @staticmethod
     def start_net() -> None:
         """For a new worker's main thread. It does nothing unless the fork server was prepared."""
 

@@ -1,14 +1,23 @@
 """Where the kernel refuses the net, the hooks in the C library are left, and the operator is told."""
 
 import ctypes
+import struct
 import subprocess
 
 import upwell
-from benchmarks.net_cost import refuse_dispatch
 from support import PATIENCE_S
 from upwell._native import Nondeterminism
 
 NOTICE = "cannot watch their workers' system calls, since the kernel refuses"
+
+
+def refuse_dispatch() -> None:
+    """By seccomp, for this process and its children: the `prctl` gives `EINVAL`, as in an old kernel."""
+    load, unless_equal, answer = 0x20, 0x15, 0x06
+    steps = [(load, 0, 0, 0), (unless_equal, 0, 3, 157), (load, 0, 0, 16), (unless_equal, 0, 1, 59)]
+    steps += [(answer, 0, 0, 0x50016), (answer, 0, 0, 0x7FFF0000)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code)), 0, 0) == 0
 
 
 @upwell.remote

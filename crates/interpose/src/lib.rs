@@ -1,8 +1,7 @@
 //! The *net*: it catches every system call of a worker, in every thread, and notes those that no replay would repeat.
 //!
 //! This is the kernel's *syscall user dispatch*: a call raises SIGSYS instead of being made. Unlike a seccomp filter it
-//! needs no privilege, and passes to no child. Where the kernel lacks it, the node can do the same by [tracing](trace).
-//! A call is noted unless one of these holds:
+//! needs no privilege, and passes to no child. A call is noted unless one of these holds:
 //!
 //! - The library that this crate is linked into made it. That is the engine, whose calls are not even caught.
 //! - Its thread is [claimed](set_claimed) or [excused](set_excuse), by somebody who records what it does.
@@ -27,10 +26,10 @@ pub use self::hooks::{
 };
 pub use self::identity::set_identifier;
 pub use self::platform::{
-    POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, await_tracer, disarm, exempt, has_postponed_signals,
+    POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, disarm, exempt, has_postponed_signals,
     is_accounted_for, is_claimed, is_in_handler, is_installed, is_rewritten, is_unknown, is_up, mark_as_closed,
-    mark_as_output, mark_as_recorded, may_use_engine, needs_tracer, note_secret, obstacle, prepare, read_memory,
-    resume_wait, sends_to_client, set_claimed, set_excuse, start, take_secret, trace, watch_for_secrets,
+    mark_as_output, mark_as_recorded, may_use_engine, note_secret, obstacle, prepare, read_memory, resume_wait,
+    sends_to_client, set_claimed, set_excuse, start, take_secret, watch_for_secrets,
 };
 pub use self::report::{Cause, cause, count, note, set_listener, take, take_draw, take_threads};
 

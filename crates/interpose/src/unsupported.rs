@@ -30,16 +30,6 @@ pub fn is_up() -> bool {
 
 pub fn start() {}
 
-pub fn needs_tracer() -> bool {
-    false
-}
-
-pub fn await_tracer() {}
-
-pub fn trace(_process: u32) -> io::Result<()> {
-    Ok(())
-}
-
 pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
     work()
 }

@@ -184,7 +184,6 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
                 sys.breakpointhook = _refuse_breakpoint
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
-            _native.Nondeterminism.await_tracer()
             nondeterminism.begin()
             worker.serve()
     except Exception as error:

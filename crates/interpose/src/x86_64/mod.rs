@@ -20,7 +20,6 @@ mod sys;
 mod table;
 mod thread;
 mod threads;
-mod tracer;
 mod trap;
 mod vdso;
 
@@ -38,40 +37,19 @@ pub use self::postponed::{POSTPONED_SIGNAL, admit_postponed_signals, has_postpon
 pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;
-pub use self::tracer::trace;
 use crate::Excuse;
 
 static IS_PREPARED: AtomicBool = AtomicBool::new(false);
 static IS_UP: AtomicBool = AtomicBool::new(false);
 
-/// Whether it takes a tracer, or why there can be no net. First call it from a thread that has none.
-fn means() -> Result<bool, &'static str> {
-    static MEANS: std::sync::OnceLock<Result<bool, &str>> = std::sync::OnceLock::new();
-    *MEANS.get_or_init(|| match () {
-        () if std::env::var_os("UPWELL_NET").is_some_and(|it| it == "off") => Err("UPWELL_NET is off"),
-        () if stubs::dispatch_off() => Ok(false),
-        // That gives an old kernel the whole net. It is off since about one traced worker in 700 spins for ever, and is
-        // to be the default once that is mended: see journal/the-net.md.
-        () if std::env::var_os("UPWELL_NET").is_some_and(|it| it == "trace") && tracer::is_allowed() => Ok(true),
-        () => Err("the kernel refuses syscall user dispatch, which Linux has had since 5.11"),
-    })
-}
-
-/// Why no process on this machine could have a net.
+/// Why no process on this machine could have a net. First call it from a thread that has none.
 pub fn obstacle() -> Option<&'static str> {
-    means().err()
-}
-
-/// Whether an ancestor must [`trace`] each process that is to have a net.
-pub fn needs_tracer() -> bool {
-    means() == Ok(true)
-}
-
-/// Call it ahead of [`start`]. It does not return until that has begun.
-pub fn await_tracer() {
-    while needs_tracer() && !stubs::dispatch_off() {
-        std::thread::sleep(std::time::Duration::from_micros(200));
-    }
+    static OBSTACLE: std::sync::OnceLock<Option<&str>> = std::sync::OnceLock::new();
+    *OBSTACLE.get_or_init(|| match () {
+        () if std::env::var_os("UPWELL_NET").is_some_and(|it| it == "off") => Some("UPWELL_NET is off"),
+        () if stubs::dispatch_off() => None,
+        () => Some("the kernel refuses syscall user dispatch, which Linux has had since 5.11"),
+    })
 }
 
 /// Does what forks of this process can share. It must have one thread, and have rebound none of the C library's names.

@@ -13,8 +13,6 @@ use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
 pub const OF_DISPATCH: c_int = 2;
-/// The [tracer](super::tracer) sends this in the place of a signal that has cut a wait short for nothing.
-pub const OF_IGNORED_SIGNAL: c_int = -100;
 const REWRITTEN_PATH_BYTES: usize = 256;
 pub const ARGUMENTS: [c_int; 6] = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9];
 
@@ -28,9 +26,7 @@ enum Outcome {
 pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel gives the context.
     let context = unsafe { &mut *context.cast::<libc::ucontext_t>() };
-    if info.si_code == OF_IGNORED_SIGNAL {
-        return interruptions::resume_wait(context);
-    } else if info.si_code != OF_DISPATCH {
+    if info.si_code != OF_DISPATCH {
         return signals::pass_on(signal, info, context);
     }
     let register = |name: c_int| context.uc_mcontext.gregs[name as usize];

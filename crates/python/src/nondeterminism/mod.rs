@@ -138,11 +138,6 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
-    fn await_tracer() {
-        upwell_interpose::await_tracer();
-    }
-
-    #[staticmethod]
     fn start_net() {
         net::start();
     }

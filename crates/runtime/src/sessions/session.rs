@@ -106,8 +106,7 @@ impl Session {
                 inbox.push(Input::Command(command));
                 (Role::Inquirer, News::StatusWanted { session: id, view_after: 0 })
             }
-            (Hello::Worker(variables), Some(process)) if fork_server.claim_worker(now, variables) => {
-                upwell_interpose::needs_tracer().then(|| trace(process));
+            (Hello::Worker(variables), Some(_)) if fork_server.claim_worker(now, variables) => {
                 (Role::Worker, Input::WorkerStarted(id, variables).into())
             }
             (Hello::Worker(_), Some(process)) => return process.kill(),
@@ -125,21 +124,6 @@ impl Session {
         if let (Role::Worker, Some(process)) = (self.role, &self.process) {
             process.kill();
         }
-    }
-}
-
-/// The worker waits for that, so it is ended if it cannot be had.
-fn trace(worker: &Process) {
-    let serve = |worker: Process| {
-        crate::os::threads::spawn("tracer", crate::os::threads::Priority::Normal, move || {
-            if let Err(error) = upwell_interpose::trace(worker.pid()) {
-                tracing::warn!("a worker cannot be traced: {error}");
-                worker.kill();
-            }
-        })
-    };
-    if Process::open(worker.pid()).and_then(serve).is_err() {
-        worker.kill();
     }
 }
 
