@@ -25,7 +25,9 @@ The trap of [O17](O17-script-ends-by-signal.md) has since avoided it for scripts
 
 A job's children now have a seccomp filter for their changes to files. It holds each call that sends a signal too, so the worker says its last words first (`files/children/signals.rs`).
 
-**Still open** for a child with no filter: that of a script with no cluster, one started in `unrecorded`, or any on an older kernel. The first was run, and fails as before.
+With no cluster, the commands and forks of a retry get a filter for signals alone (`task_with_no_cluster_has_itself_killed.py`). A first attempt has none, so that kill costs a retry.
+
+**Still open** for a child with no filter: one started in `unrecorded`, one that names `sudo`, any on an older kernel, and with no cluster one that is started in another way.
 The filter needs `no_new_privs`, which breaks `sudo`, so it was not given to those for this alone.
 
 **Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,

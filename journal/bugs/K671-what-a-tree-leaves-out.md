@@ -17,4 +17,5 @@
 | A submitted script as its parent | The pipes of its output are carried |
 
 **Still open.** A connection to the outside, other rights or namespaces, a file that is mapped for writing, a child that a signal has stopped, and any child where `ptrace` or `pidfd_getfd` is refused, as Docker does the latter by default.
+To bring a stopped child back stopped would be easy, but one that a freeze of its machine had stopped would then never go on.
 Descriptors could be passed over a socket instead. Under Yama a daemon cannot be traced.
