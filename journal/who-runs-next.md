@@ -40,6 +40,21 @@ when it evens out queues, and lets actors queue where only tasks are in the way.
 A group's owner does the watching from those ages, and tells the nodes that it chooses how long to save. To let every node simply hold a request was simpler. But the group's other bundles would then sit idle, round after round,
 behind a task that never ends.
 
+At first only tasks' room counted between nodes, so a sweep of narrow actors or groups still starved a wide one. Theirs counts too now, but only on a node that one of them has left since the watch began.
+Otherwise each actor that had just started would look like room that turns over. A global scheduler sends one wide task or actor to wait on such a node. A group that is being saved up for still takes room that comes free elsewhere.
+
+Twenty threads kept two to four nodes of three cores full of actors or groups that lasted half a second. The first column is how long a task, an actor or a group then waited for whole nodes.
+The second is a sweep of 80 groups of one or two cores, on eight, which could take 19 s at best. All are *measured*, at a load of 60 to 160.
+
+| | Wide work waits, s | The sweep takes, s |
+|---|---|---|
+| `889bb94` | Not measured | 20.5, 22.3 |
+| The first version | 1.2 to over 40 | |
+| A task stays while its node saves up for it, and a later group does not keep it out | 0.1 to 5.6 | 26.9, 27.5 |
+| Only one of a shard's groups at a time counts on such room | 0.8 to 6.1 | 20.1, 22.3, 22.6 |
+
+In the first version a wide task and a later narrow group could each keep the other out, until the task's time was up. That, and the task's moving on too soon, were found by reading and mended together.
+
 ## Consumers
 
 | Tried on paper | Fails for |

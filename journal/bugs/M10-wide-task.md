@@ -8,4 +8,6 @@
 
 **Fix.** A node saves up for a task, an actor or a group that has been overtaken: see [who runs next](../who-runs-next.md).
 
-**Tests.** `tests/bugs/limits/wide_task_starves_beside_rollouts.py`, and `crates/scheduler/src/local/tests/turns.rs`.
+**Tests.** `tests/bugs/limits/wide_task_starves_beside_rollouts.py`, `tests/test_fairness.py` and `crates/scheduler/src/local/tests/turns.rs`.
+
+**Still open.** Room that narrow actors keep taking from each other inside one placement group is not saved up, since a global scheduler does not know a bundle's size.
