@@ -15,7 +15,7 @@ def _kill_workers():
 
     for process in [it for pid in harness._pids.values() for it in psutil.Process(pid).children(recursive=True)]:
         with contextlib.suppress(psutil.Error):
-            if not CONTROL and process.parent().ppid() in harness._pids.values():
+            if not CONTROL and psutil.Process(process.ppid()).ppid() in harness._pids.values():
                 process.kill()
 
 
