@@ -1,6 +1,7 @@
 """HTTP requests that are under way at a cut, from which their actor then goes on."""
 
 import asyncio
+import select
 import threading
 import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -11,7 +12,7 @@ import pytest
 import requests
 
 import upwell
-from support import unreplayable, until
+from support import attempt, unreplayable, until
 from upwell import get, remote
 
 HALF = b"x" * 100_000
@@ -90,4 +91,47 @@ def test_it_is_made_again(on_cluster, way, stall):
             assert get(body) == 2 * HALF
         finally:
             is_over.set()
+            server.shutdown()
+
+
+@pytest.mark.heavy
+def test_one_that_a_replay_makes_again_does_not_time_out_while_other_calls_are_replayed(on_cluster, tmp_path):
+    has_stalled, timeout_s = threading.Event(), 8
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            has_stalled.set()
+            until((tmp_path / "replayed").exists)
+            self.send_response_only(204)
+            self.end_headers()
+
+    @remote(max_concurrency=2, num_cpus=0, checkpoint="pickle")
+    class Client:
+        def fetch(self, url):
+            async def main():
+                timeout = timeout_s if attempt(tmp_path / "fetches") > 1 else None
+                async with httpx.AsyncClient(timeout=timeout, verify=False) as client:
+                    request = asyncio.create_task(client.get(url))
+                    while not request.done():
+                        await asyncio.sleep(0.01)
+                    return request.result().status_code
+
+            return asyncio.run(main())
+
+        def work(self):
+            if attempt(tmp_path / "works") > 1:
+                select.select([], [], [], timeout_s + 1)
+                attempt(tmp_path / "replayed")
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.handle_error = lambda *_: None
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        status = (client := Client.remote()).fetch.remote(f"http://127.0.0.1:{server.server_port}")
+        until(has_stalled.is_set)
+        get(client.work.remote())
+        upwell.kill(client, no_restart=False)
+        try:
+            assert get(status) == 204
+        finally:
+            (tmp_path / "replayed").touch()
             server.shutdown()

@@ -24,7 +24,7 @@ from upwell._worker.concurrency.positions import position_of
 from upwell._worker.concurrency.schedule import PREEMPTION, RETURN, Entry, Lane, Script
 from upwell._worker.effects.files import maps
 from upwell._worker.patching.user_code import Origin, origins, users_frames
-from upwell._worker.replay import unwinding
+from upwell._worker.replay import unwinding, wakeups
 from upwell._worker.replay.spawning import here
 from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
 
@@ -154,7 +154,11 @@ class Turns:
                 self._queue.setdefault(logical_thread, time.monotonic())
                 if self._alarm.locked():
                     unlock_for_real(self._alarm)
+                is_replay = bool(self.script.turns or (self.holder and self.holder.is_finished))
+            began = time.monotonic()
             logical_thread.doze()
+            if is_replay:
+                wakeups.put_off_timeouts(time.monotonic() - began)
 
     def _next(self, asking: LogicalThread | None = None) -> LogicalThread | None:
         """One that is running already goes ahead of those that would have to be woken, until they have waited long."""

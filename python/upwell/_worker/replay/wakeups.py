@@ -10,6 +10,7 @@ from __future__ import annotations
 import collections
 import contextvars
 import functools
+import heapq
 import sys
 import threading
 import time
@@ -143,6 +144,15 @@ class _Order:
         self._script.clear()
         self.names.clear()
         self._let_go()
+
+    def put_off_timeouts(self, seconds: float) -> None:
+        """Not sleeps, nor what is in the script, since the replay itself waits for those."""
+        for timer in self.loop._scheduled:
+            is_scripted = (wakeup := self.timers.get(id(timer))) and wakeup.name in self.names
+            is_sleep = getattr(timer._callback, "__name__", None) == _ASYNCIOS_TIMERS[0]
+            if not (is_scripted or is_sleep or timer is self._tick):
+                timer._when += seconds
+        heapq.heapify(self.loop._scheduled)
 
     def _start_gap(self) -> None:
         self._callbacks, self._woken_at, self._clock, self._has_polled = 0, time.monotonic(), WakingClock(), False
@@ -448,6 +458,13 @@ def _fire(timer: Any) -> None:
 
 def _order_of(loop: Any) -> _Order | None:
     return getattr(loop, "upwell_order", None)
+
+
+def put_off_timeouts(seconds: float) -> None:
+    """This thread has waited so long for the replay of others. Its requests must not time out for that."""
+    get_loop = getattr(sys.modules.get("asyncio"), "_get_running_loop", None)
+    if get_loop and (order := _order_of(get_loop())) and order.loop:
+        order.put_off_timeouts(seconds)
 
 
 def abandon_script(loop: Any) -> None:
