@@ -16,8 +16,7 @@ from upwell import _native
 from upwell._core.process import thread
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import ChildChanges, OwnFiles, Recorder
-from upwell._worker.replay import disks, input_streams, notices, owned
-from upwell._worker.replay.children import has_children
+from upwell._worker.replay import children, disks, input_streams, notices, owned
 
 _SUPERVISOR = """import _imp, sys, _frozen_importlib as it
 spec = it.ModuleSpec("_native", None, origin=sys.argv[1])
@@ -103,7 +102,7 @@ class Command:
 @contextlib.contextmanager
 def with_scratch(token: int | None) -> Iterator[None]:
     """Around a command and the logging of its end. One that makes only scratch files then needs no cut at all."""
-    if is_alone := token is not None and not has_children() and _scratch_lock.acquire(blocking=False):
+    if is_alone := token is not None and not children.has_children() and _scratch_lock.acquire(blocking=False):
         ChildChanges.set_scratch_token(token)
     try:
         yield
@@ -137,6 +136,8 @@ def note_logs() -> None:
 def make_room(path: str, *, is_made: bool = False) -> None:
     """For a child that is run again, since what it did to this path has been lost with a disk."""
     with unrecorded():
+        if not children.is_child:
+            notices.warn("lost", "has lost files that its child processes made. They run again, and may make others.")
         if not disks.is_folder(path):
             owned.make_room(path, keeps_contents=not is_made)
 
