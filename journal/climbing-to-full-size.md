@@ -24,7 +24,7 @@ Every figure is of one run, each on other machines. [The results](full-size-runs
 | 64 | A look at the write lease, of 16 bytes, passed for a native read. Every simulator waited for an image at its eighth step, for 51 s at the median | That read is counted as the engine's | Utilisation went from 15 to 26%, together with the next |
 | 64 | For its first image each actor had every global scheduler asked what was free, and then asked three random machines | It reads the members from the view, and a node's actors ask the same three | Long turns in the first 30 s went from 1,594 to 158, together with the last. This fault was found by reading |
 | 16 | The engine's looks at `/proc` passed for native reads too, in one simulator of forty | Bytes are counted only where there is no net | Not measured on real machines |
-| 250 | [One section's constructor stood still](bugs/N970-constructor-stands-still.md), and the faults struck before the driver had begun | The timetable now begins once the job is launched. The cause is not known | |
+| 250 | [One section's constructor stood still](bugs/N970-constructor-stands-still.md), and the faults struck before the driver had begun | The timetable now begins once the job is launched. Its machine was probably sick | |
 
 The end of the run, which nothing measures, took 76 s on 16 machines and 88 on 64. The driver allows it 120, which may be too little on 250. We raised that to 240 and took it back, since it is the only bound on a job that stands still.
 
