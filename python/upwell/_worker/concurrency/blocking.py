@@ -8,9 +8,7 @@ from __future__ import annotations
 
 import _queue
 import _thread
-import ctypes
 import functools
-import gc
 import queue
 import sys
 import threading
@@ -22,6 +20,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._core.recording import after_pause, pause
 from upwell._worker.concurrency import own_loops, requests
 from upwell._worker.effects import clocks
+from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.user_code import users_request
 from upwell._worker.replay.spawning import here
 
@@ -44,9 +43,7 @@ def intercept(turns: Turns) -> None:
 
 
 def _replace(kind: type, **methods: Any) -> None:
-    """As `setattr`, which a built-in type refuses."""
-    gc.get_referents(vars(kind))[0].update(methods)
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+    set_attributes(kind, methods)
 
 
 def _telling(turns: Turns, free: Callable[..., Any]) -> Callable[..., Any]:

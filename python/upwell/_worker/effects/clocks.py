@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-import ctypes
 import dataclasses
 import datetime
 import functools
-import gc
 import sys
 import time
 from collections.abc import Callable
@@ -16,6 +14,7 @@ from typing import Any
 from upwell._core.process import thread
 from upwell._native import ClockReader, Recorder
 from upwell._worker.patching import sites
+from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
 
 _CLOCKS = {
@@ -118,8 +117,7 @@ class _ClassMethod:
 
 def _record_datetime() -> None:
     """The class stays the same one, or else instances that were unpickled would be strangers to it."""
-    methods = gc.get_referents(vars(datetime.datetime))[0]
-    real = dict(methods)
+    real = dict(vars(datetime.datetime))
 
     def present(cls: Any, frame: FrameType | None, zone: Any) -> Any:
         """As Python's own, it calls a subclass's constructor, and none of its other methods."""
@@ -137,9 +135,7 @@ def _record_datetime() -> None:
         moment = present(datetime.datetime, frame, datetime.timezone.utc)
         return cls(*moment.timetuple()[:6], moment.microsecond, None)
 
-    for method in now, utcnow:
-        methods[method.__name__] = _ClassMethod(method, real[method.__name__])
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(datetime.datetime))
+    set_attributes(datetime.datetime, {it.__name__: _ClassMethod(it, real[it.__name__]) for it in (now, utcnow)})
 
 
 def _watch_sleep() -> None:

@@ -7,9 +7,7 @@ from __future__ import annotations
 
 import _queue
 import _thread
-import ctypes
 import functools
-import gc
 import itertools
 import os
 import sys
@@ -22,6 +20,7 @@ from upwell._core.process import process
 from upwell._core.recording import site_of
 from upwell._native import Recorder
 from upwell._worker.patching import sites
+from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.replay.timeouts import WakingClock
 
 if TYPE_CHECKING:
@@ -148,9 +147,7 @@ def end() -> None:
 
 def _replace(convert: Callable[[Any], Any]) -> None:
     for kind, names in _ORDERED.items():
-        methods = gc.get_referents(vars(kind))[0]
-        methods.update({name: convert(methods[name]) for name in names})
-        ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+        set_attributes(kind, {name: convert(vars(kind)[name]) for name in names})
 
 
 os.register_at_fork(after_in_child=end)

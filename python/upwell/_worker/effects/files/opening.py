@@ -4,11 +4,9 @@ from __future__ import annotations
 
 import builtins
 import contextlib
-import ctypes
 import errno
 import fcntl
 import functools
-import gc
 import io
 import itertools
 import os
@@ -26,6 +24,7 @@ from upwell._worker.effects.files.handles import Handle
 from upwell._worker.effects.identity import locations
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
+from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay import disks, entropy, made, outside, owned
 from upwell._worker.replay.outside import Request
@@ -353,8 +352,7 @@ def _record_array_writes(numpy: Any) -> None:
                 buffered.write(piece)
             file.flush()
 
-    gc.get_referents(vars(numpy.ndarray))[0]["tofile"] = _write_array
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(numpy.ndarray))
+    set_attributes(numpy.ndarray, {"tofile": _write_array})
 
 
 def _record_temporary_files(tempfile: Any) -> None:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import ctypes
 import functools
-import gc
 import io
 import types
 from collections.abc import Callable
@@ -12,6 +11,7 @@ from typing import Any
 
 from upwell._core.recording import Excuse, excused
 from upwell._worker.effects.files.handles import SUBCLASS_USES, Handle
+from upwell._worker.patching.native_types import set_attributes
 
 _READS, _OTHERS = ("read", "readall", "readinto"), ("write", "truncate", "seek", "fileno")
 _INIT_SLOT, _TYPE_WORDS = 60, 48
@@ -42,8 +42,7 @@ def replace_init(init: Callable[..., None]) -> None:
 
 
 def _replace(attributes: dict[str, Any]) -> None:
-    gc.get_referents(vars(io.FileIO))[0].update(attributes)
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(io.FileIO))
+    set_attributes(io.FileIO, attributes)
 
 
 def before_read(listener: Callable[[io.FileIO], None]) -> None:

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import ctypes
-import gc
 import hashlib
 import struct
 import sys
@@ -14,6 +12,7 @@ from upwell._core.recording import unrecorded
 from upwell._worker.effects import gpus
 from upwell._worker.effects.randomness.streams import Generator, Stream
 from upwell._worker.patching import sites
+from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.replay import entropy
 
 _TWISTER_WORDS = 624
@@ -69,10 +68,9 @@ class NumPyGenerator(Generator):
 
     def _watch_instance(self, module: Any) -> None:
         """Libraries hand it out, as scikit-learn does. It can have no attributes, so its class is changed."""
-        methods = gc.get_referents(vars(type(self.instance)))[0]
+        kind = type(self.instance)
         for name in "seed", "get_state", "set_state":
-            methods[name] = _OfOneInstance(self.instance, getattr(module, name), methods[name])
-        ctypes.pythonapi.PyType_Modified(ctypes.py_object(type(self.instance)))
+            set_attributes(kind, {name: _OfOneInstance(self.instance, getattr(module, name), vars(kind)[name])})
 
     def _use(self, bitgen: Any) -> None:
         self.instance.__init__(SimpleNamespace(capsule=bitgen.capsule, lock=self.guard))
