@@ -34,3 +34,41 @@ Its look at `/proc` does make cuts fail, up to 13 times in a process, but sixtee
 
 It recurred at once when images were made to fail. A pool's thread waits in `os.read` beneath a shim, and so was taken to be in a change for good. After any logged change every cut was then kept in reserve,
 and the test passed only if an image came between the last reply and the kill. That frame no longer counts.
+
+## A run that ran out of disk
+
+A third run from a fresh clone failed in M2's program, with `OutOfDiskError`. It had begun with about 47 GB free, and 7.6 GB were left.
+
+| What takes the disk | GB |
+|---|---|
+| `.venv`, of which 4.2 is CUDA and Triton | 7.6 |
+| Ray, and the builds for release, clippy and tests, these last with no debug information or incremental files | 3.5 |
+| The library cache, at its limit | 3.8 |
+| The wide queue while its large programs run, of which M2's takes 8.8 | About 12 |
+| The wide queue afterwards | About 2 |
+| The other Pythons, which come last | 3.9, and their packages' caches |
+
+That makes 23 GB at the peak, or 27 with a new cache. The run had taken 40. The rest is put down to debug information, incremental files and pip's cache, which are now off.
+That is by subtraction, and was not measured. Developers' runs had been without the first two, which is why none had shown it.
+
+**A wrong guess:** that M2's program leaks. Its 1.7 GB of calls lie on one disk three times, beside images and swap files. A node also refuses new calls unless all that share its disk could rewrite their logs, which was the other 7 GB.
+The harness did leak a folder for each worker that imported it, and a whole cluster if it was killed. An outer process now removes them.
+
+## Tests near their limits
+
+A probe in the drivers noted what share of its limit each wait took, with two to five times as many runnable threads as cores. About thirty tests came near theirs, or had passed them.
+They are marked `heavy`, and run eight at a time instead of 24. No limit or workload changed. They take about 950 s together, so that stage should add a minute and a half.
+
+**The disk was a wrong guess here too.** A sync took 1 to 5 ms at the median under 580 MB/s of writes, and `loader_processes` was no quicker on tmpfs. It and `piped_commands` wait for a cut at each step, which is slow when cores are short.
+F355's program waits for another reason: a cut that is refused for lack of permission counts as passing, and is tried about 130 times. That is not mended.
+
+| Failure | How often | Cause | Mend |
+|---|---|---|---|
+| A threaded actor never answered | Once | [R987](bugs/R987-call-arrives-as-a-replay-is-abandoned.md) | In the engine |
+| A killed task was a minute late | Once | It was restored into the sleep in which it awaited the kill | `tests/bugs/stalling.py`. A few programs that sleep in Python still rest on having no snapshot there |
+| K51's actor missed a pulse | Once | A sleep of one second | It waits for the actor to hang up |
+| The main job's trace had a line | Once | A slow run lasted until a routine snapshot, which the benchmark's own thread was in the way of | The test leaves that line out, so it no longer sees that refusal |
+| Two Rust tests hung | Always | A file had been renamed | That, and a test that hangs now fails |
+| R114's `killed_call_is_replayed_as_far_as_it_was_seen.py` got no answer | Once, and in none of 224 more tries | **Not known** | None |
+
+**Not done:** building the other Pythons' wheels in the first stage. It would save under two minutes, and add 4 GB to the peak.
