@@ -167,6 +167,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made.
 - [F975](bugs/F975-new-file-is-read-back.md): a library read its own later writes, in a file that it had begun afresh.
 - [F976](bugs/F976-thread-committed-again.md): a library's thread committed a row to SQLite twice.
+- [F990](bugs/F990-file-kept-a-lost-runs-draws.md): a file kept what a lost run had drawn.
 - [F979](bugs/F979-own-log-is-disowned.md): an actor took its own append for another's.
 - [F980](bugs/F980-two-cuts-for-each-copied-file.md): a copy of 90 files took over ten seconds.
 - [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty.

@@ -23,7 +23,7 @@ from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, markers
+from upwell._worker.replay import children, disks, markers
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
@@ -248,8 +248,14 @@ def doubt_changes_ahead() -> None:
 
 def compare_written(site: int, checksum: int) -> None:
     """The same where it is known what was written."""
-    if is_in_unrecorded_task() and replayed(site_of("written", site), lambda: checksum) != checksum:
+    if may_write_otherwise() and replayed(site_of("written", site), lambda: checksum) != checksum:
         TaskContext(attached().session).report_doubt()
+        attached().session.flush()  # Or its next change would race with its end.
+
+
+def may_write_otherwise() -> bool:
+    """Whether a replay may come to the same changes with other bytes."""
+    return is_in_unrecorded_task() or (Nondeterminism.has_drawn() and not children.is_child)
 
 
 def is_in_unrecorded_task() -> bool:

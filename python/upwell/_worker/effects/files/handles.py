@@ -366,7 +366,7 @@ class Handle:
             if self._flags & os.O_APPEND and outside.is_stray():
                 return self._note_appended(appends.append(self.descriptor, self._name, data))
             return self._note_appended(write(self.descriptor, data))
-        if outside.is_in_unrecorded_task():
+        if outside.may_write_otherwise():
             self._checksum = zlib.crc32(data, self._checksum)
         if not self._is_author:
             outside.compare_written(self._token, self._checksum)
