@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import socket
 import time
 
 import pytest
@@ -90,3 +91,22 @@ def test_a_change_by_what_was_drawn_is_made_once(testbed, library, folder, sourc
     testbed.kill_node(node)
     (folder / "go").mkdir()
     assert upwell.get(result, timeout=90) and os.listdir(made) == first
+
+
+def test_so_is_one_by_a_call_that_had_replied_if_its_cut_is_in_reserve(testbed, library, folder):
+    @upwell.remote(max_concurrency=2)
+    class Maker:
+        def make(self, address):
+            self.connection = socket.create_connection(address)
+            by_python(ctypes.CDLL(library), made)
+
+        def ping(self):
+            return True
+
+    (made := folder / "made").mkdir()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        upwell.get((maker := Maker.remote()).make.remote(server.getsockname()))
+        first = os.listdir(made)
+        testbed.kill_worker_of("Maker")
+        assert upwell.get(maker.ping.remote()) and os.listdir(made) == first
+    testbed.warnings()  # Its connection was under way.

@@ -73,7 +73,9 @@ impl InputLog {
     pub fn save(self) -> bool {
         reservations::reserve_for_step();
         unlogged::cover_reads();
-        crate::nondeterminism::output_gate::prepare_logged_change();
+        if crate::nondeterminism::output_gate::prepare_logged_change(Some(&InSyscall)).is_err() {
+            return false;
+        }
         if !cutting::has_begun() {
             return self.recorder.save(&InSyscall, true, false).is_ok();
         }

@@ -177,7 +177,10 @@ impl Recorder {
     #[pyo3(signature = (*, waits=true, has_marker=false, follows_up=false))]
     fn save(py: Python, waits: bool, has_marker: bool, follows_up: bool) -> PyResult<()> {
         (waits && !follows_up).then(crate::files::cover_reads);
-        (!follows_up).then(crate::nondeterminism::output_gate::prepare_logged_change);
+        if !follows_up {
+            let host = waits.then(|| Interpreter::new(py));
+            crate::nondeterminism::output_gate::prepare_logged_change(host.as_ref()).or_raise()?;
+        }
         recorder()
             .map_or(Ok(()), |it| it.save_with_cut(&Interpreter::new(py), waits, has_marker, follows_up))
             .or_raise()

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
-use upwell_client::{Gate, Recorder, TaskContext, Worker};
+use upwell_client::{Error, Gate, Host, Recorder, TaskContext, Worker};
 use upwell_interpose::{Excuse, Output, Syscall};
 
 use super::draws;
@@ -99,15 +99,19 @@ fn signals_itself(call: &Syscall) -> bool {
 /// Ahead of the save of a change that is logged. After a draw, that save is made to take a cut along.
 ///
 /// Such a cut may be kept in reserve. A replay that has drawn otherwise then comes to a new change while logged ones
-/// lie ahead of it, and has its node turn to the cut.
-pub fn prepare_logged_change() {
-    let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return };
+/// lie ahead of it, and has its node turn to the cut. With a `host` it waits to hear that there is none, as the save
+/// itself does not in a call that has finished.
+pub fn prepare_logged_change(host: Option<&impl Host>) -> Result<(), Error> {
+    let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return Ok(()) };
     let recorder = Recorder(Some(session));
     if has_drawn() && recorder.is_recording() {
         IS_DRAW_NEW.store(false, SeqCst);
         let may_turn = recorder.has_changes_ahead() && !super::Nondeterminism::may_have_secrets();
         // Once this process has sent a cut, any reserve is its own.
-        _ = (may_turn && !Gate(session).has_chain()).then(|| TaskContext(session).report_doubt());
+        if may_turn && !Gate(session).has_chain() && TaskContext(session).report_doubt().is_ok() {
+            host.map_or(Ok(()), |host| session.flush(host))?;
+        }
         cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
     }
+    Ok(())
 }
