@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F800](bugs/F800-native-update-is-made-twice.md): a model that native code updates gets a round twice.
 - [F801](bugs/F801-own-folder-prevents-snapshots.md): RocksDB on its machine's own disk keeps a job from snapshots.
 - [F941](bugs/F941-own-large-map.md): a plain actor adds twice to a large map that it has made.
+- [F971](bugs/F971-change-outran-the-turn-to-a-cut.md): the replay of a finished call made a second folder.
 - [F975](bugs/F975-new-file-is-read-back.md): a library read its own later writes, in a file that it had begun afresh.
 - [F976](bugs/F976-thread-committed-again.md): a library's thread committed a row to SQLite twice.
 - [F990](bugs/F990-file-kept-a-lost-runs-draws.md): a file kept what a lost run had drawn.

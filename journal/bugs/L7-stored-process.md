@@ -46,10 +46,13 @@ After a recovery the process has the number N, where it had O, and O may belong 
 One program writes `os.getpid()` to a file, and a process outside the job signals that: it needs N. A second program runs the same instructions, and the other process
 compares the file with one from before: it needs O. The job is the same in both, so no engine can serve both.
 
+So two choices are limits, and no longer bugs.
+
+- **The user's own `os.getpid()`** is a plain N, by which programs kill a worker or notice a recovery. The `int` that libraries get would mend a comparison, but break the second use, and `yaml.safe_dump` refuses it.
+- **A native library with a pool of keys** is told N, and takes a restore for a fork. We thought that the reuse of keys forced this. It does not: a cut ahead of every write to a socket would make O safe, at a great cost.
+
 ## Still open
 
 - **A bare number in the job's own command** is stale: `command_is_given_old_pid.py`. Upwell replaces it only after `/proc/`, `--pid`, `--parent`, or the `-p` of `ps` and its kin, since elsewhere it may be a count.
   That was taken for a proof, and is none: the command's own system calls could be translated, as a restored child's are.
-- **The user's own `os.getpid()`** is a plain N, by which programs kill a worker or notice a recovery. The `int` that libraries get would mend a comparison, but break the second use, and `yaml.safe_dump` refuses it.
-- **A native library with a pool of keys** still takes a restore for a fork.
 - **A module that names a file by the PID,** as joblib does for each entry of its cache, makes no noise by asking for it. If it also shows the number, its replay differs.

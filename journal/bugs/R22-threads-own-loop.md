@@ -76,3 +76,15 @@ What had been read must come the same. The test is `tests/recovery/test_requests
 [K862](K862-thread-before-the-takeover.md)'s fix cured that. Loops that run their own rounds [have cuts](R804-race-in-a-librarys-pool.md).
 
 **Still open.** With all of that, `own_coroutines_wake_in_another_order.py` failed once in about twenty runs. It did not yet print the error. The run took 20 s longer, which suggests a call that timed out.
+
+## A timeout that ran during the replay of others
+
+One run of 64 at a load of over 100 then showed an error: httpx's `ConnectTimeout`. We first blamed the test's server, whose backlog is five. But the kernel counted no overflow in seven runs, even on one core.
+
+**Cause.** An open call makes its unanswered request again as soon as its replay comes there. It then waits for its next turn behind the replays of other calls, and its loop stands still while the client's timeout runs.
+
+**Fix.** A loop's timeouts are put off by the time that its thread has waited for a replay (`put_off_timeouts`). Sleeps and recorded timers are not, since each thread's delay would then lengthen the others'.
+
+**Test.** The last in `tests/recovery/test_requests_in_flight.py` timed out in two runs of three, and now in none of twelve. It has the same kind of error, but nothing proves that the run above had this cause.
+
+**Still open.** The call that stood still has not been seen again, and was never explained. It may only have been slow: the program takes 15 s on two free cores and a minute on two shared ones, and waits 20 s for each call.

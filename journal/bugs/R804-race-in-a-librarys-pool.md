@@ -13,3 +13,6 @@
 **Cost.** A short task that starts a thread and then makes a call takes tens of times as long as it did.
 
 **Still open** for a task's threads that only wait for refs, as the main job's do. If it shows their order, its replay now raises.
+
+To close that was weighed again. The main job's waiters really race: they append to lists, and read clocks that its result shows. So no narrower rule tells them from a program's whose order matters.
+Their order alone would not be enough either, since a replay would need the main thread's place at each wake-up. That leaves cuts for the main job, or turns for tasks. Neither was built.
