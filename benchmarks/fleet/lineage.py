@@ -1,7 +1,4 @@
-"""Large declared results: on each node a deep chain, and a hoard of costly independent ones.
-
-They are left to lineage only if this package is installed. From a checkout, which could be edited, they are copied.
-"""
+"""Large declared results: on each node a deep chain, and a hoard of costly independent ones."""
 
 import functools
 import random
@@ -30,8 +27,6 @@ class Estate(NamedTuple):
     home: str
     depth: int
     hoard: int
-    # A task that runs after this is being run again.
-    built_by_s: float
 
     def wanted(self) -> list[int]:
         """The chain's tip, and half of the hoard. Nobody needs the other half, so it should not be recomputed."""
@@ -49,8 +44,7 @@ def _content(owner: int, number: int, previous: bytes) -> bytes:
 
 
 def make(estate: Estate, number: int, previous: bytes = b"") -> bytes:
-    if clock.wall() > estate.built_by_s:
-        estate.notes.append("runs", np.array([(estate.owner, number)], RUN))
+    estate.notes.append("runs", np.array([(estate.owner, number)], RUN))
     spin(HOARDED_MS if number < 0 else 0)
     return _content(estate.owner, number, previous)
 
@@ -73,6 +67,11 @@ def build(estate: Estate) -> dict:
     refs[estate.depth - 1] = tip
     engine.api.wait(list(refs.values()), num_returns=len(refs), fetch_local=False)
     return refs
+
+
+def forget_runs(notes: Notes) -> None:
+    """Once everything is built, so that only what is run again is counted."""
+    notes.take("runs", RUN)
 
 
 def inherit(estate: Estate, refs: dict) -> tuple[list[int], float, float]:

@@ -125,10 +125,11 @@ class Run:
     def _build_estates(self) -> dict[str, tuple[lineage.Estate, dict]]:
         plan = self._plan
         estates = {
-            node: lineage.Estate(self._notes, owner, node, plan.depth, plan.hoard, plan.start_s)
+            node: lineage.Estate(self._notes, owner, node, plan.depth, plan.hoard)
             for owner, node in enumerate(self._nodes)
         }
         refs = self._get(self._on_each({node: (estate,) for node, estate in estates.items()}, lineage.build))
+        self._get(self._on_each(dict.fromkeys(self._nodes, (self._notes,)), lineage.forget_runs))
         return {node: (estates[node], refs[node]) for node in estates}
 
     def _watch(self, estates: dict) -> tuple[dict[str, float], dict]:
