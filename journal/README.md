@@ -386,6 +386,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K943](bugs/K943-own-connection-is-reset.md): a task's connection to itself was reset.
 - [K901](bugs/K901-fork-inherits-a-held-lock.md): a child waited for ever as it ended.
 - [K931](bugs/K931-reminder-in-dlopen.md): a long step could hang for ever as it loaded a library.
+- [R1000](bugs/R1000-freed-method-of-a-lock.md): a worker crashed as a task with threads ended.
 - [R987](bugs/R987-call-arrives-as-a-replay-is-abandoned.md): a call that arrived as a replay was abandoned never ran.
 - [K981](bugs/K981-pending-signal-stalls-a-restore.md): a restore waited for ever if a child had a signal pending.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.

@@ -11,3 +11,17 @@ The source once used many words of its own, and most entries here still do. Each
 | Values | custody → recovery source; edition → generation; loan → pin; fallback → retained log; draft → pending checkpoint; spares → library cache |
 | Replay | tape → input log; noise → nondeterminism; strand → logical thread; branch → input stream; subject → match key; tenure → ownership; stand-in → shim; patience → timeout |
 | Types | `Desk` → `RequestHandler`; `Reception` → `SessionRouter`; `Keeper` → `BlobReplicator`, `IoThread`; `Host` → `ActorInstance`; `Staffing` → `WorkerPool`; `Author` → `Submitter`; `Performer` → `TaskContext` |
+
+## How it was done
+
+A script changed identifiers and comments, by a table that gives each word the folders in which it has that sense. It left strings alone, and listed those that looked like names, and each file in which a new name was already in use.
+A field or variant that serde sees kept its old name by an attribute, so no stored byte and no JSON key changed. To regenerate `formats.golden` would have spared 83 attributes, but that file is the proof that nothing moved.
+
+The simulator's traces were equal on 60 seeds of 60, and `stubtest` found the same differences between the extension and its stub as before. The compilers missed four things:
+
+- Code that tells the engine's frames by a module's name or path. One such test decides whether a cut may be taken, and would have been false for ever, in silence. A search for `__name__`, `__package__` and `co_filename` found it.
+- A path in the standard library that ended like one of ours, `concurrent/futures/_base.py`.
+- A test's fixture that was renamed while a string still named it.
+- Ordinary senses in comments, as in "its log lives in memory". Those of the ambiguous words were read through.
+
+*Turn*, *claim*, *cut*, *net* and *witness* stayed. *Turn* has three senses that no script can tell apart.

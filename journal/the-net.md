@@ -27,7 +27,7 @@ To save the process for a clock had been [tried twice](bugs/R8-actor-dies-of-its
 - **Getting in the way.** To write a jump over the vDSO's entries leaves no way to call them, short of a disassembler. To change its symbols would make `rustix` panic, since that checks that each lies within it (reasoned, not run).
   So the real one is moved, and leaves a plain copy with jumps. An image needs nothing new for that.
 - **Deadlines.** A reading that is replayed may be days behind this machine's clock, or ahead of it. Absolute timeouts are corrected as they reach the kernel, and the monotonic clock of the whole process is put forward, so that it never goes back.
-- **Estimates.** Python's readings in a busy loop are estimated after 16. All of C++ reads its clocks at one place, so that would have falsified any short timing. Native ones are true for 65,536 in a step.
+- **Estimates.** Python's readings in a busy loop are estimated after 16. All of C++ reads its clocks at one place, so that would have falsified any short timing. Native ones were true for 65,536 in a step.
 
 | A step of MuJoCo's cheetah, µs | No net | Net |
 |---|---|---|
@@ -36,6 +36,17 @@ To save the process for a clock had been [tried twice](bugs/R8-actor-dies-of-its
 | Estimated ones too | 32 | 42 |
 
 The second gained nothing, since a rollout is past its true readings within 500 steps.
+
+That was measured in one long call, and was wrong for the main job, whose calls last a few milliseconds. Each logged all of its 10,000 to 40,000 readings.
+Now a reading is estimated after 128, if it comes within 5 µs of the last. One that comes later may be timing something, and keeps the old limit.
+
+| `benchmarks.training --nodes 4 --mujoco`, useful %, three runs in turn | This engine | `889bb94` |
+|---|---|---|
+| 65,536 true readings, runs of 20 s | 21.3, 23.2, 21.9 | 41.8, 45.2, 44.1 |
+| 128, and a run of estimates is logged at once, runs of 10 s | 33.7, 35.8, 34.2 | 40.8, 43.7, 36.4 |
+
+The two changes were not timed apart, but the second was 7% of a simulator's profile. What is left is the way from the vDSO to the burst, about 60 ns for each reading, of which the burst's lock is the largest part.
+A tolerance that grows with the count of true readings would bound the log for any library, but would falsify a loop that times a thousand brief operations.
 
 ## What the engine's own Python does
 

@@ -45,7 +45,6 @@ def test_the_hosts_take_their_steps_together_and_every_ordinary_task_is_counted(
     assert (up["whole"], rate["fleet"]["right"], rate["share_logged"]) == (True, True, 1)
 
 
-@pytest.mark.xfail(reason="The run at full size is a known issue", raises=AssertionError, strict=True)
 def test_a_run_on_2000_nodes_is_on_record_with_every_answer_right():
     reports = (ROOT / "benchmarks/results/full_size").glob("*.jsonl")
     steps = [json.loads(line) for report in reports for line in report.read_text().splitlines()]
