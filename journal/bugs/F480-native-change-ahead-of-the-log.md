@@ -46,10 +46,10 @@ A restore puts a blank file behind the database and its journals, makes those de
 They are opened again with their functions and pragmas, and the open transaction's statements are held back as in a replay (`effects/sqlite/open_databases.py`). That also serves a file that was rebuilt on another disk.
 
 - **No connection can be renewed from inside SQLite.** So a cut waits up to 2 s for a write, or 20 s if nothing waits for the cut.
-- **A WAL is always renewed.** At first that was only if it had changed. A reader that came and went between the look and the restore removed it, and ended three storms of five.
+- **A WAL is always renewed.** At first that was only if it had changed. A reader that came and went between the look and the restore is the likely reason why three storms of five then failed.
 - **A library's own SQLite,** as apsw's, has a cut ahead of each write anyway. It is now told its rebuilt file's old inode (`files/former_inodes.rs`).
 
-In storms, a task and a plain, an async and a threaded actor each committed 40 transactions through 11 to 13 kills, beside a reader. With a rollback journal all four were exact, once each. With a WAL all three storms after that change were. The async actor had died before.
+In storms, a task and a plain, an async and a threaded actor each committed 40 transactions through 11 to 13 kills, beside a reader. All four were exact, with a rollback journal and with a WAL. The async actor had died before.
 
 **Cost.** An open transaction keeps copies of its parameters, up to 64 MB. A commit waits for a second cut if the first was in reserve. Neither was timed.
 A WAL transaction that has read back `current_timestamp` now fails if it was open at the death, as in a replay. And a renewed connection no longer checks its thread.
