@@ -85,6 +85,7 @@ One run of 64 at a load of over 100 then showed an error: httpx's `ConnectTimeou
 
 **Fix.** A loop's timeouts are put off by the time that its thread has waited for a replay (`put_off_timeouts`). Sleeps and recorded timers are not, since each thread's delay would then lengthen the others'.
 
-**Test.** The last in `tests/recovery/test_requests_in_flight.py` timed out in two runs of three, and now in none of twelve. It has the same kind of error, but nothing proves that the run above had this cause.
+**Test.** The last in `tests/recovery/test_requests_in_flight.py` timed out in two runs of three, and now in none of twelve.
 
-**Still open.** The call that stood still has not been seen again, and was never explained. It may only have been slow: the program takes 15 s on two free cores and a minute on two shared ones, and waits 20 s for each call.
+**Still open.** That was a real fault, but not the only one: with the fix, the program passed 36 runs of 36, and gave `ConnectTimeout` again in one of another 12, at a load of 100.
+Nor was the call that stood still ever explained. It may only have been slow: the program takes 15 s on two free cores and a minute on two shared ones, and waits 20 s for each call.
