@@ -1,5 +1,7 @@
 # Bug R22: open, now and then.
-# Symptom: "got ['"
+# Symptom: "got ['GetTimeoutError"
+# Symptom: "got ['ConnectTimeout"
+# Symptom: "got ['ReadError"
 # It needs spare cores.
 """An actor's call runs coroutines in a loop of its own, and replies with the order in which they woke. After a node
 kill they wake in another, and the actor is dead for good. It should go on, and so should one with several such calls
