@@ -57,7 +57,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [what a panic costs](panics.md) · [pinning the formats](formats.md) · [opening what a release has stored](upgrades.md)
 
 **How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) · [real libraries](library-workloads.md) ·
-[failures that came and went](failures-that-came-and-went.md) · [a steady suite](steady-tests.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md) · [the promises, from outside](audits.md) · [a short manual](a-short-manual.md) · [layers in the Python package](python-layers.md)
+[failures that came and went](failures-that-came-and-went.md) · [a steady suite](steady-tests.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md) · [the promises, from outside](audits.md) · [the last check](last-check.md) · [changed tests, read again](changed-tests.md) · [a short manual](a-short-manual.md) · [layers in the Python package](python-layers.md)
 
 **Measurements of earlier engines.** [Against Ray](first-comparison.md) · [2,000 simulated nodes](first-scale-runs.md) · [the first climb to 1,968 real ones](first-climb.md) · [the next, with images](full-size-runs.md) · [long runs](long-runs.md)
 
@@ -169,6 +169,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F975](bugs/F975-new-file-is-read-back.md): a library read its own later writes, in a file that it had begun afresh.
 - [F976](bugs/F976-thread-committed-again.md): a library's thread committed a row to SQLite twice.
 - [F990](bugs/F990-file-kept-a-lost-runs-draws.md): a file kept what a lost run had drawn.
+- [F991](bugs/F991-task-makes-its-folders-again.md): a task made all its folders again, under other names. **Still open, in whole or in part.**
 - [F979](bugs/F979-own-log-is-disowned.md): an actor took its own append for another's.
 - [F980](bugs/F980-two-cuts-for-each-copied-file.md): a copy of 90 files took over ten seconds.
 - [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty.
