@@ -58,6 +58,8 @@ One run each, at a load of 105 to 140. Those before were on two cores, and those
 | `git clone` of the same, with loose objects | 365 | 24.1 | 92 | 5.8 |
 | `tar x` of the same, and `rm -r` | 279 | 15.4 | 99 | 7.5 |
 
+Once the library cache was checked only once, and a child [answered in one run](process-trees.md), those three took 0.6, 1.7 and 1.6 s at a load of about 55. A `cp -r` of 3,760 files took 7.5 s and 169 cuts.
+
 Each folder, move and removal still takes a cut, as does each file of any other program.
 
 ## Wrong guesses
