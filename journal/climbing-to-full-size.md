@@ -58,3 +58,10 @@ The questions, which only that size can answer:
 2. What rate of ordinary tasks holds for a minute, even and skewed?
 
 The last try was held up by one machine that was several times slower than the rest. So 256 are started, each is timed at computing and at touching new memory, and the six slowest are left out.
+
+The first question was answered: yes. The second was not, since [the workers crashed](bugs/R1000-freed-method-of-a-lock.md), and 200 a second for each node was more than they could do. Two more follow, for the final engine:
+
+| Machines | Question |
+|---|---|
+| 16 | Have the crashes gone? What rate holds when a node has one core and a real link? Where does the kernel's half of the main job's time go? |
+| 250 | Is the main job still right, and does that rate hold at full size? |
