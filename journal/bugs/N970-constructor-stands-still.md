@@ -1,6 +1,6 @@
 # N970: on a large, crowded cluster a task or actor can stall for a minute
 
-**Found by** the main job on 64 and 250 machines. Their logs and step times show three causes.
+**Found by** the main job on 64 and 250 machines. Their logs and step times point to four causes.
 
 ## A frozen node was sent the whole cluster's spillback
 
@@ -27,6 +27,16 @@ Neither bounds a burst that comes within that time: even with 50 ms, one of 720 
 **Weighed, and not built.** To stop granting without asking would hide an idle node for up to a second whenever its credit went unused. A limit on tasks for each report would slow a flood of short ones.
 
 **Wrong guesses.** That rescued tasks had moved too often to move again: a rescue resets that count. That the weights were slow to come: a node's other rollouts would have waited too.
+
+## A node that cannot save looks idle
+
+With that fix, a run on 250 machines still had a stall of 65 s. The largest pile from a frozen node was 287 tasks. But a node that was cut off at 48 s turned out to hold 1,292 work items, and 14 of the 15 whose owners were logged came from other nodes.
+Its shard had not saved from 12 to 17.7 s, since one of its backups had frozen.
+
+**The likely cause,** from reading, and not reproduced. A task that waits for a save gives its core back. So the node reports a free core, promptly, and is granted again and again.
+That may explain the eight simulators above just as well. 153 shards paused so, for 4.4 s at the median, and a pile on a node that lived left no trace in the logs.
+
+**Still open.** A node should count such tasks as queued in its reports, and a global scheduler should not grant a free core that has a queue before it.
 
 ## Steps waited for images
 
