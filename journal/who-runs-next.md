@@ -40,7 +40,7 @@ when it evens out queues, and lets actors queue where only tasks are in the way.
 A group's owner does the watching from those ages, and tells the nodes that it chooses how long to save. To let every node simply hold a request was simpler. But the group's other bundles would then sit idle, round after round,
 behind a task that never ends.
 
-At first only tasks' room counted between nodes, so a sweep of narrow actors or groups still starved a wide one. Theirs counts too now, but only on a node that one of them has left since the watch began.
+Only tasks' room counts between nodes, so a sweep of narrow actors or groups still starves a wide one. **A cure was built in `4ae404c2`, and reverted.** There theirs counts too, but only on a node that one of them has left since the watch began.
 Otherwise each actor that had just started would look like room that turns over. A global scheduler sends one wide task or actor to wait on such a node. A group that is being saved up for still takes room that comes free elsewhere.
 
 Twenty threads kept two to four nodes of three cores full of actors or groups that lasted half a second. The first column is how long a task, an actor or a group then waited for whole nodes.
@@ -54,6 +54,9 @@ The second is a sweep of 80 groups of one or two cores, on eight, which could ta
 | Only one of a shard's groups at a time counts on such room | 0.8 to 6.1 | 20.1, 22.3, 22.6 |
 
 In the first version a wide task and a later narrow group could each keep the other out, until the task's time was up. That, and the task's moving on too soon, were found by reading and mended together.
+
+It was reverted because `test_groups_that_each_need_the_whole_cluster_take_turns` hung once in the whole suite, with every core reserved. The likely cause, from reading: bundles that are granted but not yet open counted as room that turns over.
+So groups saved up for each other's halves while they held their own, and each such wait was longer than the last. Such bundles should not count. Nor should a group keep bundles while it waits for another group's.
 
 ## Consumers
 

@@ -79,11 +79,7 @@ BUGS = {
         "shard_log.defer(Mark::Saved, shard_log.appended(), Deferred::Acknowledge",
         "shard_log.defer(Mark::Saved, Default::default(), Deferred::Acknowledge",
     ),
-    "reserve-what-is-taken": (
-        "scheduler/src/local/mod.rs",
-        "!self.has_room_for_group(group, &all)\n            ||",
-        "",
-    ),
+    "reserve-what-is-taken": ("scheduler/src/local/mod.rs", "!self.load.free.covers(&all)\n            ||", ""),
     "open-a-bundle-twice": (
         "node/src/shard/placement/bundle_slots.rs",
         "=> local.open(bundle_slots(group, &due)),",

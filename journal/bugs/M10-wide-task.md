@@ -10,4 +10,4 @@
 
 **Tests.** `tests/bugs/limits/wide_task_starves_beside_rollouts.py`, `tests/test_fairness.py` and `crates/scheduler/src/local/tests/turns.rs`.
 
-**Still open.** Room that narrow actors keep taking from each other inside one placement group is not saved up, since a global scheduler does not know a bundle's size.
+**Still open.** Room that narrow actors or groups keep taking from each other is not saved up. [A cure](../who-runs-next.md) was reverted, since groups could then block each other.

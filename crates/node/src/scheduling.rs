@@ -1,6 +1,6 @@
 //! The node as one of the pool of global schedulers.
 
-use upwell_protocol::{Duration, NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
+use upwell_protocol::{NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
 use upwell_scheduler::Global;
 
 use crate::shard::Ticket;
@@ -13,17 +13,12 @@ pub(crate) fn answer(
     message: PlacementMessage,
 ) -> Option<PlacementMessage> {
     let total = |node| view.working(node).filter(|info| info.takes_work()).map(|info| &info.resources);
-    let mut grant = |ticket: u64, want: &Want, overdue: Option<Overdue>, waited: Duration| {
+    let mut grant = |ticket: u64, want: &Want, overdue: Option<Overdue>| {
         // A shard that is away from home may well need the node that is asking on its behalf.
         let asker = Ticket::from(ticket).shard.home();
         let filter = want.shape.constraints.filter(view, &want.shape.resources);
         let suits = |node| !want.shape.constraints.are_selective() || view.living(node).is_some_and(&filter);
-        let mut grants = global.grant(now, asker, (want, overdue), total, suits);
-        if let Some(overdue) = overdue.filter(|_| grants.is_empty() && !waited.is_zero()) {
-            let total = |node| total(node).filter(|_| suits(node));
-            grants.extend(global.grant_turnover(now, asker, (want, overdue, waited), total).map(|node| (node, 1)));
-        }
-        grants
+        global.grant(now, asker, (want, overdue), total, suits)
     };
     match message {
         PlacementMessage::Report(load) => {
@@ -38,15 +33,11 @@ pub(crate) fn answer(
             (!global.handle_changes(now, from, since, &load, outlook)).then_some(PlacementMessage::ReportAll)
         }
         PlacementMessage::Spillback { ticket, wants } => {
-            let grants = wants.iter().map(|want| grant(ticket, want, None, Duration::ZERO)).collect();
+            let grants = wants.iter().map(|want| grant(ticket, want, None)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
         }
         PlacementMessage::Overdue { ticket, wants } => {
-            let grants = wants.iter().map(|(want, line)| grant(ticket, want, *line, Duration::ZERO)).collect();
-            Some(PlacementMessage::Credit { ticket, grants })
-        }
-        PlacementMessage::ShutOut { ticket, wants } => {
-            let grants = wants.iter().map(|(want, line, waited)| grant(ticket, want, *line, *waited)).collect();
+            let grants = wants.iter().map(|(want, line)| grant(ticket, want, *line)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
         }
         PlacementMessage::Prospect(shard) => {

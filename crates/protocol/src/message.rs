@@ -202,11 +202,6 @@ pub enum PlacementMessage {
     },
     /// From a scheduler that does not have that generation, or that expected a report and has had none.
     ReportAll,
-    /// As `Overdue`, where some must leave. Each comes with how long it has waited without its node saving up for it.
-    ShutOut {
-        ticket: u64,
-        wants: Vec<(Want, Option<Overdue>, Duration)>,
-    },
 }
 
 /// All that a global scheduler knows about a node.
@@ -278,7 +273,7 @@ impl Load {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outlook {
     pub queued: Vec<(Line, u32)>,
-    /// What work items and placement groups have held for a while, and for how long.
+    /// What the tasks hold that have been running for a while, and for how long.
     pub lasting: Vec<(Duration, Resources)>,
     /// What the suspended actors and groups of absent drivers will want back.
     pub on_loan: Resources,
@@ -312,15 +307,6 @@ pub struct Prospect {
     pub capacity: Resources,
     /// See [`Outlook::lasting`].
     pub lasting: Vec<(Duration, Resources)>,
-}
-
-impl Prospect {
-    /// What of the node's `total` is free, or has changed hands in this time.
-    pub fn turnover_within(&self, total: &Resources, length: Duration) -> Resources {
-        let mut room = total.clone();
-        self.lasting.iter().filter(|(age, _)| *age >= length).for_each(|(_, held)| room.subtract(held));
-        room
-    }
 }
 
 /// Work items of one shape that a node would like to pass on.

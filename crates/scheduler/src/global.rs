@@ -27,9 +27,6 @@ const STUCK_LIFETIME: Duration = Duration::from_secs(1);
 pub const MAX_DISPLACED: usize = 64;
 /// The longest queue that credit builds on another node, in work items for each that can run there at once.
 const MAX_BACKLOG_PER_SLOT: u64 = 32;
-/// A work item that is sent to wait for actors or groups to leave must have time to start there, before another looks
-/// as good.
-const WAITS_PER_TURNOVER: u32 = 4;
 
 #[derive(Default)]
 pub struct Global {
@@ -79,16 +76,6 @@ impl Account {
         let mut left = self.reported.capacity.of_kinds_in(needs);
         left.subtract(needs);
         left.covers(&self.outlook.on_loan.of_kinds_in(needs))
-    }
-
-    /// As of now, if all that was held then still is.
-    fn prospect(&self, now: Time, node: NodeId, total: &Resources) -> Prospect {
-        let mut too_young = total.clone();
-        too_young.subtract(&self.reported.free.among(total.other.keys()));
-        self.outlook.lasting.iter().for_each(|(_, held)| too_young.subtract(held));
-        let all = self.outlook.lasting.iter().cloned().chain([(LASTING, too_young)]);
-        let lasting = all.map(|(age, held)| (age.saturating_add(now - self.reported_at), held)).collect();
-        Prospect { node, capacity: self.reported.capacity.among(total.other.keys()), lasting }
     }
 
     /// What is queued there, or soon will be.
@@ -170,33 +157,17 @@ impl Global {
     }
 
     pub fn prospects(&self, now: Time, view: &View) -> Vec<Prospect> {
-        let nodes = self.nodes.iter();
-        nodes.filter_map(|(&node, account)| Some(account.prospect(now, node, &view.working(node)?.resources))).collect()
-    }
-
-    /// For work items that must leave, and that [`Global::grant`] has found no room. One may wait where actors or
-    /// groups come and go, and that node will save up for it.
-    pub fn grant_turnover<'a>(
-        &mut self,
-        now: Time,
-        asker: NodeId,
-        (want, overdue, waited): (&Want, Overdue, Duration),
-        total: impl Fn(NodeId) -> Option<&'a Resources>,
-    ) -> Option<NodeId> {
-        let is_waiting = self.nodes.iter().any(|(node, it)| *node != asker && it.backlog_for(Some(overdue)) > 0);
-        if is_waiting || want.shape.constraints.bundle_slot.is_some() {
-            return None;
-        }
-        let (needs, within) = (&want.shape.resources, waited / WAITS_PER_TURNOVER);
-        let (node, account) = self.nodes.iter_mut().find(|(node, account)| {
-            let turns_over = |total| account.prospect(now, **node, total).turnover_within(total, within).covers(needs);
-            **node != asker
-                && !account.reported.capacity.covers(needs)
-                && (!overdue.is_for_good || account.outlook.on_loan == Resources::default())
-                && total(**node).is_some_and(turns_over)
-        })?;
-        account.outlook.queued.push((overdue.line, 1));
-        Some(*node)
+        let prospect = |(node, Account { reported, reported_at, outlook, .. }): (&NodeId, &Account)| {
+            let capacity = unreserved(&reported.capacity, view, *node);
+            // The tasks that were too young to be listed may have gone on too.
+            let mut unlisted = capacity.clone();
+            unlisted.subtract(&unreserved(&reported.free, view, *node));
+            outlook.lasting.iter().for_each(|(_, held)| unlisted.subtract(held));
+            let all = outlook.lasting.iter().cloned().chain([(LASTING, unlisted)]);
+            let lasting = all.map(|(age, held)| (age + (now - *reported_at), held)).collect();
+            Prospect { node: *node, capacity, lasting }
+        };
+        self.nodes.iter().map(prospect).collect()
     }
 
     /// How much of the CPU of the nodes that report here is free, less what their queues are about to take.
@@ -359,9 +330,7 @@ fn queue_behind_tasks(candidates: &mut [Candidate], want: &Want, overdue: Overdu
         let crowding =
             |it: &&mut Candidate| (it.account.reported.actors + waiting(it), Reverse(it.account.reported.capacity.cpu));
         // Where tasks have lasted longest, they are least likely to end soon.
-        let longest_task = |it: &Candidate| {
-            it.account.outlook.lasting.iter().rfind(|(age, _)| *age < Duration::MAX).map_or(0, |(age, _)| age.as_secs())
-        };
+        let longest_task = |it: &Candidate| it.account.outlook.lasting.last().map_or(0, |(age, _)| age.as_secs());
         let Some(best) = roomy.min_by_key(|it| (longest_task(it).checked_ilog2(), crowding(it))) else { break };
         best.granted += 1;
     }

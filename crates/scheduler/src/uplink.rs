@@ -215,13 +215,10 @@ mod tests {
             [(BundleSlot { group: TaskId { caller, position }.group(), bundle: Some(0) }, &bundle)].into_iter()
         };
         let open = |local: &mut Local, group| {
-            local
-                .reserve(TaskId { caller, position: group }.group(), bundle_slot(group))
-                .then(|| local.open(bundle_slot(group)))
-                .unwrap()
+            local.reserve(bundle_slot(group)).then(|| local.open(bundle_slot(group))).unwrap()
         };
         (0..100).for_each(|group| open(&mut local, group));
-        let PlacementMessage::BusyReport(mut known, _) = reporter.report(Time(0), &mut local) else { panic!() };
+        let PlacementMessage::Report(mut known) = reporter.report(Time(0), &mut local) else { panic!() };
         open(&mut local, 100);
         local.release(bundle_slot(7), true);
         let PlacementMessage::Changes { since, load, .. } = reporter.report(Time(1), &mut local) else { panic!() };

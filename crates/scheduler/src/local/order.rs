@@ -90,7 +90,7 @@ impl Local {
         }
     }
 
-    pub(super) fn has_room_for(&self, (shape, mobility, _): &Key) -> bool {
+    fn has_room_for(&self, (shape, mobility, _): &Key) -> bool {
         let is_free = match shape.class {
             Class::Task if *mobility == Mobility::OversubscribedTask => {
                 shape.resources.cpu <= self.load.free.cpu + OVERSUBSCRIBED_TASK_CPU
@@ -131,9 +131,7 @@ impl Local {
             let ahead = savings.iter().filter(|saving| !is_exempt && saving.rank < Some(place));
             let against = ahead.filter(|saving| saving.is_against(&key.0, &self.load.free));
             let backfills_until = against.map(|saving| saving.backfills_until).min();
-            if backfills_until.is_some_and(|until| {
-                until.is_none() || key.0.class != Class::Task || !self.shares.may_backfill(now, key.2)
-            }) {
+            if backfills_until.is_some_and(|until| until.is_none() || !self.shares.may_backfill(now, key.2)) {
                 is_any_kept_out = true;
                 continue;
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{BundleSlot, CallerId, Class, Duration, Map, Resources, Shape, TaskId, Time};
+use upwell_protocol::{CallerId, Class, Duration, Map, Resources, Shape, TaskId, Time};
 
 /// For how long an idle program is remembered, and how its backfills went.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -11,12 +11,6 @@ const MEMORY: Duration = Duration::from_secs(60);
 pub(super) struct Shares {
     grants: Map<TaskId, Grant>,
     programs: BTreeMap<CallerId, Share>,
-    /// Those that are reserved here, and since when.
-    bundles: BTreeMap<BundleSlot, (Time, Resources)>,
-    /// The latest time that it has been told.
-    pub now: Time,
-    /// When an actor or a group last gave anything back.
-    vacated_at: Option<Time>,
     starts: u64,
     backfills_forgotten_at: Time,
 }
@@ -95,19 +89,8 @@ impl Shares {
             let held = &mut self.of_mut(program).held;
             held.subtract(&taken.resources);
             held.drop_zeros(&taken.resources);
-        } else if taken.resources != Resources::default() {
-            self.vacated_at = Some(self.now);
         }
         Some(taken)
-    }
-
-    pub fn reserve(&mut self, bundle_slot: BundleSlot, resources: &Resources) {
-        self.bundles.insert(bundle_slot, (self.now, resources.clone()));
-    }
-
-    pub fn release(&mut self, bundle_slot: BundleSlot, was_open: bool) {
-        self.bundles.remove(&bundle_slot);
-        self.vacated_at = self.vacated_at.max(was_open.then_some(self.now));
     }
 
     pub fn pass_on(&mut self, task: TaskId, next: TaskId) {
@@ -154,39 +137,24 @@ impl Shares {
         }
     }
 
-    /// Since when a holder counts as having had its room. Actors and groups mostly stay, so theirs has changed hands no
-    /// later than one of them last left, and `None` is never.
-    fn held_since(&self, since: Time, class: Class) -> Option<Time> {
-        if class == Class::Task { Some(since) } else { Some(since).min(self.vacated_at) }
-    }
-
-    /// What is held, but has changed hands after then.
+    /// What the work items hold that have started after then.
     pub fn taken_after(&self, then: Time) -> Resources {
         let mut total = Resources::default();
-        let grants = self.grants.values().filter(|it| self.held_since(it.since, it.taken.class) > Some(then));
-        grants.for_each(|grant| grant.add_to(&mut total));
-        let bundles = self.bundles.values().take_while(|_| self.vacated_at > Some(then));
-        bundles.filter(|(since, _)| *since > then).for_each(|(_, held)| total.add(held));
+        self.grants.values().filter(|grant| grant.since > then).for_each(|grant| grant.add_to(&mut total));
         total
     }
 
-    /// What has been held of the node's own resources for at least so long, by age. Ages within a factor of two count as
-    /// the greatest of them.
+    /// What the tasks outside placement groups hold that have run for at least so long, by their ages. Those within a
+    /// factor of two count as the oldest of them.
     pub fn lasting(&self, now: Time, at_least: Duration) -> Vec<(Duration, Resources)> {
         let mut by_age = BTreeMap::<u32, (Duration, Resources)>::new();
-        let mut count = |since: Option<Time>, add: &dyn Fn(&mut Resources)| {
-            let age = since.map_or(Duration::MAX, |since| now - since);
-            if age >= at_least {
+        for grant in self.grants.values() {
+            let age = now - grant.since;
+            if grant.taken.class == Class::Task && age >= at_least && grant.taken.constraints.bundle_slot.is_none() {
                 let (oldest, total) = by_age.entry(age.as_micros().ilog2()).or_default();
                 *oldest = age.max(*oldest);
-                add(total);
+                grant.add_to(total);
             }
-        };
-        for grant in self.grants.values().filter(|grant| grant.taken.constraints.bundle_slot.is_none()) {
-            count(self.held_since(grant.since, grant.taken.class), &|total| grant.add_to(total));
-        }
-        for (since, held) in self.bundles.values() {
-            count(self.held_since(*since, Class::Actor), &|total| total.add(held));
         }
         by_age.into_values().filter(|(_, total)| *total != Resources::default()).collect()
     }

@@ -109,14 +109,6 @@ impl Groups {
         (0..spec.bundles.len() as u32).map(|index| Some(site(index)?.node)).collect()
     }
 
-    /// The round that is under way: each bundle, its node, and whether that has agreed.
-    pub fn asked(&self, group: GroupId) -> impl Iterator<Item = (u32, NodeId, bool)> + Clone {
-        let sites = self.plans.get(&group).into_iter().flat_map(|plan| &plan.sites);
-        sites
-            .filter(|(_, site)| site.stage != Stage::Open)
-            .map(|(index, site)| (*index, site.node, site.stage == Stage::Granted))
-    }
-
     pub fn was_whole(&self, group: GroupId) -> bool {
         self.plans.get(&group).is_some_and(|plan| plan.was_whole)
     }

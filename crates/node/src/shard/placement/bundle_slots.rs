@@ -65,7 +65,7 @@ impl BundleSlots {
         let mut is_saving = false;
         for (round, due) in due {
             match (held.get(&round).map(|held| held.stage), due.stage) {
-                (None, _) if is_willing && local.reserve(group, bundle_slots(group, &due)) => {
+                (None, _) if is_willing && local.reserve(bundle_slots(group, &due)) => {
                     shard_log.commit(cx, Record::Group(group, Decision::Grant(round)));
                 }
                 (None, _) if is_willing && local.save_for_group(group, due.bundles.iter().map(|(_, it)| it)) => {

@@ -90,7 +90,6 @@ impl Outbound {
             program: *program,
             since: work_items[0].0,
             must_leave: true,
-            is_saved_for: false,
             is_for_good: self.for_good.contains(line),
         }))
     }

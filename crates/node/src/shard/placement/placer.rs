@@ -118,11 +118,6 @@ fn request_for_credit(now: Time, ticket: u64, surplus: &[Surplus]) -> PlacementM
             is_for_good: it.is_for_good,
         })
     };
-    let shut_out_for = |it: &Surplus| (it.must_leave && !it.is_saved_for).then(|| now - it.since);
-    if surplus.iter().any(|it| shut_out_for(it).is_some()) {
-        let wants = surplus.iter().map(|it| (it.want.clone(), overdue(it), shut_out_for(it).unwrap_or_default()));
-        return PlacementMessage::ShutOut { ticket, wants: wants.collect() };
-    }
     PlacementMessage::Overdue { ticket, wants: surplus.iter().map(|it| (it.want.clone(), overdue(it))).collect() }
 }
 

@@ -8,7 +8,7 @@ use upwell_protocol::{
 use upwell_scheduler::{MAX_DISPLACED, Room, Searches, arrange};
 use upwell_store::tables::{Decision, Record};
 
-use super::prospects::{Prospects, prefer_free_room};
+use super::prospects::Prospects;
 use super::surveys::Surveys;
 use super::waiting;
 use crate::context::Context;
@@ -110,7 +110,7 @@ impl Planner {
                 Some(Displaced { group, spec: spec.clone(), layout: groups.layout(group, spec) })
             });
             self.displaced.clear();
-            self.prospects.ask(cx, shard_log.shard, groups, |group| lacks_room(shard_log, group));
+            self.prospects.ask(cx, shard_log.shard, |group| lacks_room(shard_log, group));
             surveys.start(cx, shard_log.shard, None, self.first_stuck, own.take(MAX_DISPLACED).collect());
         }
     }
@@ -151,27 +151,14 @@ impl Planner {
                 }
             }
             let spec = shard_log.tables().work_item(group.task).and_then(|work_item| work_item.group());
-            let Some(spec) = spec else { continue };
-            if !groups.needs_round(group, spec) {
-                if self.prospects.is_watching(group) && groups.asked(group).next().is_some() {
-                    prefer_free_room(cx, groups, (group, spec), &mut rooms, &mut self.searches);
-                    self.waiting.insert(group);
-                    self.look_later(cx.now);
-                }
-                continue;
-            }
+            let Some(spec) = spec.filter(|spec| groups.needs_round(group, spec)) else { continue };
             let layout = groups.layout(group, spec);
             let in_free_room = arrange(spec, &layout, &mut rooms, &mut self.searches)
                 .inspect(|it| self.prospects.note_planned(spec, it));
-            let must_save_up = in_free_room.is_none();
             if let Some(nodes) =
                 in_free_room.or_else(|| self.prospects.arrange(cx, group, spec, &layout, &mut self.searches))
             {
                 shard_log.commit(cx, Record::Group(group, Decision::Try(nodes)));
-                if must_save_up {
-                    self.waiting.insert(group);
-                    self.look_later(cx.now);
-                }
                 continue;
             }
             self.waiting.insert(group);
