@@ -136,7 +136,7 @@ def note_logs() -> None:
 def make_room(path: str, *, is_made: bool = False) -> None:
     """For a child that is run again, since what it did to this path has been lost with a disk."""
     with unrecorded():
-        if not children.is_child:
+        if not children.is_child and not disks.is_remade(path):  # That is scratch, which its step had removed.
             notices.warn("lost", "has lost files that its child processes made. They run again, and may make others.")
         if not disks.is_folder(path):
             owned.make_room(path, keeps_contents=not is_made)
