@@ -75,7 +75,6 @@ class _Exchange:
             if differs:
                 repeats.refuse_second_version()
             if was_begun:
-                repeats.turn_to_reserve()
                 with self.failing():
                     repeats.allow(str(self.change))
             elif is_watched:
@@ -603,7 +602,13 @@ def _adapt_aiohttp(aiohttp: Any) -> None:
         if exchange.past:
             return await _unrecorded(connect_again(self, req, exchange.past))
         with exchange.failing():
+            across_restore = repeats.AcrossRestore(exchange.change, True)
             connection = await _unrecorded(real(self, req, *args, **keywords))
+            with contextlib.ExitStack() as on_refusal:
+                on_refusal.callback(connection.close)
+                if across_restore.is_to_repeat():  # The last cut found it connecting, and it may have been sent since.
+                    across_restore.repeat()
+                on_refusal.pop_all()
         protocol = connection.protocol
 
         def end() -> None:
