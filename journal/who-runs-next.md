@@ -55,7 +55,9 @@ The second is a sweep of 80 groups of one or two cores, on eight, which could ta
 
 In the first version a wide task and a later narrow group could each keep the other out, until the task's time was up. That, and the task's moving on too soon, were found by reading and mended together.
 
-It was reverted because `test_groups_that_each_need_the_whole_cluster_take_turns` hung once in the whole suite, with every core reserved. The likely cause, from reading: bundles that are granted but not yet open counted as room that turns over.
+It was reverted because `test_groups_that_each_need_the_whole_cluster_take_turns` hung once in the whole suite, with every core reserved.
+Repeated on three crowded cores, its body took over 45 s in 13 runs of 81 with the change. Without it, all 433 took under 7 s. We had run that old test only twice, and repeated just the new ones.
+The likely mechanism, from reading: bundles that are granted but not yet open counted as room that turns over.
 So groups saved up for each other's halves while they held their own, and each such wait was longer than the last. Such bundles should not count. Nor should a group keep bundles while it waits for another group's.
 
 ## Consumers
