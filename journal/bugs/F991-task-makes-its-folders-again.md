@@ -2,7 +2,7 @@
 
 **How it showed.** A task makes twenty folders, each named by a native `getrandom`, and returns the names. After its worker's or its node's death it made twenty new ones, and left up to eighteen of the lost run's. Nothing was said.
 
-**Found by** [a check of the output gate](../last-check.md) on five nodes under random faults: 7 of 183 such tasks on `b0f1d29b`, and 2 of 111 on `2776e70d`, which has [F971](F971-change-outran-the-turn-to-a-cut.md)'s fix.
+**Found by** [a check of the output gate](../last-check.md) on five nodes under random faults: 7 of 183 such tasks on `b0f1d29b`, and 2 of 111 on `2776e70d`, which has [F971](F971-change-outran-the-turn-to-a-cut.md)'s fix. It came once more on `39e5de70`.
 
 **Still open.** The cause is not known. In every case the lost run had begun seconds late, during or just after a partition or another node's death. So it seems to take two faults.
 Some workers of those runs traced "No cut: the image could not be written: another thread was in the way", but nothing ties that to these tasks.
