@@ -194,6 +194,13 @@ def test_an_honest_record_passes(tmp_path):
     assert Run().violations(tmp_path) == []
 
 
+@pytest.mark.parametrize(("second", "is_caught"), [("a", False), ("b", True)])
+def test_only_a_replay_of_the_same_task_may_note_the_same_stay(second, is_caught, tmp_path):
+    run = Run()
+    run.shown.extend([STAY | {"task": "a"}, STAY | {"task": second}])
+    assert bool(run.violations(tmp_path)) == is_caught
+
+
 @pytest.mark.parametrize("rule", DOCTORED)
 def test_a_doctored_record_is_caught(rule, tmp_path):
     run = Run()
