@@ -30,3 +30,8 @@ A test that is changed beside a fix may pass because it has been loosened. So ea
 - **Stricter:** F800's eight cases, a pool's work that must now be exact, the faults at full size, and the reading of a driver's output.
 
 Three later changes were read too. `stalling.py` and the twins' placement are as strict. The test of what the main job notes no longer sees a routine snapshot that is declined for the benchmark's own thread, and still sees any cut.
+
+## A replay's copy of a note
+
+`make chaos` once reported two holders of one bundle, twice in one run. Each pair was one note, equal in its task, its times and its node, in two workers' diaries. A replay is given the recorded clocks and worker ID, and a warm worker has a diary of its own.
+The checker now skips a pair that is equal in every field. Two tasks, or two real runs of one, still differ.

@@ -50,3 +50,14 @@ We did not look for the highest rate, nor run the skewed one.
 The rest of the declared row's tasks ran inside their parents, as none now does. Sixteen such machines logged 89% of them at `7f24c47` too, with a p99 of 0.5 s.
 **At about `8207c8a1` their p99 was 3.7 and 4.2 s**, in
 runs taken in turn with those, and we have not found why.
+
+## Later runs
+
+The sections above are older than the first right run on 2,000 nodes. [The manual](../docs/scale.md) has that run's figures. This is what it leaves out.
+
+- That run's report says that 9.4 million results were recomputed needlessly. The benchmark was counting first runs too. Once that was mended, 2,000 nodes recomputed 865, and none needlessly.
+- It had a change to the scheduler that was later reverted, `4ae404c2`.
+- The second run, at `39e5de70`, took the machines as they came, and its launch took 162 s for the first's 88. We had put a limit of 430 s on the whole command, by the first run's 334. It struck about 20 s into the check of the answers, after 228,859 episodes. The chains were right, and back in 10.8 s.
+- **The rate of ordinary tasks has fallen,** from the 200 a second for each node above to under 30. A producer's thread calls `len` before its first `get`, so it does not count as [one that only waits](no-output-without-a-cut.md), and each submission takes a cut.
+  To allow `len` would probably restore the figure. We did not, since it would move more programs under the open bug R804 for the sake of our own benchmark.
+- In one profile of 5 s on one machine of sixteen, as the job began, page faults took 18% of all time, of which 12 were in workers and 4 in the writers of images. The tunnel took 6%.
