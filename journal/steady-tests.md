@@ -57,7 +57,7 @@ The harness did leak a folder for each worker that imported it, and a whole clus
 ## Tests near their limits
 
 A probe in the drivers noted what share of its limit each wait took, with two to five times as many runnable threads as cores. About thirty tests came near theirs, or had passed them.
-They are marked `heavy`, and run eight at a time instead of 24. No limit or workload changed. They take about 950 s together, so that stage should add a minute and a half.
+They are marked `heavy`, and run eight at a time instead of 24. No limit or workload changed. That stage takes two minutes.
 
 **The disk was a wrong guess here too.** A sync took 1 to 5 ms at the median under 580 MB/s of writes, and `loader_processes` was no quicker on tmpfs. It and `piped_commands` wait for a cut at each step, which is slow when cores are short.
 F355's program waits for another reason: a cut that is refused for lack of permission counts as passing, and is tried about 130 times. That is not mended.
@@ -72,3 +72,16 @@ F355's program waits for another reason: a cut that is refused for lack of permi
 | R114's `killed_call_is_replayed_as_far_as_it_was_seen.py` got no answer | Once, and in none of 224 more tries | **Not known** | None |
 
 **Not done:** building the other Pythons' wheels in the first stage. It would save under two minutes, and add 4 GB to the peak.
+
+## One pass proves little
+
+The next whole run failed for four causes. The first two had passed the wide queue half an hour before.
+
+| Failure | When repeated | Mend | Afterwards |
+|---|---|---|---|
+| Groups that each need the whole cluster hung | 3 of 6 | The change that saved up room for them is reverted | 0 of 40 |
+| aiohttp sent a request again in silence | 4 of 30 | In the engine: its last cut had found it connecting | 0 of 60 |
+| Removed scratch was said to be lost | 6 of 6 | In the engine | 0 of 10 |
+| The chaos checker found two holders of one bundle | Twice in 599 notes | The checker was wrong: a replay had noted the same stay again, to the nanosecond | The same records pass |
+
+So repeat the old tests near a change, and not only its new ones. Why no earlier chaos run had shown the last one is not known.
