@@ -148,13 +148,13 @@ impl Capturer<'_> {
     /// Says that a savepoint has been loaded, and waits for the order to go on with its step. Any other gives `None`.
     pub fn await_resumed(self, host: &impl Host, step: TaskId, cursor: &[u8]) -> Result<Option<Run>, Error> {
         let submitter = &self.0.submitter;
-        let open_batches = submitter.contexts.get().open_batches;
+        let Context { open_batches, input_stream, .. } = submitter.contexts.get();
         let mut state = submitter.exchange.open()?;
         state.session.inputs.resume_at(step, cursor).map_err(|_| Error::BadPayload)?;
         state.speak().tell(None, Op::Restored);
         drop(state);
         let Order::Run(run, _) = Worker(self.0).next_order(host)? else { return Ok(None) };
-        submitter.contexts.set(Context { open_batches, ..submitter.contexts.get() });
+        submitter.contexts.set(Context { open_batches, input_stream, ..submitter.contexts.get() });
         Ok((run.spec.id == step).then_some(run))
     }
 
