@@ -68,6 +68,10 @@ pub fn take_secret() -> bool {
     true
 }
 
+pub fn is_exempt() -> bool {
+    false
+}
+
 pub fn resume_wait(_: &mut libc::ucontext_t) {}
 
 pub const POSTPONED_SIGNAL: usize = usize::MAX;

@@ -10,11 +10,13 @@ use libc::*;
 
 use super::clocks::NS_PER_S;
 use super::stubs::{self, AGAIN, CORRECT, Duties, Frame, POLLS, SYSCALL};
-use super::sys::{address, address_mut, call, read_words};
+use super::sys::{address, address_mut, call, read_words, socket_option};
+use super::transfers;
 use super::trap::ARGUMENTS;
 
 /// Above these bits, a call's duties have the time at which it began, in µs.
 const DUTY_BITS: u32 = 8;
+const IO_PGETEVENTS: i64 = 333;
 const NS_PER_MS: i64 = 1_000_000;
 
 #[derive(Clone, Copy)]
@@ -36,7 +38,7 @@ fn timeout_of(number: i64, [_, second, ..]: [usize; 6]) -> Option<Timeout> {
         SYS_clock_nanosleep if second as c_int == 0 => Timeout::Length(2),
         SYS_rt_sigtimedwait => Timeout::Length(2),
         SYS_epoll_pwait2 | SYS_semtimedop => Timeout::Length(3),
-        SYS_io_getevents => Timeout::Length(4),
+        SYS_io_getevents | IO_PGETEVENTS => Timeout::Length(4),
         SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg | SYS_accept | SYS_accept4 => {
             Timeout::Socket(SO_RCVTIMEO, POLLIN)
         }
@@ -69,9 +71,14 @@ pub fn stamp(number: i64, arguments: [usize; 6]) -> Duties {
 pub fn resume_wait(context: &mut ucontext_t) {
     let registers = &mut context.uc_mcontext.gregs;
     let frame = stubs::frame_after_call(registers[REG_RIP as usize] as usize, registers[REG_RSP as usize] as usize);
-    let Some(frame) = frame.filter(|_| registers[REG_RAX as usize] == -i64::from(EINTR)) else { return };
+    let result = registers[REG_RAX as usize];
+    let is_cut_short = |frame: &&mut Frame| result == -i64::from(EINTR) || (result > 0 && frame.duties & POLLS == 0);
+    let Some(frame) = frame.filter(is_cut_short) else { return };
     if frame.duties & CORRECT == 0 {
         (frame.duties, frame.replaced) = (frame.duties | CORRECT, Default::default());
+    }
+    if result > 0 {
+        return transfers::note_interruption(frame);
     }
     let number = if frame.duties & POLLS != 0 { Some(SYS_ppoll) } else { shorten(frame, registers) };
     if let Some(number) = number {
@@ -107,7 +114,7 @@ fn shorten(frame: &mut Frame, registers: &mut [i64]) -> Option<i64> {
             frame.replace(registers, at, place);
         }
         Timeout::Socket(option, events) => {
-            let [seconds, us] = socket_timeout(arguments[0], option)?;
+            let [seconds, us] = Some(socket_option::<[i64; 2]>(arguments[0], option)).filter(|it| *it != [0; 2])?;
             frame.deadline = times_of(seconds, us * 1000);
             // That is a `pollfd`.
             frame.deadline[2] = i64::from(arguments[0] as u32) | i64::from(events) << u32::BITS;
@@ -119,14 +126,6 @@ fn shorten(frame: &mut Frame, registers: &mut [i64]) -> Option<i64> {
         _ => {}
     }
     Some(frame.number)
-}
-
-fn socket_timeout(socket: usize, option: c_int) -> Option<[i64; 2]> {
-    let (mut time, mut size_bytes) = ([0_i64; 2], size_of::<timeval>() as socklen_t);
-    let (value, size) = (address_mut(&mut time), address_mut(&mut size_bytes));
-    // SAFETY: the kernel writes at most one `timeval` there.
-    unsafe { call(SYS_getsockopt, [socket, SOL_SOCKET as usize, option as usize, value, size]) };
-    Some(time).filter(|time| *time != [0; 2])
 }
 
 /// The wait for a socket is over. If that is ready, the call itself is made again.

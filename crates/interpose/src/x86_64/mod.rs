@@ -20,6 +20,7 @@ mod sys;
 mod table;
 mod thread;
 mod threads;
+mod transfers;
 mod trap;
 mod vdso;
 
@@ -118,6 +119,12 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
 /// Whether the thread is in one of the program's signal handlers, or has left one by a jump.
 pub fn is_in_handler() -> bool {
     Thread::current().is_in_handler.get()
+}
+
+/// Whether the thread is in a hook, or in other work that is [`exempt`].
+pub fn is_exempt() -> bool {
+    let thread = Thread::current();
+    thread.is_caught.get() && thread.selector.load(SeqCst) == thread::ALLOW
 }
 
 pub fn is_claimed() -> bool {

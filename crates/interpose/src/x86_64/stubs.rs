@@ -12,6 +12,7 @@ use super::deadlines::Times;
 use super::libraries;
 use super::sys::{self, PAGE_BYTES, call};
 use super::thread::{self, Thread};
+use super::transfers::Progress;
 use super::trap::ARGUMENTS;
 use crate::report::{HAS_DRAWN, HAS_ESCAPED, IS_NOTED, RUNNING_THREADS};
 
@@ -37,6 +38,8 @@ pub const POLLS: Duties = 16;
 pub const AGAIN: Duties = 32;
 /// It gives entropy, which a cut that is taken before it returns does not hold.
 pub const DRAW: Duties = 64;
+/// It has been interrupted with some of its bytes moved, and goes on with the rest.
+pub const TRANSFERS: Duties = 128;
 /// No kernel has calls of these numbers.
 pub const BEFORE_CALL: i64 = 0x3fff_0000;
 const AFTER_CALL: i64 = BEFORE_CALL + 1;
@@ -52,6 +55,7 @@ pub struct Frame {
     pub deadline: Times,
     /// What each argument was, if it has been changed for that. It is set only under [`CORRECT`].
     pub replaced: [Option<i64>; 6],
+    pub progress: Progress,
 }
 
 impl Frame {

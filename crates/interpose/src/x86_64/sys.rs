@@ -68,6 +68,15 @@ pub fn read_memory(address: usize, out: &mut [u8]) -> usize {
     done
 }
 
+/// All zeros if it is no socket.
+pub fn socket_option<T: Default>(socket: usize, option: i32) -> T {
+    let (mut value, mut size_bytes) = (T::default(), size_of::<T>() as libc::socklen_t);
+    let (place, size) = (address_mut(&mut value), address_mut(&mut size_bytes));
+    // SAFETY: the kernel writes no more than that size there.
+    unsafe { call(libc::SYS_getsockopt, [socket, libc::SOL_SOCKET as usize, option as usize, place, size]) };
+    value
+}
+
 pub fn read_words<const N: usize>(address: usize) -> Option<[usize; N]> {
     let mut words = [0; N];
     // SAFETY: any bytes are valid words.

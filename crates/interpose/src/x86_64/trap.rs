@@ -4,10 +4,12 @@ use std::ffi::{c_int, c_void};
 
 use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
-use super::stubs::{self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, WAKE};
+use super::stubs::{
+    self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, TRANSFERS, WAKE,
+};
 use super::thread::Thread;
 use super::threads::{self, Start};
-use super::{children, deadlines, descriptors, interruptions, lease, outputs, side_stack, signals, table};
+use super::{children, deadlines, descriptors, interruptions, lease, outputs, side_stack, signals, table, transfers};
 use crate::hooks::{OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
@@ -214,11 +216,16 @@ fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) 
             children::finish_wait(&call, was_changed, frame, &mut context.uc_mcontext.gregs);
         }
     }
+    let was_interrupted = frame.duties & (POLLS | TRANSFERS) != 0;
     if frame.duties & POLLS != 0 {
         interruptions::end_poll(frame);
-        if frame.duties & stubs::AGAIN != 0 {
-            return;
-        }
+    }
+    if frame.duties & TRANSFERS != 0 {
+        transfers::go_on(call.arguments, frame, &mut context.uc_mcontext.gregs);
+        call.number = frame.number;
+    }
+    if was_interrupted && frame.duties & stubs::AGAIN != 0 {
+        return;
     }
     if frame.duties & WAKE != 0 && frame.result != -libc::EINTR as i64 {
         threads::handle_wake(Thread::current(), std::ptr::from_mut(frame).addr());
