@@ -173,6 +173,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F979](bugs/F979-own-log-is-disowned.md): an actor took its own append for another's.
 - [F980](bugs/F980-two-cuts-for-each-copied-file.md): a copy of 90 files took over ten seconds.
 - [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty.
+- [F1300](bugs/F1300-extension-lost-the-gil.md): an extension lost the GIL inside a write.
+- [F1301](bugs/F1301-snapshot-cut-a-write-short.md): a snapshot cut a blocking write short.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -399,6 +401,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R803](bugs/R803-restored-watch-sees-no-file.md): a recovered job's inotify is silent.
 - [R804](bugs/R804-race-in-a-librarys-pool.md): a race in Dask's threads or under uvloop kills its actor. **Still open, in whole or in part.**
 - [R805](bugs/R805-threads-id-differs.md): a library's thread ID differs on the next node.
+- [R1302](bugs/R1302-savepoint-forgot-its-coroutine.md): a savepoint forgot which coroutine it was taken in.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.

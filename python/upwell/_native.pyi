@@ -516,6 +516,17 @@ class ChildChanges:
         command, it is what any child has done since that was last asked."""
 
 @final
+class Borrowing:
+    """For a block that a cut may have to wait for. Its thread runs even while native code has only lent the
+    interpreter to the engine, so it must call none of the program's code."""
+
+    def __enter__(self) -> None: ...
+    def __exit__(self, *_error: object) -> None: ...
+    @staticmethod
+    def start_thread(name: str, function: Callable[..., object], arguments: tuple[Any, ...]) -> int:
+        """One that may always borrow, by a name that `files/loans.rs` lists."""
+
+@final
 class CoveredChanges:
     """Changes to files that no input log has, and that each wait for a cut."""
 

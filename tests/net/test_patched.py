@@ -18,7 +18,7 @@ HEADING = """\
 # `FileIO`'s methods, `ndarray.tofile`, `id`, the hashes and `repr`s of plain objects, and the allocator's `free`.
 """
 NATIVE = {
-    "crates/python/src/nondeterminism/rebinding.rs": r'(?:stub!\(\s*\w+,\s+|replacement!\()c"(\w+)"',
+    "crates/python/src/nondeterminism/rebinding.rs": r'(?:stub!\(\s*\w+,\s+|replacement!\(|unchanged!\()c"(\w+)"',
     "crates/python/src/claims/detours.rs": r'divert\(c"(\w+)"',
     "crates/python/src/claims/brief_locks.rs": r'divert\(c"(\w+)"',
     "crates/python/src/script/traps.rs": r'c"(_exit)"',

@@ -2,6 +2,7 @@
 
 mod call_sites;
 
+use std::cell::OnceCell;
 use std::os::fd::{IntoRawFd, RawFd};
 use std::{hint::black_box, io, mem, ptr};
 
@@ -11,6 +12,8 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use rustix::fs::{MemfdFlags, memfd_create};
 use upwell_client::{Error, Host};
+
+use crate::files::loans::{self, Permit};
 
 pyo3::create_exception!(
     upwell._native,
@@ -30,16 +33,19 @@ pyo3::import_exception!(upwell.exceptions, OutOfDiskError);
 
 pub struct Interpreter<'a> {
     pub py: Python<'a>,
+    /// A cut waits for a blob that is being written.
+    permit: OnceCell<Option<Permit>>,
 }
 
 impl<'a> Interpreter<'a> {
     pub fn new(py: Python<'a>) -> Self {
-        Interpreter { py }
+        Interpreter { py, permit: OnceCell::new() }
     }
 }
 
 impl Host for Interpreter<'_> {
     fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.permit.get_or_init(Permit::begin);
         self.py.detach(work)
     }
 
@@ -56,6 +62,9 @@ impl Host for Interpreter<'_> {
     }
 
     fn check_interrupt(&self) -> Result<(), Error> {
+        if loans::is_any_open() {
+            return Ok(());
+        }
         crate::nondeterminism::admit_signals(self.py);
         self.py.check_signals().map_err(|raised| Error::Interrupted(raised.into()))
     }

@@ -54,7 +54,7 @@ mod _native {
         capturer::{Capturer, Holdings},
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
-        files::{ChildChanges, CoveredChanges, FileEntry, OwnFiles, mapped::ProtectedMaps},
+        files::{ChildChanges, CoveredChanges, FileEntry, OwnFiles, loans::Borrowing, mapped::ProtectedMaps},
         gate::Gate,
         host::{SessionLost, ShardQuarantinedError, memory_file},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},

@@ -95,7 +95,7 @@ unsafe extern "C-unwind" fn evaluate(
 /// Only where the thread could let go of the interpreter in any case.
 pub fn wait(_: Python) {
     if is_held() {
-        crate::files::cutting::without_interpreter(await_release);
+        crate::files::loans::released(await_release);
     }
 }
 

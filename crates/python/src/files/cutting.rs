@@ -1,6 +1,6 @@
 //! Has a cut taken for a thread that stands in a system call, be that one of Python's or a library's own.
 //!
-//! A cut needs the interpreter. A thread that holds it lets go for the wait. But another may hold it while it waits for
+//! A cut needs the interpreter. A thread that holds it lends it for the wait. But another may hold it while it waits for
 //! this very thread, so the wait is given up if the interpreter cannot be had.
 
 use std::sync::OnceLock;
@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use pyo3::{ffi, prelude::*};
 use upwell_client::{Error, Gate, Host, Recorder};
+
+pub use super::loans::without_interpreter;
 
 pub const TICK: Duration = Duration::from_micros(200);
 /// It is halved each time that it runs out, since a library that has once kept the interpreter will again.
@@ -52,16 +54,6 @@ pub fn is_forbidden() -> bool {
 
 pub fn is_possible() -> bool {
     BEGIN.get().is_some() && !is_forbidden() && gate().is_some_and(|it| it.may_cut().unwrap_or(true))
-}
-
-pub fn without_interpreter<T>(work: impl FnOnce() -> T) -> T {
-    // SAFETY: the lock is given up only by a thread that has it, and is taken again before any Python is touched.
-    unsafe {
-        let thread = (ffi::PyGILState_Check() != 0).then(|| ffi::PyEval_SaveThread());
-        let outcome = work();
-        thread.inspect(|thread| ffi::PyEval_RestoreThread(*thread));
-        outcome
-    }
 }
 
 /// What the user does under `unrecorded` is meant to be done in every attempt.
@@ -110,6 +102,9 @@ fn reach_interpreter() -> bool {
 
 /// It asks by a thread of its own, since no Python can run on the stack of a hook.
 fn is_interpreter_free() -> bool {
+    if super::loans::is_deadlocked() {
+        return false;
+    }
     let ask = || {
         upwell_interpose::adopt_thread();
         Python::attach(|py| {

@@ -1,14 +1,14 @@
 //! A cut needs the interpreter, which a library may keep while it waits for the very thread that is about to write.
-//! That waiting thread is then made to *lend* the interpreter out, as if the library had released it for the wait.
+//! That waiting thread is then made to [lend](loans) the interpreter out.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
 use libc::{FUTEX_CMD_MASK, FUTEX_PRIVATE_FLAG, FUTEX_WAIT, FUTEX_WAKE, SYS_futex};
-use pyo3::ffi;
 use upwell_interpose::Syscall;
 
 use super::cutting;
+use super::loans::{self, Permit};
 
 /// The value of one of the C library's locks while it is waited for. That may be the allocator's, with the interpreter
 /// in the middle of anything. But the allocator's is never held for long.
@@ -28,13 +28,15 @@ static WAITS: AtomicUsize = AtomicUsize::new(0);
 static FUTEX: AtomicUsize = AtomicUsize::new(0);
 
 /// While it lasts, its thread needs the interpreter to be free.
-pub struct Borrower(());
+pub struct Borrower {
+    _permit: Option<Permit>,
+}
 
 impl Borrower {
     pub fn begin() -> Self {
         BORROWERS.fetch_add(1, SeqCst);
         IS_KEPT.load(SeqCst).then(demand);
-        Borrower(())
+        Borrower { _permit: Permit::begin() }
     }
 }
 
@@ -78,8 +80,7 @@ pub fn is_due(call: &Syscall) -> bool {
     let [address, operation, value, ..] = call.arguments;
     let is_futex = call.number == SYS_futex;
     let is_lock = is_futex && operation as i32 & FUTEX_CMD_MASK == FUTEX_WAIT && value as u32 == CONTENDED;
-    // SAFETY: it only compares the thread's state with the current one.
-    if unsafe { ffi::PyGILState_Check() } == 0 {
+    if !loans::has_interpreter() {
         return false;
     }
     is_futex.then(|| FUTEX.store(address, SeqCst));

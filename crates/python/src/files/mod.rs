@@ -19,6 +19,7 @@ mod held;
 #[cfg(target_arch = "x86_64")]
 mod input_log;
 mod lending;
+pub mod loans;
 #[cfg(target_arch = "x86_64")]
 mod locks;
 pub mod mapped;

@@ -12,6 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, mem};
 
 use libc::{EOWNERDEAD, pthread_mutex_t};
+use upwell_interpose::exempt;
 
 use super::reservations::{self, Finding, Scope};
 use super::{cutting, held, opened};
@@ -122,7 +123,7 @@ unsafe fn lock(mutex: *mut pthread_mutex_t, descriptor: RawFd, scope: Scope, tak
         if ![0, EOWNERDEAD].contains(&result) {
             return result;
         }
-        match reservations::look(descriptor, scope, false, let_go) {
+        match exempt(|| reservations::look(descriptor, scope, false, let_go)) {
             Finding::Yielded { .. } => continue,
             Finding::Free => {}
             Finding::Orphaned => {
@@ -138,11 +139,11 @@ unsafe fn lock(mutex: *mut pthread_mutex_t, descriptor: RawFd, scope: Scope, tak
 
 /// A cut finds out by itself which mutexes are held, so this one follows the call.
 fn unlock(descriptor: RawFd, scope: Scope, give_up: impl FnOnce() -> c_int) -> c_int {
-    held::await_locks();
+    exempt(held::await_locks);
     let released = reservations::begin_release(|it| (it.descriptor, it.scope) == (descriptor, scope));
     let result = give_up();
     if released.iter().any(reservations::Lock::is_reserved) && cutting::has_begun() && !upwell_interpose::is_claimed() {
-        super::covered::cover_release(None);
+        exempt(|| super::covered::cover_release(None));
     }
     reservations::end_release(&released, || result)
 }

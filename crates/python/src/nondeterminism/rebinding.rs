@@ -13,7 +13,7 @@ use std::{mem, ptr, slice};
 
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
 use super::{child_waits, kept_ids};
-use crate::files::shared_mutexes;
+use crate::files::{loans, shared_mutexes};
 
 const C: &CStr = c"libc.so.6";
 const CPP: &CStr = c"libstdc++.so.6";
@@ -76,9 +76,49 @@ extern "C" fn getppid() {
     std::arch::naked_asm!("mov rdi, [rsp]", "jmp {}", sym kept_ids::getppid)
 }
 
+/// The start and the end of the interpreter's code.
+static INTERPRETER: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+
+/// The same stub, but the interpreter's own calls go to a function that is given the real one as its fourth argument.
+macro_rules! apart_for_interpreter {
+    ($function:path, $stub:expr) => {{
+        static OTHERS: Stub = $stub;
+        #[unsafe(naked)]
+        extern "C" fn code() {
+            std::arch::naked_asm!(
+                "mov rcx, [rsp]; cmp rcx, [rip + {interpreter}]; jb 2f; cmp rcx, [rip + {interpreter} + 8]; jae 2f",
+                "mov rcx, [rip + {others} + {real}]; mov rcx, [rcx]; jmp {function}",
+                "2: jmp [rip + {others} + {code}]",
+                interpreter = sym INTERPRETER,
+                function = sym $function,
+                others = sym OTHERS,
+                real = const mem::offset_of!(Stub, real),
+                code = const mem::offset_of!(Stub, code),
+            )
+        }
+        Stub { library: OTHERS.library, name: OTHERS.name, code, real: OTHERS.real }
+    }};
+}
+
+macro_rules! unchanged {
+    ($name:expr) => {{
+        static REAL: AtomicUsize = AtomicUsize::new(0);
+        #[unsafe(naked)]
+        extern "C" fn go_on() {
+            std::arch::naked_asm!("jmp [rip + {}]", sym REAL)
+        }
+        replacement!($name, go_on, REAL)
+    }};
+}
+
 /// The names that end in 64 are the same functions.
-static STUBS: [Stub; 63] = [
-    replacement!(c"pthread_mutex_lock", shared_mutexes::enter::<0>, shared_mutexes::REAL[0]),
+static STUBS: &[Stub] = &[
+    apart_for_interpreter!(
+        loans::lock,
+        replacement!(c"pthread_mutex_lock", shared_mutexes::enter::<0>, shared_mutexes::REAL[0])
+    ),
+    apart_for_interpreter!(loans::timed_wait, unchanged!(c"pthread_cond_timedwait")),
+    apart_for_interpreter!(loans::wait, unchanged!(c"pthread_cond_wait")),
     replacement!(c"pthread_mutex_trylock", shared_mutexes::enter::<1>, shared_mutexes::REAL[1]),
     replacement!(c"pthread_mutex_timedlock", shared_mutexes::enter::<2>, shared_mutexes::REAL[2]),
     replacement!(c"pthread_mutex_clocklock", shared_mutexes::enter::<3>, shared_mutexes::REAL[3]),
@@ -127,7 +167,7 @@ static STUBS: [Stub; 63] = [
     stub!(C, c"recv", Read),
     stub!(C, c"recvfrom", Read),
     stub!(C, c"recvmsg", Read),
-    stub!(C, c"sem_wait", Semaphore),
+    apart_for_interpreter!(loans::semaphore_wait, stub!(C, c"sem_wait", Semaphore)),
     stub!(C, c"sem_trywait", Semaphore),
     stub!(C, c"sem_timedwait", Semaphore),
     stub!(C, c"sem_clockwait", Semaphore),
@@ -154,7 +194,7 @@ static STUBS: [Stub; 63] = [
 /// For a process that has one thread. What cannot be written is left as it was.
 pub fn install() {
     let Ok(mut memory) = OpenOptions::new().write(true).open("/proc/self/mem") else { return };
-    for stub in &STUBS {
+    for stub in STUBS {
         stub.take_symbols(&memory);
     }
     // SAFETY: the callback takes its last argument for a file.
@@ -198,6 +238,7 @@ unsafe extern "C" fn rebind_library(library: *mut libc::dl_phdr_info, _: usize, 
             let end = (start + segment.p_filesz as usize) / size_of::<usize>() * size_of::<usize>();
             if (start..end).contains(&(pyo3::ffi::Py_IsInitialized as *const c_void).addr()) {
                 INTERPRETERS_CODE.get_or_init(|| start..end);
+                INTERPRETER.iter().zip([start, end]).for_each(|(bound, at)| bound.store(at, Relaxed));
             }
             if segment.p_flags & libc::PF_W == 0 || library_at(start as _) == library_at(install as _) {
                 continue;

@@ -13,7 +13,6 @@ import functools
 import mmap
 import os
 import pickle
-import posix
 import signal
 import sys
 import time
@@ -25,7 +24,17 @@ from upwell import _native
 from upwell._core import recording
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import ChildChanges, CoveredChanges, Cutter, Gate, Nondeterminism, Resumed, SessionLost, TaskContext
+from upwell._native import (
+    Borrowing,
+    ChildChanges,
+    CoveredChanges,
+    Cutter,
+    Gate,
+    Nondeterminism,
+    Resumed,
+    SessionLost,
+    TaskContext,
+)
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import (
     headers,
@@ -138,7 +147,7 @@ class Cuts:
             self._attachment = attached()
             if not Nondeterminism.has_net():
                 self._servers = self._servers or Servers(self._cover)
-            self.ident = self.ident or _thread.start_new_thread(self._serve, ())
+            self.ident = self.ident or Borrowing.start_thread(THREAD_NAME, self._serve, ())
             self.gate.arm()
 
     def cover_outputs(self) -> bool:
@@ -182,7 +191,7 @@ class Cuts:
         if self._attachment is not None:
             CoveredChanges.await_appends()
             self.gate.settle()
-            with self._lock:
+            with Borrowing(), self._lock:
                 self._attachment, self._links = None, 0
                 if self._stored is None:
                     self._cutter.end()
@@ -197,7 +206,7 @@ class Cuts:
     @contextlib.contextmanager
     def spare_cutter(self) -> Iterator[Cutter | None]:
         """A process has only one. Its snapshots may use that while its outputs wait for no cuts."""
-        with self._lock if self._attachment is None else contextlib.nullcontext():
+        with Borrowing(), self._lock if self._attachment is None else contextlib.nullcontext():
             if self._attachment is None and self._stored is not None:
                 self._stored = None
                 self._cutter.end()
@@ -230,7 +239,6 @@ class Cuts:
         TaskContext(self._session).act_for(NO_STEP)
         failures, delay_s, lasting, rests_until_s = 0, 0.0, "", 0.0
         with unrecorded(), contextlib.suppress(SessionLost):
-            _name_thread()
             while True:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S), delay_s)
                 self._pause_s, began_s = 0.0, time.thread_time()
@@ -492,12 +500,6 @@ def _retries_after(refusal: Exception) -> int:
     if is_childs and ChildChanges.has_any():
         return _RETRIES  # One that waits in a change keeps what it has.
     return _PASSING_RETRIES if getattr(refusal, "is_passing", False) else _RETRIES
-
-
-def _name_thread() -> None:
-    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-        stack.callback(os.close, name := posix.open("/proc/thread-self/comm", os.O_WRONLY))
-        posix.write(name, THREAD_NAME.encode())
 
 
 def _is_any_thread_in_change() -> bool:

@@ -5,7 +5,6 @@ A capture returns twice: at once in this process, and again in each that is rest
 
 from __future__ import annotations
 
-import _thread
 import contextlib
 import gc
 import math
@@ -20,7 +19,16 @@ from upwell import _native
 from upwell._core import recording
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, unrecorded
-from upwell._native import Capturer, CoveredChanges, Nondeterminism, OwnFiles, Recorder, SessionLost, TaskContext
+from upwell._native import (
+    Borrowing,
+    Capturer,
+    CoveredChanges,
+    Nondeterminism,
+    OwnFiles,
+    Recorder,
+    SessionLost,
+    TaskContext,
+)
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import memory, restoring, scratch, signals, substitutes
 from upwell._worker.checkpoint.image.cuts import Cuts
@@ -432,6 +440,10 @@ class Snapshotter:
         cursor = self.capturer.cursor() if run else b""
         if cursor is None:  # It has yet to get past its history.
             return False
+        with Borrowing():  # Cuts wait for it.
+            return self._take_between_cuts(run, cursor, is_rehearsal)
+
+    def _take_between_cuts(self, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
         subject, self._is_capturing = _subject(run), True
         self.cuts.pause()
         self._is_writing, was_collecting = False, gc.isenabled()
@@ -508,7 +520,7 @@ class Snapshotter:
             # From here it must be ended whatever happens, or the next reply that needs an image would wait for ever.
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
             try:
-                _thread.start_new_thread(self._write, work)
+                Borrowing.start_thread("upwell-image", self._write, work)
             except RuntimeError:
                 self.capturer.end(None, None)
                 raise

@@ -9,7 +9,7 @@ from typing import Any
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of
-from upwell._native import Recorder
+from upwell._native import Borrowing, Recorder
 from upwell._worker.effects.sqlite import open_databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -81,7 +81,7 @@ def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: d
         if database != ":memory:" and place != path:
             database = os.fsdecode(database).replace(os.path.basename(path), os.path.basename(place))
         session = statements.Session(path, is_gone=database == ":memory:")
-        with open_databases.barrier:
+        with Borrowing(), open_databases.barrier:
             connection = connections.connect(real, database, options, file_connections.Connection)
             connection._session = session
             open_databases.add(connection)

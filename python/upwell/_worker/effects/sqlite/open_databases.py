@@ -15,7 +15,7 @@ import weakref
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from upwell._native import open_descriptors
+from upwell._native import Borrowing, open_descriptors
 from upwell._worker.replay import owned
 
 if TYPE_CHECKING:
@@ -51,7 +51,7 @@ class Use:
         self.may_write = False
 
     def __enter__(self) -> None:
-        with barrier:
+        with Borrowing(), barrier:
             self.awaited_ticks *= self.depth > 0
             self.depth += 1
             self.count += 1

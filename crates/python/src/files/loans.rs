@@ -1,0 +1,197 @@
+//! An extension that keeps the interpreter's lock counts on no other thread running Python meanwhile. So a thread that
+//! must let go of it in the middle of native code only *lends* it, and none but the engine's threads may borrow it.
+//!
+//! The interpreter takes its lock under a mutex, and waits for it on a condition. Its calls of those functions come
+//! here, where any other thread is held back until the loan is over.
+
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+
+use std::cell::Cell;
+use std::ffi::{CString, c_int};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::{io, mem, ptr};
+
+use libc::{pthread_cond_t, pthread_mutex_t, sem_t, timespec};
+use pyo3::{ffi, prelude::*, types::PyTuple};
+use rustix::thread::futex;
+
+/// The names of the threads that may always borrow. Those that they start inherit them.
+const BORROWERS: [&str; 3] = ["upwell-cuts", "upwell-files", "upwell-image"];
+
+static LOANS: AtomicU32 = AtomicU32::new(0);
+/// Borrowers that wait for one of Python's locks.
+static BLOCKED_BORROWERS: AtomicU32 = AtomicU32::new(0);
+
+/// How often one has been found so since the last of them got its lock.
+static LOOKS: AtomicU32 = AtomicU32::new(0);
+const LOOKS_FOR_DEADLOCK: u32 = 200;
+
+thread_local! {
+    static PERMITS: Cell<u32> = const { Cell::new(0) };
+}
+
+/// A library's own thread must not touch thread-local variables.
+fn is_pythons_thread() -> bool {
+    // SAFETY: it only reads a key of the thread's.
+    !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
+}
+
+pub fn has_interpreter() -> bool {
+    // SAFETY: it only compares the thread's state with the current one.
+    is_pythons_thread() && unsafe { ffi::PyGILState_Check() } != 0
+}
+
+/// While it lasts, its thread may borrow, since it is in a part of the engine for which a cut may have to wait.
+pub struct Permit(());
+
+impl Permit {
+    pub fn begin() -> Option<Self> {
+        is_pythons_thread().then(|| (PERMITS.set(PERMITS.get() + 1), Permit(())).1)
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        PERMITS.set(PERMITS.get() - 1);
+        if !upwell_interpose::is_exempt() && is_barred() {
+            released(|| ());
+        }
+    }
+}
+
+/// A [`Permit`] for a block of Python.
+#[pyclass(frozen, module = "upwell._native")]
+pub struct Borrowing;
+
+#[pymethods]
+impl Borrowing {
+    #[new]
+    fn new() -> Self {
+        Borrowing
+    }
+
+    #[staticmethod]
+    fn start_thread(name: &str, function: &Bound<PyAny>, arguments: &Bound<PyTuple>) -> PyResult<u64> {
+        let (own, module) = (rustix::thread::name().map_err(io::Error::from)?, function.py().import("_thread")?);
+        _ = rustix::thread::set_name(&CString::new(name)?);
+        let started = module.call_method1("start_new_thread", (function, arguments));
+        _ = rustix::thread::set_name(&own);
+        started?.extract()
+    }
+
+    fn __enter__(&self) {
+        mem::forget(Permit::begin());
+    }
+
+    #[pyo3(signature = (*_error))]
+    fn __exit__(&self, _error: &Bound<PyTuple>) {
+        drop(Permit(()));
+    }
+}
+
+/// Only where the thread could let go of the interpreter in any case.
+pub fn released<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: the lock is given up only by a thread that has it, and is taken again before any Python is touched.
+    unsafe {
+        let thread = has_interpreter().then(|| ffi::PyEval_SaveThread());
+        let outcome = work();
+        thread.inspect(|thread| ffi::PyEval_RestoreThread(*thread));
+        outcome
+    }
+}
+
+/// It is a loan unless Python has called the engine.
+pub fn without_interpreter<T>(work: impl FnOnce() -> T) -> T {
+    if !(upwell_interpose::is_exempt() && has_interpreter()) {
+        return released(work);
+    }
+    let _permit = Permit::begin();
+    LOANS.fetch_add(1, SeqCst);
+    let outcome = released(work);
+    LOANS.fetch_sub(1, SeqCst);
+    _ = futex::wake(&LOANS, futex::Flags::PRIVATE, i32::MAX as u32);
+    outcome
+}
+
+/// For a thread that waits for a cut, and asks some ten times a second. Whether a borrower needs a lock that a thread
+/// which is held back must have, so that there can be no cut until the loan is over.
+pub fn is_deadlocked() -> bool {
+    is_any_open() && BLOCKED_BORROWERS.load(SeqCst) > 0 && LOOKS.fetch_add(1, SeqCst) >= LOOKS_FOR_DEADLOCK
+}
+
+fn may_borrow() -> bool {
+    let is_listed = |name: CString| BORROWERS.iter().any(|it| it.as_bytes() == name.as_bytes());
+    PERMITS.get() > 0 || rustix::thread::name().is_ok_and(is_listed)
+}
+
+/// A fork has no net, and no lender.
+pub fn is_any_open() -> bool {
+    LOANS.load(SeqCst) > 0 && upwell_interpose::is_up()
+}
+
+fn is_barred() -> bool {
+    is_any_open() && !may_borrow()
+}
+
+/// # Safety
+/// The thread must have the mutex. A condition that has woken it is signalled again, for the sake of a borrower.
+unsafe fn await_turn(mutex: *mut pthread_mutex_t, condition: *mut pthread_cond_t) {
+    while is_barred() {
+        // SAFETY: the caller's promise.
+        unsafe {
+            (!condition.is_null()).then(|| libc::pthread_cond_broadcast(condition));
+            libc::pthread_mutex_unlock(mutex);
+            while let loans @ 1.. = LOANS.load(SeqCst) {
+                _ = futex::wait(&LOANS, futex::Flags::PRIVATE, loans, None);
+            }
+            libc::pthread_mutex_lock(mutex);
+        }
+    }
+}
+
+/// These four take the place of the `real` ones.
+pub unsafe extern "C" fn lock(
+    mutex: *mut pthread_mutex_t,
+    _: usize,
+    _: usize,
+    real: unsafe extern "C" fn(*mut pthread_mutex_t) -> c_int,
+) -> c_int {
+    // SAFETY: it is the interpreter's own call.
+    unsafe { (real(mutex), await_turn(mutex, ptr::null_mut())).0 }
+}
+
+pub unsafe extern "C-unwind" fn timed_wait(
+    condition: *mut pthread_cond_t,
+    mutex: *mut pthread_mutex_t,
+    deadline: *const timespec,
+    real: unsafe extern "C-unwind" fn(*mut pthread_cond_t, *mut pthread_mutex_t, *const timespec) -> c_int,
+) -> c_int {
+    // SAFETY: it is the interpreter's own call.
+    unsafe { (real(condition, mutex, deadline), await_turn(mutex, condition)).0 }
+}
+
+/// By this one it waits for a thread that has asked for its lock to take that. One that is held back never would.
+pub unsafe extern "C-unwind" fn wait(
+    condition: *mut pthread_cond_t,
+    mutex: *mut pthread_mutex_t,
+    _: usize,
+    real: unsafe extern "C-unwind" fn(*mut pthread_cond_t, *mut pthread_mutex_t) -> c_int,
+) -> c_int {
+    // SAFETY: it is the interpreter's own call.
+    if is_any_open() { 0 } else { unsafe { real(condition, mutex) } }
+}
+
+pub unsafe extern "C-unwind" fn semaphore_wait(
+    semaphore: *mut sem_t,
+    _: usize,
+    _: usize,
+    real: unsafe extern "C-unwind" fn(*mut sem_t) -> c_int,
+) -> c_int {
+    let count = u32::from(may_borrow());
+    BLOCKED_BORROWERS.fetch_add(count, SeqCst);
+    // SAFETY: it is the interpreter's own call.
+    let result = unsafe { real(semaphore) };
+    BLOCKED_BORROWERS.fetch_sub(count, SeqCst);
+    (count > 0).then(|| LOOKS.store(0, SeqCst));
+    result
+}
