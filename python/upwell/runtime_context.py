@@ -38,7 +38,7 @@ class RuntimeContext:
         return attached().program.job
 
     def get_task_id(self) -> str | None:
-        return thread.run.id.hex() if thread.run else None
+        return run.id.hex() if (run := _own_run()) else None
 
     def get_task_name(self) -> str | None:
         if thread.run and process.actor:
@@ -78,7 +78,7 @@ class RuntimeContext:
         return (process.actor.settings.name or "") if process.actor else None
 
     def get_assigned_resources(self) -> dict[str, float]:
-        holder = process.actor or thread.run
+        holder = process.actor or _own_run()
         if holder is None:
             raise AssertionError("Only tasks and actors are assigned resources.")
         return {name: amount for name, amount in holder.resources.items() if amount}
@@ -140,7 +140,7 @@ class RuntimeContext:
     @property
     def task_id(self) -> TaskID | None:
         _require_worker()
-        return TaskID(thread.run.id) if thread.run else None
+        return TaskID(run.id) if (run := _own_run()) else None
 
     @property
     def actor_id(self) -> ActorID | None:
@@ -164,6 +164,12 @@ class RuntimeContext:
         if not process.actor.recovered:
             Nondeterminism.note()
         return process.actor.recovered
+
+
+def _own_run() -> Run | None:
+    if thread.run:
+        process.has_asked_about_run = True
+    return thread.run
 
 
 def _node_id() -> str:

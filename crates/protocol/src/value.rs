@@ -84,6 +84,11 @@ pub enum Failure {
 impl Failure {
     /// The reason with which a ping is turned away while its sender's hold on the actor does not count yet.
     pub const MAY_BE_ENDING: &str = "it may be ending";
+
+    /// For a blob that cannot be had: its re-runs have kept failing, but a later one may not.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Failure::ReplayDiffered { .. })
+    }
 }
 
 impl Value {
@@ -102,6 +107,10 @@ impl Value {
 
     pub fn inline_bytes(&self) -> usize {
         if let Body::Inline(bytes) = &self.body { bytes.len() } else { 0 }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.blob().map_or(self.inline_bytes() as u64, |blob| blob.size_bytes)
     }
 
     /// Every object that must live while this value does.

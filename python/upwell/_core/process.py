@@ -171,6 +171,9 @@ class Process:
         """Each ends something that the script has made, and that its next `init()` must not find in the way."""
         self.task: tuple[str, str, int | None] | None = None
         """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
+        self.has_asked_about_run = False
+        """Code has asked for a task's ID or resources, which a re-run would not share. A cache may hold the
+        answer, so this lasts."""
         self.actor: ActorInstance | None = None
         self.cuts_tried = 0
         self.stopped_s = 0.0

@@ -15,6 +15,9 @@ pub(super) struct Entry {
     /// A shard has let go of it since it was last written here, so its writer is not about to name it.
     pub freed: bool,
     pub failure: Option<Failure>,
+    /// A reader that comes after this has another try, if the failure [may pass](Failure::may_pass).
+    pub failed_until: Time,
+    pub failures: u32,
     /// Why its shard is having it copied.
     pub purpose: Purpose,
     /// This node is its primary, and waits for its replicas to have it.

@@ -1,6 +1,6 @@
 //! The reader's side: finding a node that has the blob, by way of its primary, a tracker or a relay.
 
-use upwell_protocol::{BlobId, BlobMessage, BlobRequest, Failure, Message, Peer, ShardId, Time, View};
+use upwell_protocol::{BlobId, BlobMessage, BlobRequest, Duration, Failure, Message, Peer, ShardId, Time, View};
 
 use super::entry::Entry;
 use super::pulls::{FIRST_RETRY, Pull};
@@ -10,6 +10,9 @@ use super::{BlobEvent, Blobs};
 use crate::context::Outbox;
 use crate::trackers::{self, MAX_ASKS, MAX_TRIES, Tracking};
 use crate::transfer::Path;
+
+/// Each failure of a blob stands this much longer than its last, so that a read of many finds all settled in the end.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
 
 impl Blobs {
     /// Starts to fetch the blob if need be, for somebody who waits. Returns whether it is settled already.
@@ -35,6 +38,7 @@ impl Blobs {
     pub(super) fn want(&mut self, now: Time, blob: BlobId) -> bool {
         let entry = self.entries.entry(blob).or_default();
         entry.lingers_until = entry.lingers_until.map(|_| now + LINGER);
+        entry.failure.take_if(|failure| failure.may_pass() && entry.failed_until <= now);
         let settled = entry.present.is_some() || entry.failure.is_some();
         entry.expected_until.take_if(|_| settled);
         if !settled && !self.pulls.contains(blob) {
@@ -59,7 +63,10 @@ impl Blobs {
         for asker in entry.askers.drain(..) {
             out.send(asker.address, Message::Blob(BlobMessage::Gone { blob, failure: failure.clone() }));
         }
-        entry.failure = Some(failure);
+        if entry.failure.replace(failure).is_none() {
+            entry.failures = entry.failures.saturating_add(1);
+            entry.failed_until = now + FAILURE_LIFETIME * entry.failures;
+        }
         if !entry.kept {
             self.pulls.stop(blob);
             self.downloads.cancel(now, blob, out);

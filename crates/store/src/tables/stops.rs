@@ -19,9 +19,9 @@ impl Stops {
         self.0.contains(&driver)
     }
 
-    /// Whether the work item is not to be started.
+    /// Whether the work item is not to be started. A re-run only brings back what has finished.
     pub fn forbid(&self, work_item: &WorkItem) -> bool {
-        !work_item.is_detached && self.contains(work_item.spec().driver)
+        !work_item.is_detached && !work_item.spec().id.is_rerun() && self.contains(work_item.spec().driver)
     }
 
     pub(super) fn add(&mut self, driver: CallerId) {

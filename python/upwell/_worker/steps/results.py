@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Sized
 from typing import TYPE_CHECKING, Any
 
-from upwell._core.process import attached, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.serialization import detached, dumps, unpicklable
 from upwell._native import Run, TaskContext, pickle_simple
 from upwell._worker.steps import lineage
@@ -33,7 +33,8 @@ def results_of(label: str, returns: int, returned: Any) -> list[Outgoing | Failu
     run = thread.run
     is_deterministic_task = type(run) is Run and run.deterministic and run.kind == "task"
     # A re-run is another task, whose classes have other IDs.
-    if is_deterministic_task and (thread.classes_named or not lineage.is_code_kept(attached().program)):
+    knows_its_run = thread.classes_named or process.has_asked_about_run
+    if is_deterministic_task and (knows_its_run or not lineage.is_code_kept(attached().program)):
         TaskContext(attached().session).report_unrepeatable()
     return payloads
 

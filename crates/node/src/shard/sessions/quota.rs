@@ -6,13 +6,14 @@
 //! all its outputs, unless it is optional.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
-use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, Time, Value};
+use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, TaskId, Time, Value};
 use upwell_store::tables::Record;
 
 use super::callers::{Caller, Callers};
 use super::requests::RequestHandler;
 use crate::context::Context;
 use crate::shard::log::ShardLog;
+use crate::shard::upkeep::price_rerun;
 
 /// Long enough for refs that have just been dropped to free their room on every copy.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -91,6 +92,11 @@ pub(super) fn rule(
     caller: &mut Caller,
 ) -> Ruling {
     let request = &mut caller.backlog[caller.ready.len()];
+    if let Op::Finish(finish) = &mut request.op
+        && request.within.is_some_and(TaskId::is_rerun)
+    {
+        price_rerun(handler.shard_log.tables().objects(), finish);
+    }
     if let Op::Submit { spec, .. } = &request.op
         && handler.reads.is_out_of_room(cx, handler.shard_log, session)
         && matches!(spec.kind, Kind::Task(_) | Kind::Call(_))
@@ -250,10 +256,6 @@ fn is_passing(cx: &Context, shortage: &Failure) -> bool {
     matches!(shortage, Failure::OutOfDisk { node, .. } if cx.disks.expects_relief(cx.view, *node))
 }
 
-fn bytes_of(value: &Value) -> u64 {
-    value.blob().map_or(value.inline_bytes() as u64, |blob| blob.size_bytes)
-}
-
 /// Of what a step has read, if that is more than a trifle.
 fn inputs_bytes(op: &Op) -> u64 {
     match op {
@@ -265,12 +267,12 @@ fn inputs_bytes(op: &Op) -> u64 {
 fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
-        Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => bytes_of(value),
-        Op::Cut(cut) if cut.is_base && cut.is_optional => CHAIN_RATIO * bytes_of(&cut.state) + CHAIN_RESERVE_BYTES,
-        Op::Cut(cut) => bytes_of(&cut.state),
-        Op::Yield(yielded) => yielded.item.as_ref().map_or(0, bytes_of),
+        Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.size_bytes(),
+        Op::Cut(cut) if cut.is_base && cut.is_optional => CHAIN_RATIO * cut.state.size_bytes() + CHAIN_RESERVE_BYTES,
+        Op::Cut(cut) => cut.state.size_bytes(),
+        Op::Yield(yielded) => yielded.item.as_ref().map_or(0, Value::size_bytes),
         Op::Finish(finish) => {
-            finish.results.iter().chain(&finish.checkpoint).map(bytes_of).fold(0, u64::saturating_add)
+            finish.results.iter().chain(&finish.checkpoint).map(Value::size_bytes).fold(0, u64::saturating_add)
         }
         _ => 0,
     }
@@ -302,10 +304,10 @@ fn shortage_for(cx: &Context, handler: &RequestHandler, value: &Value, need: Nee
         Some(blob) if handler.shard_log.tables().objects().contains(blob.object()) => None,
         // It is counted already, but others may have taken the room that it was let in for.
         Some(blob) if let Some(is_copied) = handler.blob_replicator.progress(blob) => {
-            lack(0, Need::Upkeep).filter(|_| !is_copied).and_then(|_| lack(bytes_of(value), Need::Upkeep))
+            lack(0, Need::Upkeep).filter(|_| !is_copied).and_then(|_| lack(value.size_bytes(), Need::Upkeep))
         }
-        None if need == Need::Data => lack(bytes_of(value), Need::Log),
-        _ => lack(bytes_of(value), need),
+        None if need == Need::Data => lack(value.size_bytes(), Need::Log),
+        _ => lack(value.size_bytes(), need),
     }
 }
 
@@ -326,7 +328,7 @@ fn shortage_for_data(cx: &Context, handler: &RequestHandler, op: &Op, asker: Ask
         }
         Op::Put { kind: PutKind::Input, .. } => None,
         Op::Put { value, kind, .. } if *kind != PutKind::Code || value.blob().is_some() => {
-            shortage_for(cx, handler, value, need_of(bytes_of(value)))
+            shortage_for(cx, handler, value, need_of(value.size_bytes()))
         }
         Op::Yield(yielded) => for_results(yielded.item.as_slice()),
         Op::Finish(finish) => for_results(&finish.results),

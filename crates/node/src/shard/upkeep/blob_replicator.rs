@@ -2,7 +2,7 @@
 //! them.
 
 use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{Blob, BlobId, Body, CallerId, Durability, Duration, Failure, Lsn, Map, Purpose, Value};
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Durability, Duration, Failure, Lsn, Map, Need, Purpose, Value};
 use upwell_store::tables::{Record, RecoverySource};
 
 use super::reruns::Reruns;
@@ -177,6 +177,7 @@ impl BlobReplicator {
         }
         if blob.owner() == shard_log.shard {
             cx.copies.drop_blob(cx.now, blob);
+            self.reruns.forget_failures(blob);
         }
         cx.blobs.free(blob);
     }
@@ -206,25 +207,56 @@ impl BlobReplicator {
         let (result, function) = (rerun.id.result(index), rerun.label.clone());
         shard_log.unpark(result, waiter);
         let Ok(mut values) = shard_log.gather(cx, waiter, &[result], 0, Visibility::Undeclared) else { return };
-        match values.remove(0).body {
+        let Value { body, is_error, .. } = values.remove(0);
+        match body {
             Body::Blob(Blob { id: from, digest, .. }) if digest == blob.digest => {
                 if !cx.blobs.is_present(id) {
                     cx.outbox.push(Output::CopyBlob { from, to: id });
                     return shard_log.park(id.object(), waiter);
                 }
-                // What was lost once is copied this time.
-                if !self.copy(cx, shard_log, waiter, id, Purpose::Awaited) {
-                    return;
+                // What was lost once is copied this time, if there is room.
+                let lacks_room = cx.disks.shortage(cx.view, shard_log.shard, blob.size_bytes, Need::Data).is_some();
+                if self.copying.contains_key(&id) || !lacks_room {
+                    if !self.copy(cx, shard_log, waiter, id, Purpose::Awaited) {
+                        return;
+                    }
+                    shard_log.commit(cx, Record::Copied(id));
                 }
-                shard_log.commit(cx, Record::Copied(id));
+                self.reruns.forget_failures(id);
                 self.rebuilt += 1;
                 cx.event_buffer.note(cx.now, Subject::Blob(id.object()), What::Rebuilt);
             }
-            Body::Failure(failure) => shard_log.commit(cx, Record::Broken { blob: id, failure }),
+            // An input is gone, or cannot be had just now. That has been tried often enough already.
+            Body::Failure(failure) if failure.may_pass() => return self.give_up_for_now(cx, shard_log, id, failure),
+            Body::Failure(failure @ (Failure::Diverged { .. } | Failure::Expired)) => {
+                shard_log.commit(cx, Record::Broken { blob: id, failure })
+            }
+            // The first may be only the loss of the shard that the re-run had gone to.
+            Body::Failure(failure @ Failure::Lost) if self.reruns.is_retry(id) => {
+                shard_log.commit(cx, Record::Broken { blob: id, failure })
+            }
+            Body::Failure(Failure::Lost | Failure::Cancelled { .. } | Failure::Aborted { .. }) => {
+                return self.reruns.retry(cx, shard_log, id);
+            }
+            body if is_error => {
+                if !self.reruns.count_failure(cx.now, id) {
+                    return self.reruns.retry(cx, shard_log, id);
+                }
+                let how = if let Body::Failure(failure) = body { failure.to_string() } else { "it raised".into() };
+                let difference =
+                    format!("has failed each time ({how}), so it is not deterministic. A later read tries again");
+                return self.give_up_for_now(cx, shard_log, id, Failure::ReplayDiffered { function, difference });
+            }
             _ => shard_log.commit(cx, Record::Broken { blob: id, failure: Failure::Diverged { function } }),
         }
         self.end_rebuild(cx, shard_log, id);
         shard_log.wait_for(Mark::Saved, shard_log.appended(), Deferred::Retry(waiter));
+    }
+
+    /// Nothing is saved, so the blob keeps its lineage.
+    fn give_up_for_now(&mut self, cx: &mut Context, shard_log: &mut ShardLog, blob: BlobId, failure: Failure) {
+        cx.blobs.give_up(cx.now, blob, failure, cx.outbox);
+        self.end_rebuild(cx, shard_log, blob);
     }
 
     fn end_rebuild(&mut self, cx: &mut Context, shard_log: &mut ShardLog, blob: BlobId) {

@@ -5,4 +5,4 @@ mod pricing;
 mod reruns;
 
 pub(crate) use self::blob_replicator::BlobReplicator;
-pub(crate) use self::pricing::price;
+pub(crate) use self::pricing::{price, price_rerun};

@@ -1,0 +1,16 @@
+# M1204: lineage kept dropped inputs, and had no end behind a boxed ref
+
+**How it showed.** Summaries of 40 kB kept their dropped inputs of 20 MB, until the disks were full. And a loop that passed `put({"weights": ref})` was run again from its first step.
+
+**Found by** the tester of the core.
+
+**Cause.** A result's price counted only time, and only that of the blobs which its task named itself.
+
+**Fix.** The price covers all that the lineage would hold, through refs inside values. Bytes beyond the result's own size are charged to the same budget as time, so both add up along a chain.
+Inputs of three times the result's size use it up. What cannot be weighed is copied: a task that holds an actor, a value that never came to its shard, or over 1,024 objects.
+
+To copy a result only once its inputs have no other holder would spare more copies. It was not built, since a shard cannot tell that of an object that it has borrowed.
+
+**Tests.** `core/lineage_keeps_dropped_inputs.py` and `boxed_refs_make_lineage_endless.py`.
+
+**Cost.** A result of over 32 kB is now copied if its inputs are much larger, even where many tasks share them, as with weights (not measured).
