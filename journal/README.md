@@ -449,3 +449,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [X9](bugs/X9-replay-in-shared-folder.md): `upwell replay` ran another user's files.
 - [X97](bugs/X97-secret-in-a-savepoint.md): a short task's secret reached the disks in a savepoint.
 - [X133](bugs/X133-restored-actor-imported-anothers-module.md): a restored actor imported another user's module.
+- [S1200](bugs/S1200-failed-rerun-loses-a-result.md): a re-run that failed lost its result for good.
+- [S1201](bugs/S1201-rerun-has-another-context.md): a re-run saw another task ID, and no resources.
+- [S1202](bugs/S1202-first-to-die-is-forgotten.md): a shard was given up although one of its copies came back whole.
+- [N1203](bugs/N1203-stale-view-denies-a-node.md): a node that was cut off denied that a newer one existed.
+- [M1204](bugs/M1204-unbounded-lineage.md): lineage kept dropped inputs, and had no end behind a boxed ref.

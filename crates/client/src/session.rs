@@ -39,9 +39,6 @@ use crate::{Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, R
 
 /// Long enough for a whole cluster to be restarted.
 pub const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long the news that a node has joined may take to reach this one, and how often to ask for it.
-const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
-const NEWS_TICK: Duration = Duration::from_millis(50);
 /// How long a result is held back for a warning to be shown first, and how often to look whether it has been.
 const WARNING_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_TICK: Duration = Duration::from_millis(1);
@@ -353,17 +350,12 @@ impl Session {
     pub fn check_origin(&self, host: &impl Host, object: ObjectId) -> Result<(), Error> {
         require(object.is_value() || object.is_actor(), Invalid::NotHoldable(object))?;
         let is_known = || self.shards.lock().contains(&object.owner());
-        let start = Instant::now();
-        while !is_known() {
-            let is_last_try = start.elapsed() >= NEWS_TIMEOUT;
-            self.members(host)?;
-            match is_known() {
-                true => {}
-                false if is_last_try => return Err(Error::OtherCluster(object)),
-                false => host.block(|| thread::sleep(NEWS_TICK)),
+        for op in [Op::ListMembers, Op::ListLatestMembers] {
+            if !is_known() {
+                self.ask_for_nodes(host, op)?;
             }
         }
-        Ok(())
+        if is_known() { Ok(()) } else { Err(Error::OtherCluster(object)) }
     }
 
     pub(crate) fn ask(&self, host: &impl Host, op: Op) -> Result<Option<Answer>, Error> {

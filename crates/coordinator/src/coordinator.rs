@@ -25,6 +25,7 @@ use crate::recovery_history::{self, Kinship};
 use crate::relay::Relay;
 use crate::role::Role;
 use crate::topology;
+use crate::view_check::ViewCheck;
 use crate::watch::Watch;
 
 enum Membership {
@@ -55,6 +56,7 @@ pub struct Coordinator {
     relay: Relay,
     petitions: Petitions,
     probation: Probation,
+    view_check: ViewCheck,
     /// When `poll` next has work to do, on the coordinator's own clock.
     due: Option<Time>,
 }
@@ -110,6 +112,7 @@ impl Coordinator {
             relay: Relay::default(),
             petitions: Petitions::default(),
             probation: Probation::default(),
+            view_check: ViewCheck::default(),
             due: Some(now),
         };
         coordinator.work(now);
@@ -230,6 +233,19 @@ impl Coordinator {
         }
         self.role.recovery.iter_mut().for_each(Recovery::vouch);
         self.tell_voters(Body::Resume);
+    }
+
+    /// Asks the voters whether this node's view is the latest. It must be repeated.
+    pub fn check_view(&mut self, now: Time) {
+        if self.view_check.may_ask(now) {
+            self.stir(now);
+            self.tell_voters(Body::CheckView(now.0));
+        }
+    }
+
+    /// The last time, on the node's clock, at which the view is known to have lacked nothing.
+    pub fn view_latest_at(&self) -> Option<Time> {
+        self.view_check.latest_at
     }
 
     /// Fires timers, and appends all that is to be done. It costs next to nothing when nothing is due.
@@ -538,6 +554,19 @@ impl Coordinator {
             Body::Raft(message) if same_raft_group => self.role.handle_raft(now, from, message),
             Body::Recovery(message) if same_raft_group => {
                 self.role.handle_recovery(now, from, position, message, &mut self.cluster_state, &mut self.outbox);
+            }
+            Body::CheckView(_) | Body::ViewIsLatest(_) if position != self.cluster_state.position() => {
+                self.outbox.show_position(from.address)
+            }
+            Body::CheckView(asked_at) => {
+                if self.cluster_state.accepted().is_none() {
+                    self.outbox.send(from.address, Body::ViewIsLatest(asked_at));
+                }
+            }
+            Body::ViewIsLatest(asked_at) => {
+                if let Some(state) = self.cluster_state.state() {
+                    self.view_check.handle_answer(from, Time(asked_at), &state.raft_group);
+                }
             }
             Body::Gone(node) => self.role.recovery.iter_mut().for_each(|recovery| recovery.give_up_on(node)),
             Body::Resume => self.role.recovery.iter_mut().for_each(Recovery::vouch),

@@ -40,6 +40,7 @@ mod rivals;
 mod role;
 mod slow_copies;
 mod topology;
+mod view_check;
 mod watch;
 
 pub use coordinator::Coordinator;

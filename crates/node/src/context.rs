@@ -1,5 +1,6 @@
 //! What a node lends to a shard while the shard acts.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use crate::{Hook, MemoryPressure, Output};
 pub(crate) struct Commons {
     /// The last view that the parts were given. `None` until the node has joined.
     pub view: Option<Arc<View>>,
+    pub freshness: Freshness,
     pub copies: Copies,
     pub blobs: Blobs,
     pub disks: Disks,
@@ -30,13 +32,32 @@ pub(crate) struct Commons {
     pub hook: Option<Hook>,
 }
 
+/// How recent the view is known to be.
+#[derive(Default)]
+pub(crate) struct Freshness {
+    pub latest_at: Option<Time>,
+    /// A shard needs to know of a later time.
+    pub is_wanted: Cell<bool>,
+}
+
 impl Commons {
     pub fn lend(&mut self, now: Time) -> Option<Context<'_>> {
-        let Commons { view, copies, blobs, disks, outbox, event_buffer, hook, replays_go_first, memory_pressure } =
-            self;
+        let Commons {
+            view,
+            copies,
+            blobs,
+            disks,
+            outbox,
+            event_buffer,
+            hook,
+            replays_go_first,
+            memory_pressure,
+            freshness,
+        } = self;
         Some(Context {
             now,
             view: view.as_deref()?,
+            freshness,
             copies,
             blobs,
             disks,
@@ -56,6 +77,7 @@ impl Commons {
 pub(crate) struct Context<'a> {
     pub now: Time,
     pub view: &'a View,
+    freshness: &'a Freshness,
     pub copies: &'a mut Copies,
     pub blobs: &'a mut Blobs,
     pub disks: &'a Disks,
@@ -69,6 +91,14 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn me(&self) -> NodeId {
         self.outbox.me.node
+    }
+
+    /// Whether the view has every node that had joined by then. If that is not known the voters are asked, and the
+    /// caller is to look again shortly.
+    pub fn is_view_as_recent_as(&self, time: Time) -> bool {
+        let is_recent = self.freshness.latest_at >= Some(time);
+        self.freshness.is_wanted.update(|is_wanted| is_wanted || !is_recent);
+        is_recent
     }
 
     /// How many unfinished submissions a shard may have just now.

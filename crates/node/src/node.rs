@@ -71,6 +71,7 @@ impl Node {
             commons: Commons {
                 memory_pressure: Default::default(),
                 view: None,
+                freshness: Default::default(),
                 copies: copies.successor_of(watermarks.incarnations()),
                 blobs: Blobs::new(me, &disk.blobs),
                 disks: Disks::default(),
@@ -391,8 +392,12 @@ impl Node {
             self.shards.poll_restarts(now, view).into_iter().for_each(|change| self.coordinator.propose(now, change));
         }
         let (mut coordination, mut replication) = (Vec::new(), Vec::new());
+        if self.commons.freshness.is_wanted.take() {
+            self.coordinator.check_view(now);
+        }
         self.coordinator.poll(now, &mut coordination);
         coordination.into_iter().for_each(|event| stirred |= self.handle_coordination(now, event));
+        self.commons.freshness.latest_at = self.coordinator.view_latest_at();
         self.commons.copies.poll(now, &mut replication);
         replication.into_iter().for_each(|event| stirred |= self.handle_replication(now, event));
         while let Some(event) = self.commons.lend(now).and_then(|cx| cx.blobs.poll(now, cx.view, cx.outbox)) {

@@ -122,6 +122,7 @@ pub struct ShardConfig {
     /// While there are no backups, the nodes that were in sync when the shard was last able to save. Their disks may
     /// hold the furthest log, so they must keep it. If there are none, the shard has never saved anything, and a
     /// new primary may start from whatever it has, or from nothing.
+    /// They are listed beside backups too, from the death of one of them until the primary asks to go on without it.
     /// Each comes with the incarnation that had all that is saved.
     #[serde(rename = "last_proven")]
     pub last_in_sync: BTreeMap<NodeId, Incarnation>,
@@ -147,7 +148,13 @@ impl ShardConfig {
 
     /// While the primary is alone, the nodes that last had all that it has saved.
     pub fn last_backups(&self) -> impl Iterator<Item = NodeId> {
-        self.last_in_sync.keys().copied().filter(|node| self.primary.is_some_and(|primary| primary.node != *node))
+        let lone_primary = self.primary.filter(|_| self.backups.is_empty());
+        self.last_in_sync.keys().copied().filter(move |node| lone_primary.is_some_and(|primary| primary.node != *node))
+    }
+
+    /// Whether the primary may save with these backups.
+    pub fn has_settled_backups(&self) -> bool {
+        !self.backups.is_empty() && self.last_in_sync.is_empty()
     }
 
     /// Every copy.
@@ -183,6 +190,8 @@ pub enum ShardChange {
     /// From the primary: this backup has fallen silent. It is to be a learner, which keeps its copy but holds up no
     /// save.
     Demote { shard: ShardId, version: u64, copy: Peer },
+    /// From the primary: it is about to save what the dead among `last_in_sync` do not have.
+    Proceed { shard: ShardId, version: u64 },
 }
 
 impl ShardChange {
@@ -193,6 +202,7 @@ impl ShardChange {
         | ShardChange::Demote { shard, version, .. }
         | ShardChange::ReplicaReport { shard, version, .. }
         | ShardChange::Restart { shard, version, .. }
+        | ShardChange::Proceed { shard, version }
         | ShardChange::Abandon { shard, version }) = *self;
         (shard, version)
     }

@@ -182,6 +182,10 @@ pub enum Body {
     Resume,
     /// For a node of the sender's own history.
     Rival(Rival),
+    /// For the voters, with the time on the sender's clock: is there anything later than its view?
+    CheckView(u64),
+    /// The only answer to that: this voter has not so much as accepted anything later.
+    ViewIsLatest(u64),
 }
 
 /// Another history of the cluster, which may have saved what this one lacks.

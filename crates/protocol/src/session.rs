@@ -248,6 +248,8 @@ pub enum Op {
     ReadAfresh,
     /// As [`Op::Describe`], but nobody is asked what is free. That takes a message to an eighth of all nodes.
     ListMembers,
+    /// As [`Op::ListMembers`], but answered only once the node is sure to have heard of all that have joined by now.
+    ListLatestMembers,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -378,6 +380,7 @@ impl Op {
             | Op::ExitRecord(_)
             | Op::Describe
             | Op::ListMembers
+            | Op::ListLatestMembers
             | Op::Remark(_)
             | Op::KeepRecording { .. }
             | Op::Restored

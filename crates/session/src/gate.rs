@@ -152,7 +152,12 @@ impl Gate {
             (
                 _,
                 _,
-                Op::Describe | Op::ListMembers | Op::Abandon(_) | Op::EndCheckpoint(_) | Op::FindReference { .. },
+                Op::Describe
+                | Op::ListMembers
+                | Op::ListLatestMembers
+                | Op::Abandon(_)
+                | Op::EndCheckpoint(_)
+                | Op::FindReference { .. },
             ) if is_exempt => false,
             (_, _, Op::Hold(objects)) if is_exempt && !self.releases_any(objects) => false,
             // It marks a place in the history, and no cut can be taken until its image is done.

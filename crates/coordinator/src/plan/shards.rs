@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use upwell_protocol::{Duty, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
+use upwell_protocol::{Duty, Incarnation, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
 use super::{Doubts, Evictions, ReplicaReports, placement::Placement};
 use crate::topology::is_living;
@@ -90,11 +90,15 @@ impl Reviser<'_> {
                 ShardChange::Abandon { .. }
                 | ShardChange::Evict { .. }
                 | ShardChange::Demote { .. }
+                | ShardChange::Proceed { .. }
                 | ShardChange::ReplicaReport { .. } => {}
             }
         }
         let in_sync: BTreeMap<_, _> = config.in_sync().map(|peer| (peer.node, peer.incarnation)).collect();
-        let could_save = in_sync.len() >= self.placement.copies.min(2);
+        // Until the primary has asked for something, it may be dead too, and the others have all that it had saved.
+        let proceeds = old.last_in_sync.is_empty()
+            || requests.iter().any(|it| matches!(it, ShardChange::Prove { .. } | ShardChange::Proceed { .. }));
+        let could_save = proceeds && in_sync.len() >= self.placement.copies.min(2);
 
         config.primary.take_if(|primary| !is_living(self.view, *primary));
         config.backups.retain(|backup| is_living(self.view, *backup));
@@ -125,7 +129,11 @@ impl Reviser<'_> {
             Some(primary) => self.arrange_copies(shard, &mut config, primary),
             None => config.learners.clear(),
         }
-        if !config.backups.is_empty() || config.lost {
+        let is_dead = |(node, life): (&NodeId, &Incarnation)| {
+            self.view.living(*node).is_none_or(|info| info.peer.incarnation != *life)
+        };
+        let remembers_the_dead = self.placement.copies > 1 && config.last_in_sync.iter().any(is_dead);
+        if (!config.backups.is_empty() && !remembers_the_dead) || config.lost {
             config.last_in_sync.clear();
         } else if let Some(primary) = config.primary.filter(|_| self.placement.copies == 1) {
             config.last_in_sync = [(primary.node, primary.incarnation)].into();

@@ -366,7 +366,7 @@ pub fn address(index: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], FIRST_PORT + index as u16))
 }
 
-/// What the copies on node `me` would ask for, if learners caught up at once.
+/// What the copies on node `me` would ask for, if they always had something to save and learners caught up at once.
 fn wishes(
     view: &View,
     me: Peer,
@@ -377,6 +377,9 @@ fn wishes(
     let mut changes = Vec::new();
     for (&shard, config) in &view.shards {
         let version = config.version;
+        if config.primary == Some(me) && !config.backups.is_empty() && !config.has_settled_backups() {
+            changes.push(ShardChange::Proceed { shard, version });
+        }
         if config.primary == Some(me) && proves {
             changes.extend(config.learners.iter().map(|&learner| ShardChange::Prove { shard, version, learner }));
         } else if let Some(incarnation) = config.last_in_sync.get(&me.node).filter(|_| config.primary.is_none()) {

@@ -141,7 +141,7 @@ impl Copies {
             copy.configure(me, cluster_config, config, &mut self.outbox);
             copy.note_slow_nodes(config, view);
             let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= full_strength;
-            if !listed && (at_full_strength || config.lost) {
+            if !listed && !config.last_in_sync.contains_key(&me.node) && (at_full_strength || config.lost) {
                 copy.release_blobs(&mut self.outbox);
                 self.outbox.push(Event::Reaches(shard, None));
                 self.copies.remove(&shard);

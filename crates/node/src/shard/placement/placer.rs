@@ -13,6 +13,7 @@ use upwell_store::tables::{MoveReason, Record, Tables, WorkItem};
 use super::demand::{MAX_MOVES, mobility_of, shape_of};
 use super::outbound::Outbound;
 use super::starvation::Starvation;
+use super::surveys::STALE_VIEW_GAP;
 use super::ticket::Ticket;
 use super::waiting;
 use crate::context::Context;
@@ -21,7 +22,7 @@ use crate::shard::log::ShardLog;
 
 /// An actor that has left recovery to its user waits only this long for the one node that it may run on.
 const RESTART_GRACE: Duration = Duration::from_secs(10);
-/// A node that has never been heard of gets only the time that news of its joining could take.
+/// A node that has never been heard of gets this long to join, and then until the view is known to be that recent.
 const STRANGER_GRACE: Duration = Duration::from_secs(1);
 /// Moving a task is cheaper than moving an argument of this size.
 const LARGE_ARGUMENT_BYTES: u64 = 1 << 20;
@@ -193,7 +194,8 @@ impl Placer {
                 executor.enqueue(cx.now, work_item, mobility_of(work_item, shard_log.shard))
             }
             Destination::Stranded if let Some(grace) = grace(cx, work_item) => {
-                _ = self.stranded.insert((since + grace, since, id))
+                let until = if cx.now < since + grace { since + grace } else { cx.now + STALE_VIEW_GAP };
+                self.stranded.insert((until, since, id));
             }
             Destination::Node(_) | Destination::Stranded => {
                 self.warn_if_node_is_absent(cx, shard_log, id);
@@ -252,6 +254,9 @@ impl Placer {
                         Destination::Nowhere(format!("it needs {needs}, and node {node} has {}", info.resources))
                     }
                     None if grace(cx, work_item).is_none_or(|grace| cx.now - since < grace) => Destination::Stranded,
+                    None if !view.members.contains_key(&node) && !cx.is_view_as_recent_as(since) => {
+                        Destination::Stranded
+                    }
                     None => Destination::Nowhere(format!("it may run only on node {node}, which is not alive")),
                 };
             }

@@ -10,11 +10,16 @@ use crate::context::Context;
 use crate::shard::sessions::ReadId;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
+/// How often a view that may be stale is looked at again.
+pub(super) const STALE_VIEW_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Surveys {
     open: BTreeMap<u32, Survey>,
     last_number: u32,
+    /// Those that want the latest members, and when each asked.
+    awaiting_view: Vec<(Time, ReadId)>,
+    look_at: Time,
 }
 
 struct Survey {
@@ -44,6 +49,10 @@ impl Surveys {
         self.open.insert(self.last_number, survey);
     }
 
+    pub fn describe_latest(&mut self, now: Time, asker: ReadId) {
+        self.awaiting_view.push((now, asker));
+    }
+
     pub fn handle_answer(&mut self, number: u32, free: Vec<(NodeId, Resources)>) {
         if let Some(survey) = self.open.get_mut(&number) {
             survey.unanswered = survey.unanswered.saturating_sub(1);
@@ -54,6 +63,10 @@ impl Surveys {
     /// `free_here` is fresher than any report. Returns what the planner asked for, once that is known.
     pub fn poll(&mut self, cx: &mut Context, free_here: Option<&Resources>) -> Option<Map<NodeId, Resources>> {
         let (now, mut for_planner) = (cx.now, None);
+        while self.awaiting_view.first().is_some_and(|(asked_at, _)| cx.is_view_as_recent_as(*asked_at)) {
+            Self::describe(cx, self.awaiting_view.remove(0).1, &Map::default());
+        }
+        self.look_at = now + STALE_VIEW_GAP;
         for (_, mut survey) in self.open.extract_if(.., |_, survey| survey.unanswered == 0 || survey.timeout_at <= now)
         {
             let here = free_here.zip(cx.view.living(cx.me()));
@@ -83,6 +96,6 @@ impl Surveys {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.open.values().map(|survey| survey.timeout_at).min()
+        self.open.values().map(|survey| survey.timeout_at).chain(self.awaiting_view.first().map(|_| self.look_at)).min()
     }
 }

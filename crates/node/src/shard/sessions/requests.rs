@@ -230,6 +230,7 @@ impl RequestHandler<'_> {
             Op::Abandon(number) => self.reads.close(self.shard_log, self.executor, ReadId { number, ..id }),
             Op::Describe => self.surveys.start(cx, self.shard_log.shard, Some(id), None, Vec::new()),
             Op::ListMembers => Surveys::describe(cx, id, &Default::default()),
+            Op::ListLatestMembers => self.surveys.describe_latest(cx.now, id),
             Op::KeepGpus(former) => {
                 let indices = self.executor.keep_gpus(id.session, &former);
                 cx.reply(id.session, Reply::Ready { number: id.number, indices });

@@ -80,6 +80,10 @@ impl Blobs {
         keepers.any(|keeper| self.missing.values().any(|lacking| lacking.iter().all(|copy| copy.node != keeper)))
     }
 
+    pub fn are_awaited(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
     pub fn are_known(&self) -> bool {
         self.stage != Stage::Unknown
     }

@@ -17,9 +17,11 @@ use std::{net::SocketAddr, sync::Arc};
 use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::replication::{Entry, Position, SaveCondition, ToPrimary};
-use upwell_protocol::{BlobId, ClusterConfig, Durability, Epoch, Lsn, Peer, ShardConfig, ShardId, Time, earliest};
+use upwell_protocol::{
+    BlobId, ClusterConfig, Durability, Epoch, Lsn, Peer, ShardChange, ShardConfig, ShardId, Time, earliest,
+};
 
-use self::{batch::Batch, blobs::Blobs, link::Link, monitor::Monitor};
+use self::{batch::Batch, blobs::Blobs, link::Link, monitor::Monitor, proposal::Proposal};
 use super::log::{Log, Progress, Snapshot};
 use super::{Event, Limits, holdings::Holdings};
 
@@ -49,6 +51,7 @@ pub struct Primary {
     blobs: Blobs,
     links: Vec<Link>,
     monitor: Monitor,
+    proposal: Proposal,
     /// The holders of copies that the view calls slow.
     pub slow: Vec<Peer>,
     /// How many streams of orders have been started.
@@ -101,6 +104,7 @@ impl Primary {
             blobs: Blobs::inherited(log, holdings),
             links: Vec::new(),
             monitor: Monitor::default(),
+            proposal: Proposal::default(),
             slow: Vec::new(),
             streams: 0,
         };
@@ -166,7 +170,7 @@ impl Primary {
 
     pub fn call_witnesses(&mut self, log: &Log, reader: SocketAddr) -> Option<SaveCondition> {
         let at = log.tip();
-        if self.config.backups.is_empty() || self.saved.is_none_or(|saved| saved.durable == at) {
+        if !self.config.has_settled_backups() || self.saved.is_none_or(|saved| saved.durable == at) {
             return None;
         }
         self.witnessed = Some(at);
@@ -285,6 +289,7 @@ impl Primary {
         self.poll_attachments(now, log, holdings, out);
         self.blobs.search(now, &self.config, holdings, out);
         self.cut(log);
+        self.proposal.poll(now, self.request_to_proceed(log), out);
         let Self { shard, limits, opening, sync_through, ref config, ref blobs, .. } = *self;
         let witnessed = self.witnessed.unwrap_or(Position::ORIGIN);
         let promised = self.saved.map(|saved| Progress { durable: saved.durable.max(witnessed), ..saved });
@@ -312,8 +317,12 @@ impl Primary {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let others =
-            [self.blobs.deadline(), self.blobs.attachments.deadline(), self.links.first().and(self.monitor.deadline())];
+        let others = [
+            self.proposal.deadline(),
+            self.blobs.deadline(),
+            self.blobs.attachments.deadline(),
+            self.links.first().and(self.monitor.deadline()),
+        ];
         earliest(self.links.iter().map(Link::deadline).chain(others))
     }
 
@@ -358,7 +367,16 @@ impl Primary {
     fn may_acknowledge(&self) -> bool {
         self.cluster_config.copies == 1
             || self.cluster_config.durability == Durability::None
-            || !self.config.backups.is_empty()
+            || self.config.has_settled_backups()
+    }
+
+    /// A dead copy is fit to go on from until something is saved without it. A shard with nothing to save leaves it so
+    /// until its replacement is whole.
+    fn request_to_proceed(&self, log: &Log) -> Option<ShardChange> {
+        let is_idle = self.saved.is_some_and(|saved| saved.durable == log.tip()) && !self.blobs.are_awaited();
+        let may_wait = is_idle && !self.config.learners.is_empty();
+        let change = ShardChange::Proceed { shard: self.shard, version: self.config.version };
+        (!self.may_acknowledge() && !self.config.backups.is_empty() && !may_wait).then_some(change)
     }
 
     fn save(&mut self, own: Progress, events: &mut Vec<Event>) {

@@ -137,7 +137,7 @@ impl Coordinator {
             ShardChange::Demote { copy, .. } => {
                 config.learners.extend(config.backups.extract_if(.., |peer| *peer == copy));
             }
-            ShardChange::Abandon { .. } | ShardChange::Restart { .. } => {}
+            ShardChange::Abandon { .. } | ShardChange::Restart { .. } | ShardChange::Proceed { .. } => {}
             ShardChange::ReplicaReport { from, reach, .. } => {
                 replica_reports.insert(from, reach);
                 let furthest = replica_reports.iter().filter_map(|(&peer, &reach)| Some((reach?, peer))).max();

@@ -143,7 +143,7 @@ impl Player {
                 self.reply(Reply::Ready { number, indices: Vec::new() })
             }
             Op::FindReference { proposed: id, .. } => self.reply(Reply::Identity { number, id, replaying: false }),
-            Op::Describe | Op::ListMembers => {
+            Op::Describe | Op::ListMembers | Op::ListLatestMembers => {
                 self.reply(Reply::Cluster { number, nodes: Vec::new(), shards: Vec::new() })
             }
             Op::InputStream(input_stream) => {
