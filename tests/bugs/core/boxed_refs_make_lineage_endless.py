@@ -1,12 +1,17 @@
 # Bug M1204: fixed.
-"""B9, B12. A loop of 200 deterministic steps keeps its state in a small value, `put({"weights": ref})`. Its machine dies after the last step.
-Reading the last weights runs the whole loop again from the first step. Right: lineage is cut at 250 ms of work, so a few steps run again.
-The control passes the dict without `put`."""
+"""B9, B12. A loop of 60 deterministic steps keeps its state in a small value, `put({"weights": ref})`. Its machine dies
+after the last step. Reading the last weights runs the whole loop again from the first step. Right: lineage is cut at
+250 ms of work, so a few steps run again. The control passes the dict without `put`."""
+
 from _tools import *
+
+RUNS = f"{DIR}/runs"
 
 
 @ray.remote(deterministic=True)
 def update(state):
+    with open(RUNS, "a") as runs:
+        runs.write("x")
     sum(k * k for k in range(700_000))  # About 40 ms.
     return ray.get(state["weights"]) + 1
 
@@ -23,15 +28,12 @@ def train(steps):
 def main():
     machines = [Machine(number) for number in (1, 2, 3)]
     connect(form(machines), machines[0])
-    began = time.time()
-    [weights] = get(train.remote(200), 90)
-    training = time.time() - began
+    [weights] = get(train.remote(60), 90)
     power_off(machines[2])
-    began = time.time()
     last = attempt(lambda: get(weights, None)[0], 60)
-    recovery = time.time() - began
-    print(f"training took {training:.1f} s, and reading its result after the death {recovery:.1f} s: {last}")
-    return last != 200 or recovery > max(5, training / 2)
+    reruns = os.path.getsize(RUNS) - 60
+    print(f"after the death the last weights are {last}, expected 60. {reruns} steps ran again")
+    return last != 60 or reruns > 25
 
 
 run(main)

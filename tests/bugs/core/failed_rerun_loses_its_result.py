@@ -1,6 +1,7 @@
 # Bug S1200: fixed.
-"""B4, D16. Deterministic results are lost with their machine. Their first three re-runs crash, with `max_retries=0`, or raise
-MemoryError. That became the results' fate. Right: they are run again until they succeed."""
+"""B4, D16. Deterministic results are lost with their machine. Their first three re-runs crash, with `max_retries=0`, or
+raise MemoryError. That became the results' fate. Right: they are run again until they succeed."""
+
 from _tools import *
 
 Path(TRIES := f"{DIR}/tries").mkdir()

@@ -1,8 +1,9 @@
 # Bug S1200: fixed.
-"""B4, D15, D24. Deterministic tasks make eight frames of 2 MB, which a task reads. Later the disks fill, and the frames' machine dies. Reading
-a frame now raises OutOfDiskError, and still does once there is room again: it is lost for good. Right: "saved values stay readable", or at
-the least they are once there is room.
-The control does not fill the disks."""
+"""B4, D15, D24. Deterministic tasks make eight frames of 2 MB, which a task reads. Later the disks fill, and the
+frames' machine dies. Reading a frame now raises OutOfDiskError, and still does once there is room again: it is lost for
+good. Right: "saved values stay readable", or at the least they are once there is room. The control does not fill the
+disks."""
+
 from _tools import *
 
 os.mkdir(f"{DIR}/code")

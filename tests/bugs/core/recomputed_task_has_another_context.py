@@ -1,7 +1,8 @@
 # Bug S1201: fixed.
-"""B4, D16, D54. Deterministic tasks seed themselves from their own task ID, or scale their work by their assigned cores. Both are the same
-in every retry. One machine of three dies. The large results that it made now raise NondeterminismError for good. Right: they are recomputed.
-The control kills nothing."""
+"""B4, D16, D54. Deterministic tasks seed themselves from their own task ID, or scale their work by their assigned
+cores. Both are the same in every retry. One machine of three dies. The large results that it made now raise
+NondeterminismError for good. Right: they are recomputed. The control kills nothing."""
+
 import zlib
 
 from _tools import *

@@ -1,8 +1,8 @@
 # Bug S1200: fixed.
-"""B4, D6, D15, D16. A script makes twelve deterministic results of 400 kB, and hands them to another program's actor. Later it is
-ended by `upwell stop`. The results can still be read. Then one machine of three dies, and those that it had made raise TaskCancelledError for
-good. Right: a finished result never changes.
-The control does not stop the script."""
+"""B4, D6, D15, D16. A script makes twelve deterministic results of 400 kB, and hands them to another program's actor.
+Later it is ended by `upwell stop`. The results can still be read. Then one machine of three dies, and those that it had
+made raise TaskCancelledError for good. Right: a finished result never changes. The control does not stop the script."""
+
 from _tools import *
 
 PRODUCER = """
@@ -39,12 +39,16 @@ def main():
     ray.init(address=address_of(address, machines[0]), namespace="app")
     shelf = Shelf.options(name="shelf").remote()
     get(shelf.put.remote([]))
-    producer = subprocess.Popen([sys.executable, "-c", PRODUCER, address_of(address, machines[1])], stdout=subprocess.PIPE)
+    producer = subprocess.Popen(
+        [sys.executable, "-c", PRODUCER, address_of(address, machines[1])], stdout=subprocess.PIPE
+    )
     assert producer.stdout.readline()
     frames = get(shelf.take.remote())
     if not CONTROL:
         jobs = json.loads(upwell("list", "jobs", "--json", "--address", address).stdout)
-        upwell("stop", next(job["id"] for job in jobs if job["id"].startswith(machines[1].id)), "--address", address).check_returncode()
+        upwell(
+            "stop", next(job["id"] for job in jobs if job["id"].startswith(machines[1].id)), "--address", address
+        ).check_returncode()
     time.sleep(2)
     assert get(firsts.remote(frames)) == list(range(12))
     power_off(machines[2])

@@ -1,6 +1,8 @@
 # Bug N1203: fixed.
-"""A node joins while a driver's machine is cut off from the voters, with the other copies of its shard. A task that the driver pins
-to the newcomer failed for good after a second, since that node "is not alive". Right: it waits, and runs after the healing."""
+"""A node joins while a driver's machine is cut off from the voters, with the other copies of its shard. A task that the
+driver pins to the newcomer failed for good after a second, since that node "is not alive". Right: it waits, and runs
+after the healing."""
+
 from _tools import *
 
 SUBMITTER = """
@@ -25,7 +27,9 @@ def main():
     submitter.stdout.readline()
     with cut(rack, [*others, newcomer]):
         newcomer.start(*hosts[0].flags)
-        assert wait_until(lambda: any(it["id"] == newcomer.id and it["state"] == "ready" for it in status(hosts[:1])["nodes"]), 60)
+        assert wait_until(
+            lambda: any(it["id"] == newcomer.id and it["state"] == "ready" for it in status(hosts[:1])["nodes"]), 60
+        )
         print(newcomer.id, file=submitter.stdin, flush=True)
         time.sleep(3)
     got = submitter.communicate()[0].splitlines()[-1]

@@ -1,10 +1,12 @@
 # Bug N1203: fixed.
 """B3, B4, D46: an ID from `ref.hex()` is saved, and every read of it gives its value. A partition may only delay that.
 
-A driver's machine is cut off for some seconds. Meanwhile a new node joins, and a script there saves a value and passes its ID on.
-Seen: after 2 s `ObjectRef.from_hex` raises `ValueError`: the ID "is not an ID of this cluster, which has never had the node that it
-names". That is false and sounds final, so a reader would throw the ID away. IDs of older nodes wait, and are read after the healing.
-Right: the reader waits and gets the value, or gets an error that says that it is cut off. Under the control the node joins first."""
+A driver's machine is cut off for some seconds. Meanwhile a new node joins, and a script there saves a value and passes
+its ID on. Seen: after 2 s `ObjectRef.from_hex` raises `ValueError`: the ID "is not an ID of this cluster, which has
+never had the node that it names". That is false and sounds final, so a reader would throw the ID away. IDs of older
+nodes wait, and are read after the healing. Right: the reader waits and gets the value, or gets an error that says that
+it is cut off. Under the control the node joins first."""
+
 from _tools import *
 
 READER = """
@@ -25,7 +27,9 @@ def main():
 
     def join():
         newcomer.start(*hosts[0].flags)
-        assert wait_until(lambda: any(it["id"] == newcomer.id and it["state"] == "ready" for it in status(hosts[:1])["nodes"]), 60)
+        assert wait_until(
+            lambda: any(it["id"] == newcomer.id and it["state"] == "ready" for it in status(hosts[:1])["nodes"]), 60
+        )
 
     if CONTROL:
         join()

@@ -1,12 +1,14 @@
 # Bug S1202: fixed.
-"""D33, D35, D15: a value is saved on three disks, and its shard is lost only "when all of its copies have come back empty".
+"""D33, D35, D15: a value is saved on three disks, and its shard is lost only "when all of its copies have come back
+empty".
 
-Three machines of nine, which hold each other's shards, stop at the same instant. None votes. One is missed at once, since its node
-has crashed, and the other two after the timeout, since they are silent. The first comes back with its disk as it was, which has
-every record that was ever saved. The other two get new disks, as docs/operating.md says.
-Seen: with no operator's word the shard is lost for good, and a value that was saved long before raises `ObjectLostError`.
-Right: the value is read, as it is under the control, where the good disk is that of another of the three.
-It also happens when all three are silent, or all crash, whenever their verdicts fall into two views."""
+Three machines of nine, which hold each other's shards, stop at the same instant. None votes. One is missed at once,
+since its node has crashed, and the other two after the timeout, since they are silent. The first comes back with its
+disk as it was, which has every record that was ever saved. The other two get new disks, as docs/operating.md says.
+Seen: with no operator's word the shard is lost for good, and a value that was saved long before raises
+`ObjectLostError`. Right: the value is read, as it is under the control, where the good disk is that of another of the
+three. It also happens when all three are silent, or all crash, whenever their verdicts fall into two views."""
+
 from _tools import *
 
 WRITER = "import sys, upwell as ray; ray.init(address=sys.argv[1]); value = ray.put(42); print(value.hex())"
