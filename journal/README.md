@@ -396,6 +396,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
 - [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
 - [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
+- [N1600](bugs/N1600-pauses-add-up.md): every pause held up writes for as long as all earlier ones together.
 - [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call.
 - [R932](bugs/R932-futures-and-wakeups-wait.md): a replay of coroutines that await refs stood still, and raised.
 - [R803](bugs/R803-restored-watch-sees-no-file.md): a recovered job's inotify is silent.

@@ -272,7 +272,7 @@ impl Coordinator {
         self.view.as_ref()
     }
 
-    /// When a neighbour last said that it hears this node, if it has any.
+    /// When, in the node's time, a neighbour is last known to have heard it, if it has any.
     pub fn heard_at(&self) -> Option<Time> {
         if let Membership::Member(watch) = &self.membership { watch.heard_at() } else { None }
     }
@@ -519,7 +519,7 @@ impl Coordinator {
             }
             Body::Beat(beat) => {
                 if let Membership::Member(watch) = &mut self.membership {
-                    watch.handle_beat(now, from, beat);
+                    watch.handle_beat(now, &self.clock, from, beat);
                 }
             }
             Body::Slow { between, round_trip_ms, forwarded } => {
@@ -577,7 +577,7 @@ impl Coordinator {
 
     fn answer_probe(&mut self, now: Time, from: Peer, answer: Body) {
         if let Membership::Member(watch) = &mut self.membership {
-            watch.note_leader(now);
+            watch.note_leader(now, &self.clock);
         }
         self.outbox.send(from.address, answer);
     }
@@ -664,8 +664,8 @@ impl Coordinator {
                 joining.poll(now, self.cluster_state.state().map(Arc::as_ref), &mut self.outbox);
             }
             Membership::Member(watch) => {
-                self.role.leader.is_some().then(|| watch.note_leader(now));
-                let (suspects, slow) = (watch.poll(now, &mut self.outbox), watch.poll_slow());
+                self.role.leader.is_some().then(|| watch.note_leader(now, &self.clock));
+                let (suspects, slow) = (watch.poll(now, &self.clock, &mut self.outbox), watch.poll_slow());
                 slow.into_iter().for_each(|(neighbour, round_trip)| self.report_slow(now, neighbour, round_trip));
                 suspects.into_iter().for_each(|suspect| self.request(now, Request::Suspect(suspect)));
                 if self.probation.poll(now) {

@@ -4,6 +4,7 @@ use upwell_protocol::coordination::{Beat, Body};
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::{Duration, NodeId, Peak, Peer, Time, Timeouts, earliest};
 
+use crate::clock::Clock;
 use crate::delays::{self, NOTABLE};
 use crate::outbox::Outbox;
 
@@ -53,6 +54,7 @@ pub(crate) struct Watch {
     timeouts: Timeouts,
     neighbours: Vec<Neighbour>,
     next_beat: Time,
+    /// In the node's time, which beats carry too, so that nothing from before a pause passes for news after it.
     heard_at: Time,
     /// The first and the last moment of an unbroken spell in which the leader has counted this node as a member.
     counted: (Time, Time),
@@ -69,11 +71,12 @@ impl Watch {
 
     /// The leader has probed this node, or is this node. One that no neighbour hears may live on like that. A single probe
     /// shows nothing, since it may have lain waiting while the node was declared dead.
-    pub fn note_leader(&mut self, now: Time) {
+    pub fn note_leader(&mut self, now: Time, clock: &Clock) {
         let since = if now - self.counted.1 < self.timeouts.failure * 2 { self.counted.0 } else { now };
         self.counted = (since, now);
         if now - since > self.timeouts.longest {
-            self.heard_at = self.heard_at.max(since + (now - since - self.timeouts.longest));
+            let probed_at = Time(clock.node_time().0 - self.timeouts.longest.as_micros() as u64);
+            self.heard_at = self.heard_at.max(probed_at);
         }
     }
 
@@ -109,25 +112,26 @@ impl Watch {
         self.neighbours.iter().any(|neighbour| neighbour.peer == peer)
     }
 
-    pub fn handle_beat(&mut self, now: Time, from: Peer, Beat { heard, sent_at_us, echo_us }: Beat) {
+    pub fn handle_beat(&mut self, now: Time, clock: &Clock, from: Peer, Beat { heard, sent_at_us, echo_us }: Beat) {
         let Some(neighbour) = self.neighbours.iter_mut().find(|neighbour| neighbour.peer == from) else { return };
         (neighbour.last_beat, neighbour.last_sent_at) = (now, Some(Time(sent_at_us)));
-        neighbour.sample = echo_us.map(|echo_us| (now - Time(echo_us)).min(self.timeouts.longest));
+        neighbour.sample = echo_us.map(|echo_us| clock.elapsed(Time(echo_us)).min(self.timeouts.longest));
         if heard {
-            self.heard_at = self.heard_at.max(Time(echo_us.unwrap_or(0)).min(now));
+            self.heard_at = self.heard_at.max(Time(echo_us.unwrap_or(0)).min(clock.node_time()));
             neighbour.is_suspect = false;
             neighbour.suspect_at = now + neighbour.max_wait(now, self.timeouts);
         }
     }
 
     /// Returns the neighbours to report. A silent one is returned again once for each beat.
-    pub fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Vec<Peer> {
+    pub fn poll(&mut self, now: Time, clock: &Clock, outbox: &mut Outbox) -> Vec<Peer> {
         if now >= self.next_beat {
             self.next_beat = now + BEAT_INTERVAL;
             for neighbour in &mut self.neighbours {
                 neighbour.take_sample(now);
                 let echo_us = neighbour.last_sent_at.map(|at| (at + (now - neighbour.last_beat)).0);
-                let beat = Beat { heard: neighbour.is_heard(now, self.timeouts), sent_at_us: now.0, echo_us };
+                let sent_at_us = clock.node_time().0;
+                let beat = Beat { heard: neighbour.is_heard(now, self.timeouts), sent_at_us, echo_us };
                 outbox.send(neighbour.peer.address, Body::Beat(beat));
             }
         }
