@@ -95,6 +95,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C145](bugs/C145-failed-call-had-dropped-a-handle.md): a call that was given up took its actor back to a handle whose actor had ended.
 - [C147](bugs/C147-replay-cancelled-again.md): a replay's `cancel` interrupted its child a second time.
 - [C148](bugs/C148-cancel-went-round.md): a recursive cancel went round for ever in a history that named its own step.
+- [C1100](bugs/C1100-program-changes-cluster.md): work went to a new private node, and never ran.
+- [C1101](bugs/C1101-executor-drops-calls.md): an `Executor` dropped its waiting calls at exit.
+- [C1102](bugs/C1102-callback-blocks-all-futures.md): a callback that waited for another pool's future stopped all futures.
 - [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
 - [F3](bugs/F3-own-changes.md): a re-run met its own changes.

@@ -11,6 +11,7 @@ import pytest
 
 import upwell
 from support import CLUSTER_NODES, CPUS, LocalCluster
+from upwell._driver.connection import forget_cluster
 
 USUAL_TEST_S = 2
 
@@ -60,6 +61,13 @@ def _no_connection_outlives_its_file():
     """First use connects by itself, and any file may follow in the same process."""
     yield
     upwell.shutdown()
+    forget_cluster()
+
+
+@pytest.fixture(autouse=True)
+def _first_use_is_a_new_programs():
+    """It would otherwise return to the cluster that an earlier test has named."""
+    forget_cluster()
 
 
 @pytest.fixture(scope="session")

@@ -233,3 +233,14 @@ def test_an_input_that_fails_during_join_raises_for_its_reader():
     assert [next(values) for _ in range(5)] == [0, 0, 0, 0, 1]
     with pytest.raises(ZeroDivisionError):
         next(values)
+
+
+def test_an_error_in_the_input_of_imap_comes_after_the_results_before_it():
+    def numbers():
+        yield from (-1, -2, -3)
+        raise KeyError
+
+    seen = []
+    with Pool(2) as pool, pytest.raises(KeyError):
+        seen.extend(pool.imap(abs, numbers()))
+    assert seen == [1, 2, 3]

@@ -151,6 +151,7 @@ class Cluster:
         self._cleanup.callback(Path(found[2]).unlink, missing_ok=True)
         connection.started_here.append(address)
         self._cleanup.callback(connection.started_here.remove, address)
+        self._cleanup.callback(connection.forget_cluster)
         small, flags = Size(object_store_memory=_DEFAULT_SIZE.object_store_memory), [*self._joining(), "--storage-only"]
         self._storage_nodes = [self._start(small, flags, {}) for _ in range(_STORAGE_NODES)]
         self.wait_for_nodes()

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-import atexit
 import contextlib
+import functools
 import importlib
 import os
 import sys
@@ -11,13 +11,14 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell._core import base, environments, node_labels, upcalls
+from upwell._core import base, environments, heritage, node_labels, upcalls
 from upwell._core.code import planters
-from upwell._core.process import Attachment, Environment, Package, Program, attached, process
+from upwell._core.process import Attachment, Environment, Program, attached, process
 from upwell._core.sources import importer, storing
+from upwell._driver import ending
 from upwell._driver.embedded import EmbeddedNode, Size
 from upwell._driver.printing import Printer
-from upwell._native import ObjectRef, Session, running_here
+from upwell._native import Session, running_here
 from upwell._remote import option_parsing
 from upwell.exceptions import SessionLost
 from upwell.job_config import JobConfig
@@ -88,16 +89,16 @@ class Driver(Mapping[str, Any]):
                 printer.show(*notice)
         printer.close()
 
-    def _say_what_becomes_of_work(self, ending: object) -> None:
-        if isinstance(ending, KeyboardInterrupt):
+    def _say_what_becomes_of_work(self, cause: object) -> None:
+        if isinstance(cause, KeyboardInterrupt):
             print(_INTERRUPTED_EMBEDDED if self._node else _INTERRUPTED, file=sys.stderr)
 
     def _close(self) -> None:
-        with contextlib.ExitStack() as ending:
+        with contextlib.ExitStack() as closing:
             if self._node:
-                ending.callback(self._node.stop)
-            ending.callback(self._printer.join)
-            ending.callback(self.attachment.session.close)
+                closing.callback(self._node.stop)
+            closing.callback(self._printer.join)
+            closing.callback(self.attachment.session.close)
             if self._has_provisional_work:
                 self._save_provisional_work()
 
@@ -154,6 +155,9 @@ after_init: list[Callable[[], None]] = []
 """Called as each `init()` ends. Tune sends what it was given before there was a cluster."""
 _lock = threading.RLock()
 _driver: Driver | None = None
+_rejoin: functools.partial[Any] | None = None
+"""Repeats the last `init()`, if that named its cluster."""
+_has_exited = False
 
 
 def init(
@@ -194,7 +198,7 @@ def init(
             dies may lose its last submissions, and the side effects of a process that died may show what never came to
             pass. The default is False, unless UPWELL_RUN_AHEAD is 1. See docs/guarantees.md.
     """
-    global _driver
+    global _driver, _rejoin
     address = address or others.pop("redis_address", None)
     _check_keywords(others)
     size = Size(num_cpus, num_gpus, resources, object_store_memory, labels, others.get("_memory"))
@@ -216,6 +220,8 @@ def init(
     run_ahead = _is_run_ahead_configured() if run_ahead is None else run_ahead
     # A child's normal end is `os._exit`, or its pool's signal. Neither lets it save what is provisional.
     run_ahead = run_ahead and not process.parents and not _is_multiprocessing_child()
+    if _has_exited:
+        raise SessionLost("Python is exiting, and this program has left its cluster.")
     with _lock:
         if is_initialized():
             if ignore_reinit_error:
@@ -242,7 +248,9 @@ def init(
         program = program.changed(environment=environment, on_divergence=on_divergence)
         _driver, process.attachment = driver, Attachment(session, program)
         process.address = driver["address"]
-        _for_spawned_children()["upwell"] = process.address, program.namespace
+        heritage.pass_on(importlib.import_module("multiprocessing.process"))
+        settings: dict[str, Any] = {"namespace": namespace, "runtime_env": runtime_env, "on_divergence": on_divergence}
+        _rejoin = functools.partial(init, found or address, **settings) if address else None
         # At its first use, a Ctrl-C could land in the import and leave Python's own lock held.
         importlib.import_module("upwell._core.ref_futures")
         for hook in after_init:
@@ -251,41 +259,29 @@ def init(
 
 
 def init_at_first_use() -> None:
-    """A child of a connected process joins its parent's cluster. A private node would end with it, work and all."""
+    """A program stays with the cluster that it, or its parent, last named. A private node would end with it."""
+    if threading.current_thread().name.startswith("upwell-"):  # What it does was asked for in an earlier session.
+        raise SessionLost("This program has called shutdown().")
     with _lock:
         if is_initialized():
             return
-        if process.parents:
-            address, parents = process.parents
-            init(address, namespace=parents.namespace, on_divergence=parents.on_divergence)
+        if not _rejoin and (parents := heritage.inherited()):
+            init(**parents["init"])
             session, program = attached()
-            process.attachment = Attachment(session, program.changed(environment=_inherited(parents.environment)))
-        elif _is_multiprocessing_child() and "upwell" in _for_spawned_children():
-            address, namespace = _for_spawned_children()["upwell"]
-            init(address, namespace=namespace)
+            process.attachment = Attachment(session, program.changed(environment=heritage.environment_in(parents)))
+            forget_cluster()
         else:
-            init()
+            (_rejoin or init)()
 
 
-def _inherited(environment: Environment) -> Environment:
-    """With this session's refs to the files, which the parent is holding."""
-
-    def held(package: Package) -> Package:
-        return package._replace(archive=ObjectRef.from_hex(repr(package.archive).removeprefix("ObjectRef(")[:-1]))
-
-    working_dir = environment.working_dir and held(environment.working_dir)
-    return environment._replace(key=0, working_dir=working_dir, modules=tuple(map(held, environment.modules)))
+def forget_cluster() -> None:
+    """The next first use finds one as a new process would."""
+    global _rejoin
+    _rejoin = None
 
 
 def _is_multiprocessing_child() -> bool:
     return "multiprocessing" in sys.modules and sys.modules["multiprocessing"].parent_process() is not None
-
-
-def _for_spawned_children() -> Any:
-    """`multiprocessing` passes this on, however it starts them."""
-    import multiprocessing
-
-    return vars(multiprocessing.current_process())["_config"]
 
 
 def program_name(script: str) -> str:
@@ -322,14 +318,25 @@ def _connect(address: str | None, size: Size, namespace: str | None, log_to_driv
 
 
 def shutdown(_exiting_interpreter: bool = False) -> None:
-    """Disconnects, and ends the cluster if `init()` started it. On any other cluster, saved work goes on."""
+    """Disconnects, and ends the cluster if `init()` started it. On any other cluster, saved work goes on.
+
+    There it first waits until every `Executor` has submitted its waiting calls, unless an exception is being handled.
+    """
+    try:
+        if _driver and not _driver._node and sys.exc_info()[0] in (None, SystemExit):
+            for wait in ending.before_disconnect:
+                wait()
+    finally:
+        _disconnect()
+
+
+def _disconnect() -> None:
     global _driver
     with _lock:
         driver, _driver = _driver, None
         process.has_shut_down = process.is_script
         if driver:
             process.attachment = process.address = None
-            _for_spawned_children().pop("upwell", None)
             storing.end_program()
             driver._close()
 
@@ -382,6 +389,8 @@ def resolve(address: str | None) -> str | None:
 
 
 def _at_exit() -> None:
+    global _has_exited
+    _has_exited = not process.is_worker
     if _driver and not hasattr(sys, "ps1"):  # At a prompt, the last exception need not be why the process is ending.
         _driver._say_what_becomes_of_work(getattr(sys, "last_value", None))
     shutdown()
@@ -389,10 +398,12 @@ def _at_exit() -> None:
 
 def _forget_parent() -> None:
     global _driver, _lock
+    if _driver:  # The child goes on with the parent's program, and not with a new one like it.
+        forget_cluster()
     _driver, _lock = None, threading.RLock()
 
 
 importer.watch()
-atexit.register(_at_exit)
+ending.after_exit_handlers(_at_exit)
 os.register_at_fork(after_in_child=_forget_parent)
 upcalls.init_at_first_use = init_at_first_use

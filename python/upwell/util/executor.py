@@ -7,18 +7,22 @@ import concurrent.futures
 import contextlib
 import functools
 import itertools
+import os
 import sys
 import threading
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
+from upwell._core import callbacks
 from upwell._core.cluster import whole_cpus
 from upwell._core.code import name_of
-from upwell._core.process import process
+from upwell._core.process import attached, process
 from upwell._core.recording import recall, record, site_of
 from upwell._decorator import remote
-from upwell._native import Recorder
+from upwell._driver import ending
+from upwell._native import Recorder, SessionLost
 
 if TYPE_CHECKING:
     from upwell._native import InputStream, ObjectRef
@@ -38,17 +42,24 @@ class _Call(NamedTuple):
     kwargs: dict[str, Any]
     input_stream: InputStream | None
     """Its own, so that a replay finds it whichever thread made it, and when."""
+    job: str | None = None
+    """A driver's, which may have called `shutdown()` by the call's turn."""
 
 
 class Executor(concurrent.futures.Executor):
     """Runs each call as a task with these `options`. It also serves as Dask's `scheduler=`, and for `run_in_executor`.
 
     At most `max_workers` calls are tasks at once: by default two for each CPU of the cluster. The others wait in this
-    process, where they can be cancelled and are not yet saved. An argument that is a ref is replaced by its value.
+    process, where they can be cancelled and are not yet saved. The program does not exit until all are done.
+    An argument that is a ref is replaced by its value.
 
     Inside a task or an actor, its calls hold no CPU by default. A plain actor should leave none waiting when its
     method returns, or it may die in a replay. A `with` inside the method sees to that.
     """
+
+    _delays_exit = True
+    _backlog = 0
+    """How many of a driver's calls have been accepted, and are not yet tasks."""
 
     def __init__(self, max_workers: int | None = None, **options: Any) -> None:
         if max_workers is not None and max_workers <= 0:
@@ -77,7 +88,10 @@ class Executor(concurrent.futures.Executor):
             logical_thread = process.begin_turns(
                 sys._getframe(1)
             )  # It takes turns already, so their order is recorded.
-        call = _Call(Future(), fn, args, kwargs, None if logical_thread else self._start_input_stream())
+        job = None if process.is_worker else attached().program.job
+        call = _Call(Future(), fn, args, kwargs, None if logical_thread else self._start_input_stream(), job)
+        if self._delays_exit and (job or process.is_script):
+            _in_use[self] = None
         if logical_thread:
             vars(call.future)["_upwell_hash"] = logical_thread.next_hash()
         with _within(call.input_stream):
@@ -91,6 +105,7 @@ class Executor(concurrent.futures.Executor):
                 call.future.add_done_callback(Future.set_running_or_notify_cancel)
                 self._doomed.append(call.future)
                 return call.future
+            self._backlog += bool(job)
             if self._running >= self._max_workers and not was_made:
                 self._waiting.append(call)
                 return call.future
@@ -132,20 +147,31 @@ class Executor(concurrent.futures.Executor):
 
     def _fill_place(self, call: _Call | None, *, is_new: bool = True) -> None:
         while call:
-            future, function, args, kwargs, input_stream = call
-            if future.set_running_or_notify_cancel():
-                try:
+            future, function, args, kwargs, input_stream, job = call
+            try:
+                if future.set_running_or_notify_cancel():
+                    if job and not (process.attachment and process.attachment.program.job == job):
+                        raise SessionLost("This call was still waiting in its Executor at upwell.shutdown().")
                     with _within(input_stream):
                         if input_stream and is_new:
                             record(_WAS_MADE, True)
                         ref: ObjectRef[Any] = self._task_named(name_of(function)).remote(function, *args, **kwargs)
                     return self._watch(ref, future)
-                except Exception as error:
-                    future.set_exception(error)
+            except Exception as error:
+                future.set_exception(error)
+            except KeyboardInterrupt as interruption:  # Its place must be given up, or the exit would wait for it.
+                future.set_exception(interruption)
+                self._fill_place(self._next_or_vacate())
+                raise
+            finally:
+                if job:
+                    with self._changed:
+                        self._backlog -= 1
+                        self._changed.notify_all()
             call, is_new = self._next_or_vacate(), True
 
     def _watch(self, ref: ObjectRef[Any], future: Future[Any]) -> None:
-        ref.future().add_done_callback(functools.partial(self._settle, future))
+        callbacks.add(self, ref.future(), functools.partial(self._settle, future))
 
     def _next_or_vacate(self) -> _Call | None:
         with self._changed:
@@ -161,6 +187,24 @@ class Executor(concurrent.futures.Executor):
         else:
             future.set_exception(error)
         self._fill_place(self._next_or_vacate())
+
+
+_in_use: weakref.WeakKeyDictionary[Executor, None] = weakref.WeakKeyDictionary()
+
+
+def _finish(*, only_with_backlog: bool = False) -> None:
+    """Each is waited for once, so that one Ctrl-C ends the wait. A callback cannot wait for its own executor."""
+    while _in_use and not threading.current_thread().name.startswith("upwell-"):
+        executor, _ = _in_use.popitem()
+        with executor._changed:
+            while executor._running and (executor._backlog or not only_with_backlog):
+                executor._changed.wait()
+
+
+ending.before_disconnect.append(functools.partial(_finish, only_with_backlog=True))
+os.register_at_fork(after_in_child=_in_use.clear)
+with contextlib.suppress(RuntimeError):  # An exit handler has imported this.
+    threading._register_atexit(_finish)  # type: ignore[attr-defined]
 
 
 @contextlib.contextmanager

@@ -33,7 +33,11 @@ class _Stored(NamedTuple):
         return get, (self.ref,)
 
 
-class _CallersExecutor(Executor):
+class _BatchExecutor(Executor):
+    _delays_exit = False  # joblib gives up the batches that nobody is waiting for.
+
+
+class _CallersExecutor(_BatchExecutor):
     """Its futures end only in `advance`. So the caller's own thread makes each batch, and a replay makes the same."""
 
     def __init__(self, max_workers: int, **options: Any) -> None:
@@ -93,7 +97,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
             self._executor = _CallersExecutor(self._n_jobs, **options)
             parallel._wait_retrieval = functools.partial(self._executor.advance, parallel)
         else:
-            self._executor = Executor(self._n_jobs, **options)
+            self._executor = _BatchExecutor(self._n_jobs, **options)
         return self._n_jobs
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], None] | None = None) -> Future[Any]:

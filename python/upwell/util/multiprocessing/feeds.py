@@ -54,6 +54,8 @@ class Feed:
 
     def await_more(self, timeout_s: float | None) -> list[Chunk]:
         """For a reader that has read all that it took. Nothing is the end."""
+        if taken := self.take():
+            return taken
         with self._changed:
             if self._thread and not self._changed.wait_for(lambda: self._untaken or not self._submissions, timeout_s):
                 raise TimeoutError
@@ -89,9 +91,7 @@ class Feed:
         chunk = None
         try:
             chunk = next(self._submissions or iter(()), None)
-        except Exception as error:
-            if threading.current_thread() is not self._thread:
-                raise
+        except Exception as error:  # The reader gets it in its place, after the results before it.
             self._error = error
         finally:  # A generator that has raised is at its end.
             with self._changed:

@@ -214,7 +214,7 @@ class Pool:
     def _result(
         self, chunks: list[Chunk], callback: Callback, on_error: Callback, is_single: bool = False
     ) -> AsyncResult:
-        result = AsyncResult(chunks, callback, on_error, is_single)
+        result = AsyncResult(self, chunks, callback, on_error, is_single)
         if callback or on_error:
             self._with_callbacks.add(result)
         return result

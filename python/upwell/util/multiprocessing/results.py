@@ -10,6 +10,7 @@ from collections.abc import Callable
 from multiprocessing import TimeoutError
 from typing import TYPE_CHECKING, Any
 
+from upwell._core import callbacks
 from upwell._core.objects import get, wait
 from upwell._core.process import process
 from upwell._core.recording import site_of
@@ -56,12 +57,12 @@ class AsyncResult:
     """Ready once every call has ended and its callback has returned. `error_callback` hears of the first error."""
 
     def __init__(
-        self, chunks: list[Chunk], callback: Callback = None, error_callback: Callback = None, is_single: bool = False
+        self, pool: object, chunks: list[Chunk], callback: Callback, error_callback: Callback, is_single: bool
     ) -> None:
         self._chunks = chunks
         self._is_single = is_single
         self._outcomes: list[Any] | None = None
-        self._callbacks = _Callbacks(self, callback, error_callback) if callback or error_callback else None
+        self._callbacks = _Callbacks(pool, self, callback, error_callback) if callback or error_callback else None
 
     def wait(self, timeout: float | None = None) -> None:
         self._await(timeout)
@@ -104,9 +105,9 @@ def _outcomes_of(chunk: Chunk) -> list[Any]:
 
 
 class _Callbacks:
-    """They are called on the thread that completes futures, one at a time."""
+    """Those of one pool are called one at a time."""
 
-    def __init__(self, result: AsyncResult, on_value: Callback, on_error: Callback) -> None:
+    def __init__(self, pool: object, result: AsyncResult, on_value: Callback, on_error: Callback) -> None:
         self.over = threading.Event()
         self._result = result
         self._on_value, self._on_error = on_value, on_error
@@ -114,7 +115,7 @@ class _Callbacks:
         self._left = len(result._chunks)
         self._lock = threading.Lock()
         for chunk in result._chunks:
-            chunk.future().add_done_callback(self._note)
+            callbacks.add(pool, chunk.future(), self._note)
         if not result._chunks:
             self._finish()
 

@@ -1,0 +1,15 @@
+# C1101: an `Executor` dropped its waiting calls at exit
+
+**How it showed.** A script submitted 40 calls and ended. Six ran, and it exited with 0.
+
+**Found by** the tester of the clients.
+
+**Cause.** Nothing waited for the calls that were not yet tasks.
+
+**Fix.** The exit waits for every executor, where it does for Python's own. `shutdown()` on a cluster waits until the waiting calls are saved. If an exception is being handled it does not, and their futures raise `SessionLost`.
+
+**Test.** `clients/executor_drops_calls_at_exit.py`. `tests/test_leaving.py`.
+
+**Cost.** Those waits.
+
+**Rejected.** Submitting all waiting calls at once needs no wait, but breaks `max_workers`.
