@@ -1,5 +1,6 @@
 """How errors, exits and crashes reach whoever reads a result."""
 
+import asyncio
 import errno
 import os
 import pickle
@@ -284,3 +285,13 @@ def test_an_error_names_its_function_in_full_and_its_actor_by_its_own_repr():
     ]:
         with pytest.raises(RayTaskError, match=f"^{heading}"):
             get(ref)
+
+
+@pytest.mark.parametrize("signal", [StopIteration, StopAsyncIteration, GeneratorExit, asyncio.CancelledError])
+def test_an_error_is_never_taken_for_a_signal_of_pythons(signal):
+    def fail():
+        raise signal
+
+    ref = upwell.remote(fail).remote()
+    error = ref.future().exception()
+    assert (type(error), type(error.cause)) == (upwell.exceptions.RayTaskError, signal)

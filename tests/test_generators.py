@@ -198,8 +198,9 @@ def test_a_generator_that_raises_stop_async_iteration_fails():
     def fail():
         raise StopAsyncIteration
 
-    with pytest.raises(StopAsyncIteration):
+    with pytest.raises(upwell.exceptions.RayTaskError) as raised:
         [get(ref) for ref in count.remote(2, fail)]
+    assert type(raised.value.cause) is StopAsyncIteration
 
 
 def test_an_iterator_that_is_returned_may_reuse_its_array():

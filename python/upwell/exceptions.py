@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import sys
 import types
 from typing import Any
 
@@ -44,13 +45,21 @@ class RayTaskError(RayError):
         return f"{self.function_name}() raised{where}:\n{self.traceback_str.rstrip()}\n{self._hint}".rstrip()
 
     def as_instanceof_cause(self) -> RayTaskError:
-        """An equivalent that `except` also catches by the cause's class, or itself if that cannot be subclassed."""
-        if isinstance(self, (_Blended, type(self.cause))):
+        """An equivalent that `except` also catches by the cause's class, or itself if that cannot be subclassed.
+
+        It is also itself if the cause is one of Python's own signals, which would end its reader's loop in silence.
+        """
+        if isinstance(self, (_Blended, type(self.cause))) or _is_signal(self.cause):
             return self
         try:
             return _blend(self)
         except Exception:
             return self
+
+
+def _is_signal(cause: BaseException) -> bool:
+    cancellation = getattr(sys.modules.get("asyncio.exceptions"), "CancelledError", ())  # It is slow to import.
+    return isinstance(cause, (StopIteration, StopAsyncIteration, GeneratorExit, cancellation))
 
 
 class _Blended(RayTaskError):

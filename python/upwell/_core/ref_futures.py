@@ -205,8 +205,7 @@ def _settle(future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[
                 ref._note_contents(payload[3])
             value = convert(payload)
         except BaseException as error:
-            # An asyncio future refuses to carry a StopIteration, and would never be done.
-            future.set_exception(RuntimeError(error) if isinstance(error, StopIteration) else error)
+            future.set_exception(error)
         else:
             future.set_result(value)
     except InvalidStateError:  # Its owner has cancelled the future.
