@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 from upwell import exceptions
 from upwell._core import unread
 from upwell._core.process import process, thread
-from upwell._core.serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads
+from upwell._core.serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads, read
 from upwell._native import Failure
 from upwell.exceptions import RayError, RaySystemError, RayTaskError
 
@@ -51,7 +51,7 @@ def value_of(payload: Incoming) -> Any:
     if type(payload) is not bytes and is_error(payload):
         raise exception_of(payload)
     try:
-        return loads(payload)
+        return read(payload)
     except Exception as error:
         raise RaySystemError(f"A value could not be unpickled: {error!r}") from error
 
@@ -64,7 +64,7 @@ def exception_of(payload: Incoming) -> RayError:
     if kind:
         unread.note_read(kind)
     try:
-        cause = loads((ERROR_TAG, pickled_cause, payload[2]))
+        cause = read((ERROR_TAG, pickled_cause, payload[2]))
     except Exception:
         cause = exceptions.UnserializableException(traceback_str)
     error = RayTaskError(function_name, traceback_str, cause, pid=pid, actor_repr=actor_repr, hint=hint)

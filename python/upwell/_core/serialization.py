@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import cloudpickle
 
-from upwell._core import canonical
+from upwell._core import canonical, classes
 from upwell._native import ObjectRef, adopt, pickle_simple, stand_in, unpickle_simple
 
 if TYPE_CHECKING:
@@ -108,6 +108,17 @@ def loads(payload: Any) -> Any:
         value = unpickle_simple(payload)
         return pickle.loads(payload) if value is NotImplemented else value
     return pickle.loads(payload[1], buffers=payload[2])
+
+
+def read(payload: Any) -> Any:
+    """As `loads`, for code that is running. Its classes stay as it has them."""
+    if type(payload) is bytes and (value := unpickle_simple(payload)) is not NotImplemented:
+        return value
+    outer, classes.reader.is_running = classes.reader.is_running, True
+    try:
+        return pickle.loads(payload) if type(payload) is bytes else loads(payload)
+    finally:
+        classes.reader.is_running = outer
 
 
 def forwarded(payload: Any) -> Any:
