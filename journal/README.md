@@ -215,6 +215,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G450](bugs/G450-edit-reaches-a-running-job.md): an edit to a module reached a running job.
 - [G451](bugs/G451-submit-sends-the-nodes-folder.md): a submitted script's `working_dir="."` was the node's folder.
 - [G452](bugs/G452-kept-source-hides-a-generated-module.md): a kept source hid a module that the program had generated.
+- [G1105](bugs/G1105-tasks-run-other-code.md): tasks ran other code than their caller.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
@@ -389,6 +390,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R601](bugs/R601-call-loses-its-arguments.md): a call was run without its arguments after a restore from a cut.
 - [K862](bugs/K862-thread-before-the-takeover.md): a library's thread could crash a restored worker.
 - [O867](bugs/O867-snapshot-takes-a-low-descriptor.md): a snapshot took a descriptor that a script had just closed.
+- [O1107](bugs/O1107-old-actor-cannot-read-a-function.md): an actor of the first release could not read a job's function.
 - [K864](bugs/K864-restored-process-lost-its-claims.md): a process that was restored from a cut lost its claims.
 - [K930](bugs/K930-appends-wait-for-the-writer.md): a new actor that appended from C never answered.
 - [K943](bugs/K943-own-connection-is-reset.md): a task's connection to itself was reset.
@@ -441,6 +443,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [U6](bugs/U6-broken-link-and-restart.md): one broken link and one restart stopped a cluster of three.
 - [U7](bugs/U7-backlog-in-memory.md): a backlog grew until memory ran out.
 - [U140](bugs/U140-stale-promise-stops-recovery.md): a promise from a later version stopped a recovery for ever.
+- [U1106](bugs/U1106-cleaned-working-dir.md): a cleaned `/tmp` left tasks with an empty `working_dir`.
 - [V1](bugs/V1-old-image-uses-up-patience.md): an actor with threads or coroutines died for good when it came back from an old image.
 - [W1](bugs/W1-clock-lags-after-a-rerun.md): the clock of a re-run stayed slow.
 - [W2](bugs/W2-dormant-task-repeats-effects.md): a dormant task repeated what it had done.

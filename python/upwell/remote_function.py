@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 from upwell._core import environments
 from upwell._core.code import Code, name_of
 from upwell._core.process import Attachment, process
-from upwell._core.sources.storing import attached_for_new_job
+from upwell._core.sources import storing
 from upwell._core.submission import Remote, has_handles, match_key_of, needs_handles, pack, submit_many
 from upwell._native import Recipe
 from upwell._remote import extras, option_parsing, placement
@@ -20,8 +20,8 @@ _task_launch_hook: Callable[..., None] | None = None
 class RemoteFunction(Remote):
     """What `@remote` makes of a function."""
 
-    # The recipe, with the token of the program that it was made for.
-    _prepared: tuple[str, Recipe] | None = None
+    # The recipe, with the program's token and the revision of its sources.
+    _prepared: tuple[str, int, Recipe] | None = None
 
     def __init__(self, code: Code, options: option_parsing.Options, signature: Signature | None = None) -> None:
         function = code.target
@@ -40,17 +40,17 @@ class RemoteFunction(Remote):
         Arguments are snapshotted now. One that is a ref is replaced by its value; refs inside others stay refs.
         """
         self._signature.check(args, kwargs)
-        attachment = attached_for_new_job()
+        attachment = storing.attached_for_new_job()
         prepared = self._prepared
-        if prepared is None or prepared[0] != attachment.program.token:
-            prepared = self._prepared = attachment.program.token, self._recipe(attachment)
+        if prepared is None or prepared[0] != attachment.program.token or prepared[1] != storing.revision:
+            prepared = self._prepared = attachment.program.token, storing.revision, self._recipe(attachment)
         payload, needs = pack(self.__name__, args, kwargs)
         # Were such a task run anew for a little nondeterminism in its arguments, its calls would be applied twice.
         is_like_a_call = process.is_worker and (
             self._code.reaches_actors or has_handles(payload) or needs_handles(needs)
         )
         match_key = match_key_of((*args, *kwargs.values())) if is_like_a_call else None
-        return attachment.session.submit(prepared[1], payload, needs, match_key)
+        return attachment.session.submit(prepared[2], payload, needs, match_key)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
         """Like `map(f.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""

@@ -15,7 +15,7 @@ from pathspec import GitIgnoreSpec
 from upwell.exceptions import RuntimeEnvSetupError
 
 _LIMIT_BYTES = 512 << 20
-_NEVER_PACKED = (".git/", ".venv/", "venv/", "__pycache__/")
+_NEVER_PACKED = (".git/", ".venv/", "__pycache__/")
 _IGNORE_FILES = (".gitignore", ".rayignore")
 
 
@@ -52,11 +52,30 @@ def build(
     return packed.getvalue()
 
 
+def checksums_of_modules(archive: bytes) -> dict[str, int]:
+    with zipfile.ZipFile(io.BytesIO(archive)) as opened:
+        return {info.filename: info.CRC for info in opened.infolist() if info.filename.endswith(".py")}
+
+
+def with_files(archive: bytes, files: dict[str, bytes]) -> bytes:
+    """They take the places of those with the same names."""
+    packed = io.BytesIO()
+    with zipfile.ZipFile(io.BytesIO(archive)) as old, zipfile.ZipFile(packed, "w") as new:
+        for info in old.infolist():
+            new.writestr(info, files[info.filename] if info.filename in files else old.read(info))
+    return packed.getvalue()
+
+
 def _walk(folder: Path, rules: list[tuple[Path, GitIgnoreSpec]]) -> Iterator[Path]:
     for ignore_file in filter(Path.is_file, map(folder.joinpath, _IGNORE_FILES)):
-        rules = [*rules, (folder, GitIgnoreSpec.from_lines(ignore_file.read_text().splitlines()))]
+        rules = [
+            *rules,
+            (folder, GitIgnoreSpec.from_lines(ignore_file.read_text("utf-8-sig", "surrogateescape").splitlines())),
+        ]
     for entry in sorted(folder.iterdir()):
         if any(spec.match_file(entry.relative_to(base).as_posix() + "/" * entry.is_dir()) for base, spec in rules):
+            continue
+        if entry.name == "venv" and entry.is_dir() and not (entry / "__init__.py").exists():
             continue
         if entry.is_file():
             yield entry

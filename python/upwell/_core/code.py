@@ -6,12 +6,15 @@ import contextlib
 import itertools
 import linecache
 import os
+import pickle
 import stat
 import sys
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core import ray_libraries
+from upwell._core import environments, ray_libraries
+from upwell._core.canonical.forms import Reduced, compared_as
+from upwell._core.errors import value_of
 from upwell._core.process import Attachment, Program, process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import VALUE_TAG, Pickler, dumps, loads, unpicklable
@@ -24,6 +27,7 @@ if TYPE_CHECKING:
     from upwell._native import Incoming
 
 _REMEMBERED_PROGRAMS = 16
+_FINGERPRINT_BYTES = 16
 
 _numbers = itertools.count()
 
@@ -33,6 +37,7 @@ class Code:
 
     _fingerprint: bytes | None = None
     _stored: dict[str, ObjectRef[Any]] | None = None
+    _revisions: dict[str, int] | None = None
     _is_defined_here = False
     _number: object = None
     reaches_actors = False
@@ -45,22 +50,27 @@ class Code:
     def ref(self, attachment: Attachment) -> ObjectRef[Any]:
         """Whatever the code captures is snapshotted here, at its first use in a program."""
         session, program = attachment
-        stored = self._stored or {}
-        if (ref := stored.get(program.token)) is None:
-            try:
-                self.fingerprint()
-                origin, pickler = self._origin(), _ListingPickler()
-                # The last two are complete by the time that the pickler comes to them.
-                contents = pickler.payload((self.target, pickler.definitions, pickler.cells))
-            except Exception as error:
-                raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
-            if not process.is_worker:
-                program = program._replace(sources=storing.sources_for(attachment, map(text_of, pickler.codes)))
-            payload = _parcel(contents, program, origin)
-            self.reaches_actors = has_handles(payload) or b"get_actor" in payload[2][0]
-            ref = session.put_code(payload)
-            self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
+        stored, revisions, revision = self._stored or {}, self._revisions or {}, storing.revision
+        if (ref := stored.get(program.token)) is not None and revisions.get(program.token, 0) == revision:
+            return ref
+        contents, codes = self._pickle() if ref is None else (_contents_of(*session.get([ref], None)), [])
+        if not process.is_worker:
+            program = program._replace(sources=storing.sources_for(attachment, map(text_of, codes)))
+        payload = _parcel(contents, program, self._origin())
+        self.reaches_actors = has_handles(payload) or b"get_actor" in payload[2][0]
+        ref = session.put_code(payload)
+        self._stored = dict([*stored.items(), (program.token, ref)][-_REMEMBERED_PROGRAMS:])
+        self._revisions = {token: revisions.get(token, 0) for token in self._stored} | {program.token: revision}
         return ref
+
+    def _pickle(self) -> tuple[Any, list[types.CodeType]]:
+        try:
+            self.fingerprint()
+            pickler = _ListingPickler()
+            # The last two are complete by the time that the pickler comes to them.
+            return pickler.payload((self.target, pickler.definitions, pickler.cells)), pickler.codes
+        except Exception as error:
+            raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
 
     def _origin(self) -> object:
         """Tells apart definitions that pickle alike, so that a worker does not let them share what they captured."""
@@ -85,7 +95,7 @@ class Code:
             if process.is_worker:
                 self._fingerprint = digest(_FingerprintPickler().payload(self))
             else:
-                self._fingerprint = os.urandom(16)  # A driver is never replayed.
+                self._fingerprint = os.urandom(_FINGERPRINT_BYTES)  # A driver is never replayed.
         return self._fingerprint
 
     def fingerprint_in(self, attachment: Attachment) -> bytes:
@@ -106,30 +116,25 @@ class Code:
         return self._fingerprint or self.target
 
     def __getstate__(self) -> dict[str, Any]:
-        number = self._serial()
-        return {
-            "target": self.target,
-            "_fingerprint": _Numbered(self.fingerprint(), number) if number else self.fingerprint(),
-        }
+        """The number follows the fingerprint, and an earlier release takes the two for one."""
+        fingerprint: Any = self.fingerprint()
+        if number := self._serial():  # It is no part of a digest, since a replay gives the definition another.
+            fingerprint = Reduced(compared_as(stand_in(dumps(fingerprint)), fingerprint + pickle.dumps(number)))
+        return {"target": self.target, "_fingerprint": fingerprint}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
-        if isinstance(state["_fingerprint"], tuple):
-            self._fingerprint, self._number = state["_fingerprint"]
+        self._fingerprint, number = (
+            state["_fingerprint"][:_FINGERPRINT_BYTES],
+            state["_fingerprint"][_FINGERPRINT_BYTES:],
+        )
+        if number:
+            self._number = pickle.loads(number)
 
 
-class _Numbered(NamedTuple):
-    """It has the digest of the fingerprint alone, since a replay gives the same definition another number."""
-
-    fingerprint: bytes
-    number: object
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _numbered, (stand_in(dumps(self.fingerprint)), tuple(self))
-
-
-def _numbered(_stand_in: bytes, fields: tuple[bytes, object]) -> _Numbered:
-    return _Numbered(*fields)
+def _numbered(_stand_in: bytes, fields: tuple[bytes, object]) -> bytes:
+    """Pickles of format 36 name this."""
+    return fields[0] + pickle.dumps(fields[1])
 
 
 class _FingerprintPickler(Pickler):
@@ -194,9 +199,16 @@ class Parcel(NamedTuple):
         return target, definitions
 
 
+def _contents_of(parcel: Any) -> Any:
+    """Undoes `_parcel`."""
+    files = value_of(parcel)[0].refs()
+    _, _, (stream, *buffers), refs = parcel
+    return VALUE_TAG, [stream], buffers, [ref for ref in refs if ref not in files]
+
+
 def _parcel(contents: Any, program: Program, origin: object) -> Any:
     _, pieces, buffers, refs = contents
-    path = [os.path.abspath(entry) for entry in sys.path]
+    path = environments.search_path(program)
     _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path))), origin))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
 

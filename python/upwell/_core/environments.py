@@ -3,11 +3,15 @@
 from __future__ import annotations
 
 import os
+import sys
+import zlib
+from collections.abc import Callable
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
 from upwell._core import upcalls
+from upwell._core.errors import value_of
 from upwell._core.process import Attachment, Environment, Package, Program, process
 from upwell._core.recording import recall, record, replayed, site_of
 from upwell._core.serialization import dumps
@@ -16,8 +20,12 @@ from upwell._native import Recorder, digest
 # `config` holds time limits for installers, of which there are none.
 _SUPPORTED = ("env_vars", "working_dir", "py_modules", "excludes", "config")
 
+SourceOf = Callable[[str], bytes | None]
+
 uploaded: dict[tuple[Any, ...], Package] = {}
 """By program, path and manner."""
+_modules: dict[str, dict[str, int]] = {}
+"""Of each archive that a driver has made, by its digest: the checksum of each Python file in it, by its name there."""
 
 
 def check(keyword: str, runtime_env: Any) -> None:
@@ -97,8 +105,56 @@ def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment:
                 path, is_module, excludes, process.script.read if process.script else Path.read_bytes
             )
             _record_archive(site, archive)
-        uploaded[key] = store(archive, attachment)
+        _note_upload(key, archive, attachment)
     return uploaded[key]
+
+
+def _note_upload(key: tuple[Any, ...], archive: bytes, attachment: Attachment) -> None:
+    from upwell._core import archives
+
+    package = uploaded[key] = store(archive, attachment)
+    if not process.is_worker and key[1].suffix not in (".zip", ".whl"):
+        _modules[package.digest] = archives.checksums_of_modules(archive)
+
+
+def _other_sources(key: tuple[Any, ...], source_of: SourceOf) -> dict[str, bytes]:
+    """Those that differ from an upload's, by their names in it."""
+    _, path, is_module, _ = key
+    root, checksums = path.parent if is_module else path, _modules.get(uploaded[key].digest, {})
+    sources = {name: source_of(os.path.join(root, name)) for name in checksums}
+    return {name: it for name, it in sources.items() if it is not None and zlib.crc32(it) != checksums[name]}
+
+
+def are_outdated(job: str, source_of: SourceOf) -> bool:
+    """Whether the driver has another version of some module than it has uploaded."""
+    return any(_other_sources(key, source_of) for key in list(uploaded) if key[0] == job)
+
+
+def with_sources(attachment: Attachment, source_of: SourceOf) -> Environment:
+    """Gives every upload its modules as the driver has them now. Other files stay as they were first read."""
+    session, program = attachment
+    successors = {}
+    for key, package in list(uploaded.items()):
+        if key[0] == program.job and (sources := _other_sources(key, source_of)):
+            from upwell._core import archives
+
+            archive = value_of(*session.get([package.archive], None))
+            _note_upload(key, archives.with_files(archive, sources), attachment)
+            successors[package] = uploaded[key]
+    working_dir, modules = program.environment[2:]
+    return program.environment._replace(
+        working_dir=working_dir and successors.get(working_dir, working_dir),
+        modules=tuple(successors.get(package, package) for package in modules),
+    )
+
+
+def search_path(program: Program) -> list[str]:
+    """This process's. If a `working_dir` was made from one of its folders, its URI comes just before that."""
+    path = [os.path.abspath(entry) for entry in sys.path]
+    for (_, origin, *_), package in list(uploaded.items()):
+        if package == program.environment.working_dir and str(origin) in path:
+            path.insert(path.index(str(origin)), package.uri)
+    return path
 
 
 def _past_archive(site: int) -> bytes | None:

@@ -38,13 +38,13 @@ class Collector:
         self._modules: set[str] = set()
         self._words: set[bytes] = set()
         self._bytes_left, self._entries_left = _MAX_UNLOADED_BYTES, _MAX_ENTRIES
-        self._layer = Layer({}, {}, set())
+        self._layer = Layer({}, {}, set(), {})
         self._unread: list[bytes] = []
         self._texts: list[bytes] = []
 
     def collect(self, texts: Iterable[bytes]) -> Layer:
         """What is new among the loaded modules, and those that they or the `texts` name, however indirectly."""
-        self._layer, self._unread = Layer({}, {}, set()), list(texts)
+        self._layer, self._unread = Layer({}, {}, set(), {}), list(texts)
         self._take_loaded()
         candidates = list(_candidates())
         while True:
@@ -60,7 +60,7 @@ class Collector:
 
     def _take_loaded(self) -> None:
         modules = sys.modules.copy()
-        packages, editable = [], {name for name, _, _ in _editable_installs()}
+        packages = []
         for name in sorted(modules.keys() - self._modules - {"__main__", "__mp_main__"}):
             self._modules.add(name)
             file = ownership.file_of(modules[name])
@@ -69,8 +69,6 @@ class Collector:
             root = ownership.root_of(name, file := os.path.abspath(file))
             if ownership.is_own(file, root):
                 self._take(file)
-                if name in editable:
-                    self._layer.located[name] = file
                 if root:
                     packages.append(os.path.join(root, name.partition(".")[0]))
                 elif file.endswith("/__init__.py"):

@@ -16,7 +16,7 @@ import sys
 import zlib
 from collections.abc import Callable, Iterable
 from importlib._bootstrap_external import _get_supported_file_loaders  # type: ignore[attr-defined]
-from importlib.machinery import ExtensionFileLoader, FileFinder, ModuleSpec, SourceFileLoader
+from importlib.machinery import ExtensionFileLoader, FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import cache_from_source, decode_source, spec_from_file_location
 from types import CodeType, FrameType, ModuleType
 from typing import NamedTuple
@@ -34,6 +34,8 @@ class Layer(NamedTuple):
     """The files of the top-level modules to which the search path does not lead, as after an editable install."""
     native: set[str]
     """The folders of the packages that have extension modules. Their source alone is of no use."""
+    shadowed: dict[str, str]
+    """The files of the driver's top-level modules for which the search path leads to a namesake."""
 
 
 class Manner(enum.Enum):
@@ -42,7 +44,7 @@ class Manner(enum.Enum):
     BY_PATH = enum.auto()
 
 
-kept = Layer({}, {}, set())
+kept = Layer({}, {}, set(), {})
 loaded: dict[str, bytes] = {}
 """The source from which each of the user's modules in this process was made."""
 choose: Callable[[str, str, Manner], bytes | None] | None = None
@@ -60,11 +62,12 @@ def add(layer: Layer) -> None:
         kept.files.setdefault(file, source)
         while (file := os.path.dirname(file)) not in _folders:
             _folders.add(file)
-    kept.located.update(layer.located | kept.located)
+    kept.located.update(layer.located)
+    kept.shadowed.update(layer.shadowed)
     kept.native.update(layer.native)
     if _finder_for not in sys.path_hooks:
         sys.path_hooks.insert(0, _finder_for)
-        sys.meta_path.append(_LocatedFinder())
+        sys.meta_path.append(_LocatedFinder(kept.located))
         vars(pkgutil)["iter_importer_modules"].register(_Finder, _Finder.list_modules)
     for entry, finder in sys.path_importer_cache.copy().items():
         if type(finder) is not _Finder and isinstance(entry, str) and absolute(entry) in _folders:
@@ -76,6 +79,11 @@ def inherit(layer: Layer) -> None:
     global choose
     add(layer)
     choose = _choose_kept
+    prefer_drivers_modules()
+
+
+def prefer_drivers_modules() -> None:
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _LocatedFinder(kept.shadowed))
 
 
 def _choose_kept(_name: str, file: str, manner: Manner) -> bytes | None:
@@ -231,6 +239,9 @@ def namespace(name: str, folders: list[str]) -> ModuleSpec:
 
 
 class _LocatedFinder:
+    def __init__(self, files: dict[str, str]) -> None:
+        self._files = files
+
     def find_spec(self, fullname: str, _path: object = None, _target: object = None, /) -> ModuleSpec | None:
-        file = kept.located.get(fullname)
+        file = self._files.get(fullname)
         return spec_from_file_location(fullname, file) if file and os.path.dirname(file) not in kept.native else None

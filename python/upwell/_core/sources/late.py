@@ -22,6 +22,9 @@ _MAX_OFFERED_BYTES = 1 << 20
 _OFF_THE_PATH = "*"
 _WRITTEN, _BY_DRIVER = "<written>", "driver"
 """In place of a module's name and of its flag, for a file that the program writes. All editions share such a note."""
+_DRIVERS = "<driver's>"
+"""Ahead of the name of a module that the driver has imported, for the actors that were made before. The flag is then
+its edition, and all editions share that too."""
 
 
 class LateModules:
@@ -51,10 +54,16 @@ class LateModules:
         if path is not None and not any(ownership.is_own(folder, None) for folder in folders):
             return None
         past = _recall(name)
-        if found := past or self._settled(name, folders):
+        if caller.f_code.co_filename.startswith(ownership.ENGINE_FOLDER):  # A pickle's sender has the module.
+            self._missing.discard(name)
+        if found := past or self._settled(name, folders) or self._drivers(name):
             self._take(name, *found, is_recorded=past is not None)
             return spec_from_file_location(name, found[0])
         return self._namespace(name, folders)
+
+    def note_drivers(self, name: str, file: str, source: bytes) -> None:
+        if len(packed := zlib.compress(source, 1)) <= _MAX_OFFERED_BYTES:
+            self._ask(f"{_DRIVERS}{name}\0{file}\0{self._edition}", packed)
 
     def note_written(self, file: str, *, is_by_driver: bool = False) -> None:
         if file not in self._written:
@@ -87,17 +96,27 @@ class LateModules:
                 return file, packed
         return None
 
+    def _drivers(self, name: str) -> tuple[str, bytes] | None:
+        """From the nearest edition that has it."""
+        notes = [] if name in self._missing else self._ask(f"{_DRIVERS}{name}\0")
+        notes.sort(key=lambda note: abs(int(note[1]) - self._edition))
+        return (notes[0][0], notes[0][2]) if notes else None
+
     def _namespace(self, name: str, folders: list[str]) -> ModuleSpec | None:
         files = [file for file, *_ in (() if name in self._missing else self._ask(f"{name}."))]
         places = [os.path.join(folder, name.rpartition(".")[2]) for folder in folders]
         if places := [place for place in places if any(file.startswith(place + os.sep) for file in files)]:
+            return importer.namespace(name, places)
+        tail = os.sep + name.replace(".", os.sep)
+        files = [file for file, *_ in (() if name in self._missing else self._ask(f"{_DRIVERS}{name}."))]
+        if places := sorted({file.rpartition(tail + os.sep)[0] + tail for file in files if tail + os.sep in file}):
             return importer.namespace(name, places)
         self._missing.add(name)
         return None
 
     def _ask(self, key: str, packed: bytes | None = None) -> list[tuple[str, str, bytes]]:
         """Each answer has a file, its flag and its source. A forked child has no session, and a shard may be lost."""
-        edition = 0 if key.startswith(_WRITTEN) else self._edition
+        edition = 0 if key.startswith((_WRITTEN, _DRIVERS)) else self._edition
         key = f"{edition}\0{key}".encode(errors="backslashreplace").decode()
         with contextlib.suppress(SessionLost), unrecorded():
             found = process.attachment and process.attachment.session.offer_source(self._sources.driver, key, packed)

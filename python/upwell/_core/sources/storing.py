@@ -8,8 +8,10 @@ import pickle
 import sys
 import threading
 import time
+import zlib
 from collections.abc import Iterable
 
+from upwell._core import environments
 from upwell._core.errors import value_of
 from upwell._core.process import Attachment, Package, Sources, attached, process
 from upwell._core.serialization import dumps
@@ -17,6 +19,7 @@ from upwell._core.sources import importer, ownership, writes
 from upwell._core.sources.collecting import Collector
 from upwell._core.sources.importer import Layer, Manner
 from upwell._core.sources.late import LateModules
+from upwell._core.sources.outline import Change, Outline
 from upwell._native import Session, digest
 
 _MAX_LAYERS = 16
@@ -30,28 +33,64 @@ class _Stored:
         self.key, self.collector = key, Collector()
         self.sources = Sources((), time.time(), driver)
         self.late = LateModules(self.sources, key[1])
-        self.is_behind = False
-        """A layer has been collected, and then refused."""
+        self.is_behind = bool(importer.kept.files)
+        """More is kept than its layers have: from an earlier edition, or since a layer was refused."""
 
 
 _stored: _Stored | None = None
 _lock = threading.RLock()
 _written: dict[str, bytes | None] = {}
 """The kept files that the driver writes, each with what it had in it at the last look."""
+_outline = Outline()
+_unhandled: Change | None = None
+"""The least that has changed since the last submission, if a look is due."""
+_workers_path: list[str] = []
+revision = 0
+"""Rises whenever code that is stored already must be sent again, with more sources or a longer path."""
 
 
 def attached_for_new_job() -> Attachment:
-    """A task or an actor gets the modules that its driver has written, as they are when it is submitted."""
+    """A task or an actor gets the modules that its driver has, or would import, when it is submitted."""
+    global revision
+    attachment = attached()
+    if process.is_worker:
+        if sys.path != _workers_path:
+            revision += list(dict.fromkeys(sys.path)) != list(dict.fromkeys(_workers_path))
+            _workers_path[:] = sys.path
+        return attachment
     if writes.named:
         note_writes_of_commands()
-    if _written:
+    if _written or not _outline.is_current() or _unhandled is not None:
         with _lock:
-            for file, before in list(_written.items()):
-                if file not in importer.loaded and (source := importer.read(file)) not in (None, before):
-                    _written[file] = source
-                    importer.kept.files.pop(file, None)
-                    _begin_edition()
+            _catch_up()
     return attached()
+
+
+def _catch_up() -> None:
+    """Workers that may have other code under some name are left behind, by a new edition."""
+    global _outline, _unhandled, revision
+    for file, before in list(_written.items()):
+        if file not in importer.loaded and (source := importer.read(file)) not in (None, before):
+            _expect(Change.CONFLICT)
+            _written[file] = source
+            importer.kept.files.pop(file, None)
+    if _outline.is_current() and _unhandled is None:
+        return
+    importer.on_load = _note_load
+    _expect(Change.NONE)  # Other threads must wait, though the outline will seem current.
+    _expect(_outline.update())
+    if _unhandled is Change.CONFLICT or environments.are_outdated(attached().program.job, importer.loaded.get):
+        _expect(Change.CONFLICT)
+        _begin_edition()
+        _outline = Outline()
+        _outline.update()
+    revision += _unhandled is not Change.NONE
+    _unhandled = None
+
+
+def _expect(change: Change) -> None:
+    global _unhandled
+    _unhandled = max(_unhandled or change, change)
 
 
 def note_writes_of_commands() -> None:
@@ -80,7 +119,9 @@ def sources_for(attachment: Attachment, texts: Iterable[bytes]) -> Sources:
             _set_last_finder(_stored.late)
             writes.watch(_note_write)
         stored, layer = _stored, _stored.collector.collect(texts)
-        if layer.files or stored.is_behind:
+        layer.located.update(_outline.off_path.items() - importer.kept.located.items())
+        layer.shadowed.update(_outline.shadowed.items() - importer.kept.shadowed.items())
+        if any(layer) or stored.is_behind:
             importer.add(layer)
             layers = stored.sources.layers
             if stored.is_behind or len(layers) >= _MAX_LAYERS:
@@ -89,6 +130,15 @@ def sources_for(attachment: Attachment, texts: Iterable[bytes]) -> Sources:
             package = _store(layer, session)
             stored.sources, stored.is_behind = stored.sources._replace(layers=(*layers, package)), False
         return stored.sources
+
+
+def send_reloaded(file: str, source: bytes) -> None:
+    """For a submitted script, whose other sources its submitter has stored. The first layer with a file counts."""
+    session, program = attached()
+    if sources := program.sources:
+        layer = _store(Layer({file: zlib.compress(source, 1)}, {}, set(), {}), session)
+        sources = sources._replace(layers=tuple({it.digest: it for it in (layer, *sources.layers)}.values()))
+        process.attachment = Attachment(session, program.changed(edition=program.edition + 1, sources=sources))
 
 
 def _store(layer: Layer, session: Session) -> Package:
@@ -103,13 +153,15 @@ def _store(layer: Layer, session: Session) -> Package:
 def fetch(package: Package, session: Session) -> Layer:
     value = value_of(*session.get([package.archive], None))
     whole = value if isinstance(value, bytes) else b"".join(map(value_of, session.get(value, None)))
-    return Layer(*pickle.loads(whole))
+    files, located, native, *shadowed = pickle.loads(whole)  # Format 36 lacks the last.
+    return Layer(files, located, native, dict(*shadowed))
 
 
 def end_program() -> None:
-    global _stored
+    global _stored, _outline, _unhandled
     with _lock:
-        _stored = importer.choose = importer.on_load = None
+        _stored = _unhandled = importer.choose = importer.on_load = None
+        _outline = Outline()
         _set_last_finder()
         _written.clear()
         importer.forget()
@@ -134,25 +186,34 @@ def _choose(name: str, file: str, manner: Manner) -> bytes | None:
     return source
 
 
-def _note_load(_name: str, file: str, source: bytes, manner: Manner) -> None:
+def _note_load(name: str, file: str, source: bytes, manner: Manner) -> None:
     """Once a driver has loaded another version on purpose, what it submits runs on that, in other workers."""
-    if manner is Manner.BY_PATH or importer.kept_source(file) in (None, source):
-        return
+    if manner is Manner.BY_PATH:
+        if importer.absolute(ownership.file_of(sys.modules.get(name))) != file:
+            return
+        importer.note(file, source)
     with _lock:
-        _begin_edition()
-        importer.forget()
+        _expect(Change.NONE)
+        if importer.kept_source(file) not in (None, source):
+            _expect(Change.CONFLICT)
+            importer.forget()
+    if stored := _stored:
+        stored.late.note_drivers(name, file, source)
 
 
 def _begin_edition() -> None:
+    importer.kept.located.clear()
+    importer.kept.shadowed.clear()
     if attachment := process.attachment:
-        program = attachment.program
-        process.attachment = attachment._replace(program=program.changed(edition=program.edition + 1))
+        environment = environments.with_sources(attachment, importer.source_of)
+        program = attachment.program.changed(edition=attachment.program.edition + 1, environment=environment)
+        process.attachment = attachment._replace(program=program)
 
 
 def _forget_parent() -> None:
     """A child goes on with its parent's sources, and stores them again if it submits anything."""
-    global _stored, _lock
-    _stored, _lock = None, threading.RLock()
+    global _stored, _outline, _lock
+    _stored, _outline, _lock = None, Outline(), threading.RLock()
 
 
 os.register_at_fork(after_in_child=_forget_parent)

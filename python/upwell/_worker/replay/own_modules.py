@@ -8,6 +8,7 @@ import sys
 import zlib
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from upwell._core import heritage
 from upwell._core.process import process, thread
 from upwell._core.recording import recall, record, site_of
 from upwell._core.sources import importer, ownership, storing
@@ -57,6 +58,8 @@ def enter(attachment: Attachment) -> None:
         _late, importer.choose = LateModules(program.sources, program.edition), _choose
         importer.on_load, made.on_write = note_load, note_written
         sys.meta_path.append(_late)
+        importer.prefer_drivers_modules()
+        when_imported("multiprocessing.process", heritage.pass_on)
         for spawner in _SPAWNERS:
             when_imported(spawner, _pass_on_to_children)
 
@@ -93,9 +96,13 @@ def is_foreseen(file: str, program: Program) -> bool:
     return is_sent and importer.loaded.get(file) == importer.kept_source(file)
 
 
-def note_load(name: str, file: str, source: bytes, _manner: Manner | None = None) -> None:
+def note_load(name: str, file: str, source: bytes, manner: Manner | None = None) -> None:
     if (process.actor or not process.task) and not ownership.is_unpacked(file):
-        _unforeseen.pop(name, None)
+        earlier = _unforeseen.pop(name, None)
+        if process.is_script and manner in (Manner.IMPORT, Manner.RELOAD):
+            before = zlib.decompress(earlier[1]) if earlier else importer.kept_source(file)
+            if before not in (None, source):
+                storing.send_reloaded(file, source)
         if source != importer.kept_source(file):
             _unforeseen[name] = file, zlib.compress(source, 1)
         for gone in [each for each in list(_unforeseen)[:-_MAX_NAMELESS] if each not in sys.modules]:
@@ -110,7 +117,7 @@ def save() -> dict[str, bytes]:
 def restore(sources: dict[str, bytes]) -> None:
     _restored.update(sources)
     importer.kept.files.update(sources)
-    importer.add(Layer(sources, {}, set()))
+    importer.add(Layer(sources, {}, set(), {}))
 
 
 def run_kept(module: ModuleType, file: str) -> bool:

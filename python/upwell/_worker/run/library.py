@@ -8,6 +8,7 @@ import hashlib
 import signal
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from upwell._core import classes
 from upwell._core.code import Parcel
 from upwell._core.errors import exception_of, is_error
 from upwell._core.process import Attachment, process
@@ -57,9 +58,14 @@ class Library:
         if loaded is None:
             loaded = self.load(run.code())
             _remember(self._by_id, run.code_id, loaded)
-        if loaded.attachment.program.token != self._surroundings.token:
+        if loaded.attachment.program.token != self._surroundings.token or loaded.path not in self._surroundings.paths:
             self._enter(loaded.attachment, loaded.path)
+        classes.of_code = loaded.definitions
+        self._surroundings.check_files()
         return loaded
+
+    def check_files(self) -> None:
+        self._surroundings.check_files()
 
     def load(self, payload: Incoming) -> Loaded:
         if is_error(payload):
@@ -70,6 +76,7 @@ class Library:
             parcel = Parcel.of(payload)
             attachment = Attachment(self._session, parcel.program)
             self._enter(attachment, parcel.path)
+            self._surroundings.check_files()
             likeness = self._make_room(parcel)
             code = parcel.unpack()
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
@@ -78,6 +85,7 @@ class Library:
             _remember(self._by_content, content, loaded)
         else:
             self._enter(loaded.attachment, loaded.path)
+        classes.of_code = loaded.definitions
         return loaded
 
     def _make_room(self, parcel: Parcel) -> bytes:

@@ -111,6 +111,7 @@ class Worker:
                     if self._library.holds:
                         self._library.release_unleaked()
                 else:
+                    self._library.check_files()
                     if actor.uses_gpu:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
                     if actor.overlap is not None:

@@ -4,13 +4,17 @@ from __future__ import annotations
 
 import contextlib
 import importlib
+import itertools
 import os
 import sys
+from pathlib import Path
 
 from upwell._core import ray_libraries
 from upwell._core.code import planters
 from upwell._core.marks import Mark
 from upwell._core.process import Attachment, Package, process
+from upwell._core.recording import unrecorded
+from upwell._core.sources import outline
 from upwell._native import TaskContext
 from upwell._worker.effects import gpus
 from upwell._worker.replay import own_modules
@@ -29,19 +33,56 @@ class Surroundings:
         self.preloaded = Preloaded()
         self.origin = Origin()
         self.token = ""
-        self._is_entered = False
+        self.paths: list[list[str]] = []
+        """The callers' search paths that this worker's agrees with."""
+        self._first: Attachment | None = None
+        self._folders: list[Path] = []
+        """Those of the `runtime_env`."""
+        self._leading: list[str] = []
+        self._given: set[str] = set()
+        """The entries of the search path that no task has put at its front."""
 
     def enter(self, attachment: Attachment, path: list[str]) -> None:
         program = attachment.program
-        if self._is_entered:
-            sys.path[:] = dict.fromkeys([*sys.path, *path])
-        else:
-            self._enter_first(attachment, path)
+        tasks_own = list(itertools.takewhile(lambda entry: entry not in self._given, sys.path)) if self._given else []
+        if is_new := self._first is None:
+            self._leading = self._enter_first(attachment, path)
+        # The driver has these ahead of the folder from which its `working_dir` was made.
+        uri = program.environment.working_dir and program.environment.working_dir.uri
+        ahead = path[: path.index(uri)] if uri and uri in path else []
+        tasks_own = [entry for entry in tasks_own if entry not in path]
+        # A caller that has the same files has put them in their place already.
+        leading = [] if self._folders and all(str(it) in path for it in self._folders) else self._leading
+        merged = [it for it in dict.fromkeys([*tasks_own, *ahead, *leading, *path, *sys.path]) if it != uri]
+        if merged != sys.path:
+            if not is_new and outline.would_import_otherwise(merged):
+                raise Outdated
+            sys.path[:], self.paths = merged, []
+        if path not in self.paths:
+            self.paths.append(path)
+        self._given.update(set(merged) - set(tasks_own))
         own_modules.enter(attachment)
         cores.use(program)
         self.token = program.token
 
-    def _enter_first(self, attachment: Attachment, path: list[str]) -> None:
+    def check_files(self) -> None:
+        """Before each step, since /tmp may have been cleaned."""
+        if not self._folders or not (attachment := self._first):
+            return
+        from upwell._worker.startup.packages import is_intact
+
+        with unrecorded():
+            if not all(map(is_intact, self._folders)):
+                environment = attachment.program.environment
+                _unpack([environment.working_dir, *environment.modules], attachment)
+            try:
+                os.getcwd()
+            except FileNotFoundError:  # Another worker may have made it again.
+                with contextlib.suppress(OSError):
+                    os.chdir(os.readlink("/proc/self/cwd").removesuffix(" (deleted)"))
+
+    def _enter_first(self, attachment: Attachment, path: list[str]) -> list[str]:
+        """Returns what the `runtime_env` puts at the front of the search path."""
         program = attachment.program
         environment = program.environment
         if self.origin.has_failed:
@@ -62,16 +103,18 @@ class Surroundings:
             with contextlib.suppress(OSError):
                 os.chdir(directory)
                 process.stray_directory = None
-        self._set_variables(environment.env_vars, folders, directory)
+        leading = self._set_variables(environment.env_vars, folders, directory)
         if program.mark:
             Mark(program.mark)
             if "UPWELL_ADDRESS" not in environment.env_vars:
                 os.environ["UPWELL_ADDRESS"] = "auto"  # So the programs that a job starts use its cluster too.
         importlib.invalidate_caches()
-        self._is_entered = True
+        self._first, self._folders = attachment, list(map(Path, folders))
+        return leading
 
-    def _set_variables(self, variables: dict[str, str], folders: list[str], directory: str) -> None:
-        """Those that the process was not started with."""
+    def _set_variables(self, variables: dict[str, str], folders: list[str], directory: str) -> list[str]:
+        """Those that the process was not started with. Returns the folders of PYTHONPATH, if that is among them."""
+        entries = []
         has_path = folders or "PYTHONPATH" in variables
         if self.origin.has_variables:
             variables = {name: value for name, value in variables.items() if is_set_later(name, value)}
@@ -79,12 +122,12 @@ class Surroundings:
         if has_path:  # The folders are added for the sake of subprocesses.
             entries = [*folders, *filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))]
             os.environ["PYTHONPATH"] = os.pathsep.join(entries)
-            sys.path[:] = dict.fromkeys([*(os.path.normpath(os.path.join(directory, it)) for it in entries), *sys.path])
         if ray_libraries.FOLDER in sys.path and ray_libraries.FOLDER not in (
             inherited := os.environ.get("PYTHONPATH", "")
         ):
             os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [ray_libraries.FOLDER, inherited]))
         gpus.show()
+        return [os.path.normpath(os.path.join(directory, it)) for it in entries]
 
 
 def _unpack(packages: list[Package | None], attachment: Attachment) -> list[str]:

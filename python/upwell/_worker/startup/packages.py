@@ -20,6 +20,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._core.errors import value_of
 from upwell._core.process import attached, process
 from upwell._native import Capturer, TaskContext, make_private_folder, scratch_folder
+from upwell._worker.startup import inventory
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
@@ -47,13 +48,16 @@ class _InUse(dict[Path, int]):
 
 
 _in_use = _InUse()
+_identities: dict[Path, os.stat_result] = {}
 process.snapshot_hooks.append(_in_use)
+inventory.watch_for_removals(_in_use)
 
 
 def folder_of(package: Package, job: str, session: Session, cache_folder: Path | None = None) -> str:
+    """Puts back whatever has been cleaned away."""
     try:
         folder = (cache_folder or own_cache_folder()) / f"{job}-{package.digest}"
-        while folder not in _in_use and not _lock(folder):
+        while not is_intact(folder):
             (payload,) = session.get([package.archive], None)
             if isinstance(archive := value_of(payload), str):
                 raise FileNotFoundError(archive)
@@ -62,6 +66,10 @@ def folder_of(package: Package, job: str, session: Session, cache_folder: Path |
     except (OSError, zipfile.BadZipFile) as error:
         raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
     return str(folder)
+
+
+def is_intact(folder: Path) -> bool:
+    return (_is_locked(folder) or _lock(folder)) and inventory.is_whole(folder)
 
 
 def cache_folders() -> list[str]:
@@ -112,11 +120,16 @@ def _lock(folder: Path) -> bool:
     except FileNotFoundError:
         return False
     fcntl.flock(descriptor, fcntl.LOCK_SH)
-    if is_there := folder.exists() and os.path.samestat(os.fstat(descriptor), folder.stat()):
-        _in_use[folder] = descriptor
-    else:
-        os.close(descriptor)
-    return is_there
+    if folder in _in_use:  # Another of that name, which has been removed.
+        os.close(_in_use[folder])
+    _in_use[folder], _identities[folder] = descriptor, os.fstat(descriptor)
+    return _is_locked(folder)
+
+
+def _is_locked(folder: Path) -> bool:
+    with contextlib.suppress(KeyError, FileNotFoundError):
+        return os.path.samestat(_identities[folder], os.stat(folder))
+    return False
 
 
 def _unpack(data: bytes, folder: Path) -> None:
@@ -128,12 +141,22 @@ def _unpack(data: bytes, folder: Path) -> None:
                 if info.external_attr >> 16 & 0o100:
                     os.chmod(path, 0o700)
         _sync(draft)
-        os.rename(draft, folder)
-    except OSError:
-        if not folder.exists():  # Or else another worker was quicker.
-            raise
+        names = [os.path.relpath(path, draft) for path in Path(draft).rglob("*")]
+        _move_missing(draft, str(folder))
+        inventory.write(folder, names)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
+
+
+def _move_missing(source: str, target: str) -> None:
+    try:
+        if not os.path.lexists(target):
+            return os.rename(source, target)
+    except OSError:
+        if not os.path.lexists(target):  # Or else another worker was quicker.
+            raise
+    for name in os.listdir(source) if os.path.isdir(source) and os.path.isdir(target) else ():
+        _move_missing(os.path.join(source, name), os.path.join(target, name))
 
 
 def _sync(tree: str) -> None:
@@ -154,5 +177,6 @@ def _sweep(cache_folder: Path) -> None:
                 descriptor = os.open(folder, os.O_RDONLY)
                 stack.callback(os.close, descriptor)
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                inventory.remove(folder)
                 # Renamed first, so that a sweep that is cut short leaves nothing that looks whole.
                 shutil.rmtree(folder.rename(folder.with_suffix(".gone")))

@@ -1,0 +1,13 @@
+# U1106: a cleaned `/tmp` left tasks with an empty `working_dir`
+
+**How it showed.** Tasks counted 0 rows of 100. In warm workers they raised `FileNotFoundError`.
+
+**Found by** the tester of the operator's tools.
+
+**Cause.** A folder that existed was taken to be whole, and was never looked at again.
+
+**Fix.** A list of its files lies beside it. It is checked before each step, and what is missing is unpacked again. Once the program may have removed files itself, only the loss of the list or the folder counts.
+
+**Test.** `operator/cleaned_tmp_empties_working_dir.py`, `public/cleared_tmp_loses_working_dir.py`. `tests/test_callers_code.py`.
+
+**Cost.** With a `runtime_env` that has files: three system calls a step, at most a hundredth of the time for looking through them, and an audit hook. Not measured.
