@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1102](bugs/C1102-callback-blocks-all-futures.md): a callback that waited for another pool's future stopped all futures.
 - [C1103](bugs/C1103-error-ends-a-loop.md): a task's `StopIteration` cut a list of results short.
 - [C1104](bugs/C1104-value-rewinds-a-class.md): reading a value undid the reader's changes to its class.
+- [C1108](bugs/C1108-batch-covers-other-coroutines.md): one coroutine's `batch()` left another's call unsaved.
 - [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
 - [F3](bugs/F3-own-changes.md): a re-run met its own changes.

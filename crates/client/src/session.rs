@@ -234,6 +234,18 @@ impl Session {
         self.submitter.contexts.change(Context::begin_batch);
     }
 
+    pub fn is_batching(&self) -> bool {
+        self.submitter.contexts.get().open_batches > 0
+    }
+
+    /// For code that shares a thread with an open batch, and is no part of it.
+    pub fn outside_batch<T>(&self, request: impl FnOnce() -> T) -> T {
+        let open_batches = self.submitter.contexts.change(|context| std::mem::take(&mut context.open_batches));
+        let outcome = request();
+        self.submitter.contexts.change(|context| context.open_batches = open_batches);
+        outcome
+    }
+
     pub fn end_batch(&self, host: &impl Host) -> Result<(), Error> {
         match self.submitter.contexts.change(Context::end_batch) {
             None => self.submitter.exchange.lock().map(|mut state| state.flush()),

@@ -5,7 +5,7 @@ use upwell_client as client;
 use upwell_protocol::{Cancel, TaskId};
 
 use crate::host::OrRaise;
-use crate::{payload, refs::ObjectRef, session::Session};
+use crate::{batch, payload, refs::ObjectRef, session::Session};
 
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Caller(Py<Session>);
@@ -29,7 +29,8 @@ impl Caller {
 
     fn cancel(&self, py: Python, object: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
         let cancel = Cancel { task: self.task_of(object)?, force, recursive, serial: 0 };
-        self.client().cancel(&self.0.get().host(py), cancel).or_raise()
+        let session = self.0.get();
+        batch::request(py, &session.client, || self.client().cancel(&session.host(py), cancel)).or_raise()
     }
 
     fn is_call(&self, py: Python, object: &ObjectRef) -> PyResult<bool> {

@@ -14,7 +14,7 @@ use crate::host::{Interpreter, OrRaise, call_or_stay};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{inputs, nondeterminism, order, recipe::Recipe, title};
+use crate::{batch, inputs, nondeterminism, order, recipe::Recipe, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -111,8 +111,9 @@ impl Session {
         nondeterminism::note_request();
         nondeterminism::save_ahead_of(args)?;
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
-        let made =
-            self.client.submit_about(&self.host(py), &recipe.0, &self.source(args)?.outgoing(), &needs.ids, match_key);
+        let (host, args) = (self.host(py), self.source(args)?);
+        let submit = || self.client.submit_about(&host, &recipe.0, &args.outgoing(), &needs.ids, match_key);
+        let made = batch::request(py, &self.client, submit);
         inputs::reclaim_generators(py)?;
         let mut made = made.or_raise()?.into_iter().map(ObjectRef);
         match made.len() {
@@ -128,7 +129,8 @@ impl Session {
 
     fn put(&self, py: Python, payload: &Bound<PyAny>) -> PyResult<ObjectRef> {
         nondeterminism::look_at(payload);
-        self.client.put(&self.host(py), &self.source(payload)?.outgoing()).map(ObjectRef).or_raise()
+        let (host, source) = (self.host(py), self.source(payload)?);
+        batch::request(py, &self.client, || self.client.put(&host, &source.outgoing())).map(ObjectRef).or_raise()
     }
 
     fn put_code(&self, py: Python, payload: &Bound<PyAny>) -> PyResult<ObjectRef> {
