@@ -101,6 +101,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1103](bugs/C1103-error-ends-a-loop.md): a task's `StopIteration` cut a list of results short.
 - [C1104](bugs/C1104-value-rewinds-a-class.md): reading a value undid the reader's changes to its class.
 - [C1108](bugs/C1108-batch-covers-other-coroutines.md): one coroutine's `batch()` left another's call unsaved.
+- [C1109](bugs/C1109-cancelled-put-takes-effect.md): a `put_async` that timed out took effect.
 - [F1](bugs/F1-changes-made-again.md): a replay made its changes again, over later work.
 - [F2](bugs/F2-imitations.md): the imitations lost writes and removed files.
 - [F3](bugs/F3-own-changes.md): a re-run met its own changes.
@@ -217,6 +218,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G451](bugs/G451-submit-sends-the-nodes-folder.md): a submitted script's `working_dir="."` was the node's folder.
 - [G452](bugs/G452-kept-source-hides-a-generated-module.md): a kept source hid a module that the program had generated.
 - [G1105](bugs/G1105-tasks-run-other-code.md): tasks ran other code than their caller.
+- [G1110](bugs/G1110-info-of-the-next-episode.md): `ActorVectorEnv` reported the next episode's info.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
@@ -392,6 +394,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K862](bugs/K862-thread-before-the-takeover.md): a library's thread could crash a restored worker.
 - [O867](bugs/O867-snapshot-takes-a-low-descriptor.md): a snapshot took a descriptor that a script had just closed.
 - [O1107](bugs/O1107-old-actor-cannot-read-a-function.md): an actor of the first release could not read a job's function.
+- [O1111](bugs/O1111-lines-that-cannot-be-encoded.md): lines that the driver's terminal could not encode were dropped.
 - [K864](bugs/K864-restored-process-lost-its-claims.md): a process that was restored from a cut lost its claims.
 - [K930](bugs/K930-appends-wait-for-the-writer.md): a new actor that appended from C never answered.
 - [K943](bugs/K943-own-connection-is-reset.md): a task's connection to itself was reset.

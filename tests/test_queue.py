@@ -76,3 +76,23 @@ def test_a_read_that_is_cancelled_at_any_moment_loses_nothing(on_cluster):
         return [await shared.get_async(block=False) for _ in range(3)]
 
     assert asyncio.run(read_all()) == [0, 1, 2]
+
+
+def test_a_producer_that_is_cancelled_has_put_just_what_it_counted():
+    shared, counted = Queue(), []
+
+    async def produce():
+        while True:
+            await shared.put_async(len(counted))
+            counted.append(len(counted))
+
+    async def cancel_producer():
+        producer = asyncio.ensure_future(produce())
+        while not counted:
+            await asyncio.sleep(0)
+        producer.cancel()
+        await asyncio.wait([producer])
+        return producer.cancelled()
+
+    assert asyncio.run(cancel_producer())
+    assert shared.get_nowait_batch(shared.qsize()) == counted

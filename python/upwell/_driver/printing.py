@@ -96,6 +96,7 @@ class Printer:
 
 def _write(stream: str, prefix: str, lines: list[str]) -> None:
     output = sys.stdout if stream == "stdout" else sys.stderr
-    with contextlib.suppress(OSError, ValueError):  # The script may have closed it.
-        output.write("".join(f"{prefix}{line}\n" for line in lines))
+    text, encoding = "".join(f"{prefix}{line}\n" for line in lines), getattr(output, "encoding", None) or "utf-8"
+    with contextlib.suppress(AttributeError, OSError, ValueError):  # The script may have none, or have closed it.
+        output.write(text.encode(encoding, "backslashreplace").decode(encoding))
         output.flush()

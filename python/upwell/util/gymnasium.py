@@ -147,7 +147,14 @@ class _Share(SyncVectorEnv):
     """Leaves infos as a list, since which keys and types they batch to depends on every environment."""
 
     def _add_info(self, so_far: Any, info: dict[str, Any], place: int) -> Any:
-        return [*so_far, (place, info)]
+        return [*so_far, (place, _as_it_is_now(info))]
+
+
+def _as_it_is_now(value: Any) -> Any:
+    """Copies just what Gymnasium's batching does, since an environment may reuse its info."""
+    if isinstance(value, dict):
+        return {key: it if key == "final_obs" else _as_it_is_now(it) for key, it in value.items()}
+    return value.copy() if isinstance(value, np.ndarray) else value
 
 
 class _Host:

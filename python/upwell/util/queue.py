@@ -7,6 +7,7 @@ import collections
 import contextlib
 import math
 import queue
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -16,10 +17,13 @@ from upwell._core.objects import get, wait
 from upwell._core.recording import replayed, site_of
 from upwell._decorator import remote
 from upwell.actor import kill
+from upwell.exceptions import RayError, SessionLost
 
 _CLOCK = site_of("queue")
 _MAX_CALLS = 1 << 30
 """With any real limit, calls that wait could keep out the one that they wait for."""
+
+_owed_cancellation: set[asyncio.Task[Any]] = set()
 
 
 class Empty(queue.Empty):
@@ -61,8 +65,11 @@ class Queue:
                 raise Full
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
+        """One that is cancelled has put nothing. If the item was in already, its caller's next `await` is cancelled."""
         timeout, deadline = _max_wait(block, timeout), None
-        while not await self.actor.offer.remote(item):
+        if asyncio.current_task() in _owed_cancellation:
+            await asyncio.sleep(0)
+        while not await _is_accepted(self.actor.offer.remote(item)):
             if timeout == 0 or not (deadline := await _or_cancel(self.actor.await_room.remote(timeout, deadline))):
                 raise Full
 
@@ -86,12 +93,14 @@ class Queue:
                 raise Empty
 
     @contextlib.contextmanager
-    def _taking(self) -> Iterator[Any]:
-        """A ref to a list of the first item, or of none. That goes back if its reader is interrupted."""
-        taking = self.actor.take.remote()
+    def _taking(self, taking: Any = None) -> Iterator[Any]:
+        """A ref to a list of items: by default the first, or none. They go back if their reader is interrupted."""
+        taking = taking or self.actor.take.remote()
         try:
             yield taking
-        except (asyncio.CancelledError, KeyboardInterrupt):
+        except (RayError, SessionLost):
+            raise
+        except (Exception, SystemExit, asyncio.CancelledError, KeyboardInterrupt):  # A signal's handler may raise any.
             # Even a coroutine blocks for this, since the reader's next call would otherwise overtake it.
             wait([self.actor.give_back.remote(taking)])
             raise
@@ -114,7 +123,8 @@ class Queue:
             raise TypeError("Argument 'num_items' must be an int")
         if num_items < 0:
             raise ValueError("'num_items' must be nonnegative")
-        return list(get(self.actor.get_nowait_batch.remote(num_items)))
+        with self._taking(self.actor.get_nowait_batch.remote(num_items)) as taking:
+            return list(get(taking))
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the actor: at once if forced, and otherwise after the calls made so far, if they take no longer."""
@@ -136,6 +146,28 @@ async def _or_cancel(waiting: Any) -> Any:
     except asyncio.CancelledError:
         cancel(waiting)
         raise
+
+
+async def _is_accepted(offer: Any) -> Any:
+    try:
+        return await offer
+    except asyncio.CancelledError:
+        # A reader may have the item by now, so it cannot be withdrawn. This blocks, so that nothing can cancel it.
+        if not get(offer) or not (task := asyncio.current_task()):
+            raise
+    _owed_cancellation.add(task)
+    task.get_loop().call_soon(_cancel_again, task)
+    return True
+
+
+def _cancel_again(task: asyncio.Task[Any]) -> None:
+    """Unless the cancellation was a timeout's, which has taken it back."""
+    _owed_cancellation.discard(task)
+    if sys.version_info < (3, 11):
+        task.cancel()
+    elif task.cancelling():
+        task.uncancel()
+        task.cancel()
 
 
 class _QueueActor:

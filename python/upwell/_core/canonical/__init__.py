@@ -17,7 +17,7 @@ from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
 
 from upwell._core.canonical import arrays, tensors
-from upwell._core.canonical.forms import Reducer, StandIn, incidental
+from upwell._core.canonical.forms import Reduced, Reducer, StandIn, compared_as, incidental
 
 _CACHED_CLASSES = 1024
 _GLOBAL_GENERATORS = {("random", "Random"): "_inst", ("numpy.random.mtrand", "RandomState"): "_rand"}
@@ -71,10 +71,10 @@ def _reduce_module(module: Any, _: StandIn) -> Any:
     return (importlib.import_module, (module.__name__,)) if is_importable else NotImplemented
 
 
-def _reduce_set(members: Any, _: StandIn) -> Any:
+def _reduce_set(members: Any, stand_in: StandIn) -> Any:
     """A subclass pickles its members as a list, whose order would count."""
     kind, (listed,), *rest = members.__reduce__()
-    return kind, (frozenset(listed),), *rest
+    return kind, (Reduced(compared_as(stand_in(frozenset(listed)), listed)),), *rest
 
 
 def _reduce_weak_set(members: Any, _: StandIn) -> Any:

@@ -118,5 +118,8 @@ def replace(owner: Any, name: str, replacement: Any, guard: Any = None) -> Any:
         replacement = Shim(replacement, guard) if guard or hasattr(replacement, "__code__") else replacement
         functools.update_wrapper(replacement, original, updated=())
         replacement.__module__, replacement.__qualname__ = owner.__name__, name
+    for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids:
+        if owner is os and original in able:
+            able.add(replacement)
     setattr(owner, name, replacement)
     return replacement

@@ -44,9 +44,6 @@ def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
             shim = sites.replace(owner, name, wrap(real, name))
             if name == "rmtree":
                 shim.avoids_symlink_attacks = real.avoids_symlink_attacks
-            for able in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids:
-                if real in able:
-                    able.add(shim)
 
     for owner_name, names in table.items():
         when_imported(owner_name.partition(":")[0], functools.partial(replace, owner_name, names))
