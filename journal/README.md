@@ -395,6 +395,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O867](bugs/O867-snapshot-takes-a-low-descriptor.md): a snapshot took a descriptor that a script had just closed.
 - [O1107](bugs/O1107-old-actor-cannot-read-a-function.md): an actor of the first release could not read a job's function.
 - [O1111](bugs/O1111-lines-that-cannot-be-encoded.md): lines that the driver's terminal could not encode were dropped.
+- [O1112](bugs/O1112-backup-passes-for-the-original.md): commands for a backup reached the original.
+- [O1113](bugs/O1113-stop-forgets-a-job.md): `stop` missed a job's work after a restart.
 - [K864](bugs/K864-restored-process-lost-its-claims.md): a process that was restored from a cut lost its claims.
 - [K930](bugs/K930-appends-wait-for-the-writer.md): a new actor that appended from C never answered.
 - [K943](bugs/K943-own-connection-is-reset.md): a task's connection to itself was reset.
@@ -406,6 +408,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
 - [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
+- [M1114](bugs/M1114-store-exceeds-address-space.md): under `ulimit -v` no node started.
 - [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
 - [N1600](bugs/N1600-pauses-add-up.md): every pause held up writes for as long as all earlier ones together.
 - [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call.

@@ -9,7 +9,7 @@
 //! ```
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
+use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -99,9 +99,8 @@ impl Cluster {
         let path = self.dir.join(SETTINGS_FILE);
         let draft = path.with_extension("new");
         let write = || {
-            let mut file = File::create(&draft)?;
-            file.write_all(&serde_json::to_vec_pretty(&self.settings)?)?;
-            file.sync_all()?;
+            private::write(&draft, &serde_json::to_vec_pretty(&self.settings)?)?;
+            File::open(&draft)?.sync_all()?;
             fs::rename(&draft, &path)?;
             File::open(&self.dir)?.sync_all()
         };
@@ -204,6 +203,15 @@ impl LocalNode<'_> {
     pub fn process(&self) -> Option<Process> {
         let Started { process, folder } = serde_json::from_slice(&fs::read(self.run_file("json")).ok()?).ok()?;
         (folder.is_none() || folder == self.folder_identity()).then_some(process)
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.process().is_none_or(|process| process.state() == process::State::Gone)
+    }
+
+    /// A node locks its folder before it listens.
+    pub fn is_folder_in_use(&self) -> bool {
+        File::open(self.dir()).is_ok_and(|folder| folder.try_lock_shared().is_err())
     }
 
     fn folder_identity(&self) -> Option<(u64, u64)> {

@@ -13,6 +13,11 @@ pub enum Error {
     Reconfigured { dir: PathBuf, flag: &'static str },
     #[error("every node's folder in {0} is empty, so nothing is left to restart; delete it to start a new cluster")]
     NothingLeft(PathBuf),
+    #[error(
+        "{endpoint} is taken by a node of another copy of the cluster in {dir}; end that with `upwell down` first, or \
+         give this copy other ports in its cluster.json"
+    )]
+    Namesake { dir: PathBuf, endpoint: SocketAddr },
     #[error("--durability, --copies and --retention-s are chosen by the node that founds a cluster, not with --join")]
     ClusterConfigWhenJoining,
     #[error("the cluster runs Python {theirs}, and this is Python {ours}; every machine needs the same minor version")]

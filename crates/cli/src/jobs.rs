@@ -74,8 +74,17 @@ pub fn stop(target: &Target, work: &[(&str, ObjectId)], python: &Python) -> Resu
 
 /// Ends the programs that the job of this driver has left running. Returns whether there were any.
 pub fn sweep(target: &Target, job: CallerId, python: &Python) -> Result<bool, Error> {
-    let mut command = driver(python, "sweep", target)?;
-    let output = command.arg(job.to_string()).stderr(Stdio::inherit()).output().at(&python.executable)?;
+    ask(driver(python, "sweep", target)?.arg(job.to_string()), python)
+}
+
+/// By what the cluster has saved, since nodes forget at a restart what they have run.
+pub fn is_job(target: &Target, id: ObjectId, python: &Python) -> Result<bool, Error> {
+    ask(driver(python, "is-job", target)?.arg(id.to_string()), python)
+}
+
+/// A driver says yes by printing anything.
+fn ask(command: &mut Command, python: &Python) -> Result<bool, Error> {
+    let output = command.stderr(Stdio::inherit()).output().at(&python.executable)?;
     if output.status.success() {
         Ok(!output.stdout.is_empty())
     } else {

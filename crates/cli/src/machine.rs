@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::{env, fs, ops::RangeInclusive, thread};
 
+use rustix::process::Resource;
 use serde::{Deserialize, Serialize};
 use upwell_link::memory;
 use upwell_protocol::{Resources, UNIT};
@@ -34,7 +35,9 @@ impl Share {
         let cores = cores.min(slurm::allocated_cores().unwrap_or(usize::MAX));
         let limits = [memory::limit_bytes(), slurm::allocated_memory_bytes(gpus())];
         let memory_bytes = limits.into_iter().flatten().fold(physical_bytes(), u64::min) / u64::from(nodes);
-        let usual_store_bytes = memory_bytes / 100 * STORE_PERCENT_OF_MEMORY;
+        // The node, its workers and its drivers each map the whole store.
+        let address_space_bytes = rustix::process::getrlimit(Resource::As).current.unwrap_or(u64::MAX);
+        let usual_store_bytes = memory_bytes.min(address_space_bytes / 2) / 100 * STORE_PERCENT_OF_MEMORY;
         let mut resources = size.resources.clone().unwrap_or_default();
         resources.entry("memory".to_owned()).or_insert((memory_bytes - usual_store_bytes) as f64);
         Share {

@@ -39,6 +39,17 @@ pub fn ask_local_nodes(cluster: &Cluster) -> Answers {
     ask(endpoints, &Tls::new(&cluster.key)).0
 }
 
+/// A copy of a cluster's folder has the same key and ports, so the original would answer for it.
+pub fn refuse_namesake(cluster: &Cluster) -> Result<(), Error> {
+    let down = cluster.nodes().filter(LocalNode::is_down).map(|node| node.endpoint);
+    let answers = ask(down, &Tls::new(&cluster.key)).0;
+    // A node may have been started by hand, or since it was looked for.
+    match cluster.nodes().find(|node| answers.contains_key(&node.id) && !node.is_folder_in_use()) {
+        Some(node) => Err(Error::Namesake { dir: cluster.dir.clone(), endpoint: node.endpoint }),
+        None => Ok(()),
+    }
+}
+
 /// Also returns why some node did not answer, if one did not.
 fn ask(endpoints: impl IntoIterator<Item = SocketAddr>, tls: &Tls) -> (Answers, Option<upwell_link::Error>) {
     let (mut answers, mut failure) = (Answers::new(), None);

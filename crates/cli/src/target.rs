@@ -13,6 +13,7 @@ use crate::cluster::Cluster;
 use crate::error::{At, Error};
 use crate::machine;
 use crate::process::{Process, State};
+use crate::status::refuse_namesake;
 
 pub const ADDRESS_VARIABLE: &str = "UPWELL_ADDRESS";
 /// In the folder of a node that was started without `--dir`.
@@ -48,7 +49,13 @@ impl Found {
 
 impl Target {
     pub fn find(&self) -> Result<Found, Error> {
-        let in_folder = |dir: &Path| Ok(Found::Folder(Cluster::open(&std::path::absolute(dir).at(dir)?)?.into()));
+        let in_folder = |dir: &Path| {
+            let cluster = Cluster::open(&std::path::absolute(dir).at(dir)?)?;
+            if cluster.nodes().all(|node| node.is_down()) {
+                refuse_namesake(&cluster)?;
+            }
+            Ok(Found::Folder(cluster.into()))
+        };
         if let Some(dir) = &self.dir {
             return in_folder(dir);
         }

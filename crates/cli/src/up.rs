@@ -11,10 +11,9 @@ use crate::args::{DEFAULT_COPIES, DEFAULT_RETENTION_S, Up};
 use crate::cluster::{Cluster, FolderLock, LocalNode, Settings};
 use crate::error::{At, Error};
 use crate::machine::Share;
-use crate::process::State;
 use crate::python::Python;
 use crate::readiness::{self, Unready};
-use crate::status::{Answers, Overview, ask_local_nodes};
+use crate::status::{Answers, Overview, ask_local_nodes, refuse_namesake};
 use crate::{ports, say};
 
 /// The fewest that still have three copies of everything after losing one.
@@ -92,12 +91,13 @@ fn found(cluster: &mut Cluster, python: &Python) -> Result<(), Error> {
 
 fn restart(mut cluster: Cluster, args: &Up, python: &Python) -> Result<(Cluster, Answers), Error> {
     cluster.check_format()?;
+    refuse_namesake(&cluster)?;
     if let Some(flag) = changed_flag(&cluster.settings, args) {
         return Err(Error::Reconfigured { dir: cluster.dir, flag });
     }
     if !cluster.settings.founded {
         found(&mut cluster, python)?;
-    } else if cluster.nodes().all(|node| is_down(node) && !node.has_data()) {
+    } else if cluster.nodes().all(|node| node.is_down() && !node.has_data()) {
         return Err(Error::NothingLeft(cluster.dir));
     }
     start_and_wait(&cluster, python).map(|answers| (cluster, answers))
@@ -121,10 +121,6 @@ fn changed_flag(settings: &Settings, Up { nodes, size, cluster_config, timeouts,
         ("longest-timeout-s", differs(timeouts.longest_timeout_s.map(Some), settings.timeouts.longest_timeout_s)),
     ];
     flags.into_iter().find_map(|(flag, changed)| changed.then_some(flag))
-}
-
-fn is_down(node: LocalNode) -> bool {
-    node.process().is_none_or(|process| process.state() == State::Gone)
 }
 
 fn start_and_wait(cluster: &Cluster, python: &Python) -> Result<Answers, Error> {
@@ -154,7 +150,7 @@ fn keep_started(
         // In every round, since a node that was killed just before this command may have looked alive at first.
         for node in cluster.nodes().filter(|node| ids.contains(&node.id)) {
             match started.entry(node.id) {
-                Entry::Vacant(entry) if is_down(node) => drop(entry.insert(node.start(python)?)),
+                Entry::Vacant(entry) if node.is_down() => drop(entry.insert(node.start(python)?)),
                 Entry::Vacant(_) => {}
                 Entry::Occupied(mut child) => {
                     if child.get_mut().try_wait().at(&python.executable)?.is_some() {

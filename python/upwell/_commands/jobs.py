@@ -28,6 +28,8 @@ _STOP_TIMEOUT_S = 5.0
 _NODE_TIMEOUT_S = 15.0
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
+_IS_JOB = "<job>"
+"""A note among that driver's sources."""
 
 
 def submit(argv: list[str]) -> str:
@@ -45,7 +47,17 @@ def submit(argv: list[str]) -> str:
     process.attachment = Attachment(
         session, program.changed(mark=marks.mark_of(session.caller_id), submitter=submitter)
     )
+    session.offer_source(session.caller_id, _IS_JOB, b"")
     return script.submit(path, source, argv).hex()
+
+
+def is_job(job: str) -> bool:
+    """One of an earlier release has left no note, and is known by its result."""
+    if isinstance(notes := attached().session.offer_source(job[:_DRIVER_DIGITS], _IS_JOB, None), Failure):
+        return False
+    with contextlib.suppress(RayError, ValueError):
+        return bool(notes) or isinstance(upwell.get(upwell.ObjectRef.from_hex(job), timeout=_NODE_TIMEOUT_S), Ending)
+    return False
 
 
 def wait(job: str, follower: Follower) -> int:
@@ -159,6 +171,9 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
                 return stop(sys.stdin.readlines())
             if verb == "sweep":
                 return sweep(arguments[0])
+            if verb == "is-job":
+                print(end="yes" * is_job(arguments[0]))
+                return 0
             job = submit(list(arguments))
             print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
             return wait(job, follower) if verb == "run" else 0

@@ -158,7 +158,7 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         let driver = job.task.caller;
         // Such a driver is an `upwell submit`, and has made nothing but the job.
         let has_run_script = functions_of(&mut line, driver)?.iter().any(|name| name == SCRIPT_METHOD);
-        if has_run_script && stop_program(&mut line, driver, target, python)? {
+        if (has_run_script || jobs::is_job(target, *job, python)?) && stop_program(&mut line, driver, target, python)? {
             say("The script had ended. What it had left running has been stopped.");
             return Ok(());
         }
