@@ -16,7 +16,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build check test test-tools lint lint-imports test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary
-.PHONY: first-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
+.PHONY: first-release second-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
@@ -66,7 +66,7 @@ test-rust: .venv/build-tools rust-tools
 # Ray stays out of .venv, so that only the tests of its libraries can find it.
 OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
-test-tools: build .venv/dev-tools system-tools first-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+test-tools: build .venv/dev-tools system-tools first-release second-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
 
 # The tests of recovery on the oldest and the newest Python, which micromamba fetches.
 OTHER_PYTHONS ?= 3.10 3.14
@@ -93,9 +93,9 @@ build/pythons/%/bin/python: | micromamba
 	micromamba create --quiet --yes --prefix $(CURDIR)/build/pythons/$* --channel conda-forge python=$* \
 		"pytorch=*=cpu_generic*" jax "jaxlib=*=cpu*"
 
-# Its wheel, built once from this repository's history, for the tests of upgrades.
-first-release: .venv/build-tools
-	tests/released/build-wheel $(PYO3_PYTHON)
+# Their wheels, built once from this repository's history, for the tests of upgrades.
+first-release second-release: %-release: .venv/build-tools
+	tests/released/build-wheel $(PYO3_PYTHON) $*
 
 # One queue for all that may share the machine: tests/conftest.py orders it.
 TEST_PROCESSES ?= $(shell echo $$(( ($(CORES) * 3 + 3) / 4 )))

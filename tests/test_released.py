@@ -41,7 +41,10 @@ class Installation(LocalCluster):
         return [self.python, "-m", "upwell", verb, "--dir", self.directory, *map(str, flags)]
 
     def install_first_release(self, target):
-        wheel = subprocess.check_output([PROGRAMS / "build-wheel", sys.executable], text=True).strip()
+        self.install_release("first", target)
+
+    def install_release(self, release, target):
+        wheel = subprocess.check_output([PROGRAMS / "build-wheel", sys.executable, release], text=True).strip()
         pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--no-index", "--no-compile"]
         subprocess.run([*pip, "--target", target, wheel], check=True)
 
@@ -208,6 +211,31 @@ def test_the_first_release_refuses_an_upgraded_folder_by_name_and_leaves_it_as_i
         done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
         assert done.returncode == 1 and "another version of Upwell, in format" in done.stderr
     assert contents() == before
+
+
+def test_the_second_releases_folder_opens_and_its_work_ends_rightly(installed):
+    installed.install_release("second", installed.site)
+    installed.begin_work()
+    installed.install_this_release()
+    installed.start_upgraded()
+    installed.finish_work()
+    assert installed.ask_imaged("read") == installed.digest
+
+    # The old engine takes another image, for a new node.
+    installed.ask_imaged("draw")
+    installed.digest = installed.ask_imaged("read")
+    installed.restart()
+    installed.check_imaged()
+
+
+def test_the_second_releases_inputs_are_replayed_as_they_were_recorded(installed):
+    installed.install_release("second", installed.site)
+    installed.up(3, 2)
+    installed.run(PROGRAMS / "inputs.py", "begin", installed.address, installed.folder)
+    installed.down()
+    installed.install_this_release()
+    installed.start_upgraded()
+    installed.run(PROGRAMS / "inputs.py", "check", installed.address, installed.folder)
 
 
 MOVES = {
