@@ -26,7 +26,8 @@ MAIN = """
     assert upwell.get(task.remote()) == 1
     pathlib.Path("rewards.py").write_text("def bonus(): return 200")
     importlib.reload(rewards)
-    print(f"driver {rewards.bonus()}, task {upwell.get(task.remote())}, new actor {upwell.get(Actor.remote().bonus.remote())}")
+    in_task, in_actor = upwell.get([task.remote(), Actor.remote().bonus.remote()])
+    print(f"driver {rewards.bonus()}, task {in_task}, new actor {in_actor}")
 """
 
 

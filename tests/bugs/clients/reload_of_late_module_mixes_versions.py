@@ -31,7 +31,8 @@ MAIN = """
         time.sleep(0.1)
         return rewards.bonus(0)
 
-    print(f"driver {rewards.bonus(0)}, executor {mapped}, new tasks {sorted(set(upwell.get([task.remote() for _ in range(12)])))}")
+    new = sorted(set(upwell.get([task.remote() for _ in range(12)])))
+    print(f"driver {rewards.bonus(0)}, executor {mapped}, new tasks {new}")
 """
 
 
