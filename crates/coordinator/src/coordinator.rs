@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 use upwell_protocol::coordination::{Body, ClusterId, Message, Position, RecoveryHistory, Request, Rival};
 use upwell_protocol::events::{LogEvent, Suspicion};
 use upwell_protocol::{
-    Awaited, ClusterConfig, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange, Slowness,
-    Time, Timeouts, Vacancy, View, earliest,
+    Awaited, ClusterConfig, DiskUsage, Duration, Duty, Files, Incarnation, NodeId, NodeInfo, Peer, Room, ShardChange,
+    Slowness, Time, Timeouts, Vacancy, View, earliest,
 };
 
 use crate::clock::Clock;
@@ -210,7 +210,13 @@ impl Coordinator {
         self.request(now, Request::Room(self.info.peer, room));
     }
 
-    /// The same for [`Duty::Draining`], but it is granted only if the others can spare this node.
+    /// Tells the leader what is on this node's disk. It must be repeated, since no later leader will know.
+    pub fn report_usage(&mut self, now: Time, usage: DiskUsage) {
+        let now = self.stir(now);
+        self.request(now, Request::Usage(self.info.peer, usage));
+    }
+
+    /// As [`Coordinator::withdraw`], for [`Duty::Draining`], but it is granted only if the others can spare this node.
     pub fn ask_to_drain(&mut self, now: Time) {
         let now = self.stir(now);
         self.request(now, Request::Drain(self.info.peer));

@@ -40,7 +40,8 @@ impl Courier {
             }
             _ => leader.into_iter().collect(),
         };
-        if !is_leading && self.takes_detour(now, request) {
+        // No view need follow a report of usage.
+        if !is_leading && !matches!(request, Request::Usage(..)) && self.takes_detour(now, request) {
             let members = state.view.members.values().map(|member| member.info.peer);
             route.extend(members.skip(random.below(state.view.members.len().max(1))).take(1));
         }

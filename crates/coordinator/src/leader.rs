@@ -12,7 +12,7 @@ use upwell_protocol::{
 };
 
 use crate::go_betweens::GoBetweens;
-use crate::plan::{self, Draft, Evictions, ReplicaReport, ReplicaReports};
+use crate::plan::{self, Draft, Evictions, ReplicaReport, ReplicaReports, Usages};
 use crate::{
     delays::Delays, failure_probe::FailureProbe, outbox::Outbox, petitions, slow_copies::SlowCopies, topology,
 };
@@ -36,6 +36,7 @@ pub(crate) struct Leader {
     changes: BTreeSet<ShardChange>,
     replica_reports: ReplicaReports,
     evictions: Evictions,
+    usages: Usages,
     /// Nodes that should have a voter slot, once they have shown that they are there.
     candidates: Vec<Peer>,
     has_news: bool,
@@ -62,6 +63,7 @@ impl Leader {
             slownesses: BTreeMap::new(),
             replica_reports: ReplicaReports::default(),
             evictions: Evictions::default(),
+            usages: Usages::default(),
             candidates: Vec::new(),
             has_news: true,
             next_plan: now,
@@ -104,6 +106,7 @@ impl Leader {
                 }
             }
             Request::Room(peer, room) => self.has_news |= self.rooms.insert(peer, room) != Some(room),
+            Request::Usage(peer, usage) => self.has_news |= self.usages.record(peer, usage),
             Request::Lags { copy, how, .. } => self.has_news |= self.slownesses.insert(copy, Some(how)).is_none(),
             Request::Recovered(peer) => self.has_news |= self.slownesses.insert(peer, None).is_none(),
             Request::Drain(peer) => self.has_news |= view.duty(peer.node) == Duty::Working && self.drains.insert(peer),
@@ -194,6 +197,7 @@ impl Leader {
             &Vec::from_iter(mem::take(&mut self.changes)),
             &mut self.replica_reports,
             &mut self.evictions,
+            &mut self.usages,
         );
         Some(draft.finish()).filter(|delta| delta.leader != state.leader || plan::changes_anything(delta))
     }

@@ -72,7 +72,11 @@ impl Disks {
     /// Whether the node's copies are about to go to machines that have room, so that a request had better wait.
     pub fn expects_relief(&self, view: &View, node: NodeId) -> bool {
         let is_crowded_out = view.is_crowded_out(node) || self.of(node).is_some_and(|space| space.is_crowded_out());
-        is_crowded_out && view.has_room_elsewhere()
+        let is_being_replaced = |shard: &ShardId| {
+            let config = &view.shards[shard];
+            !config.learners.is_empty() && config.in_sync().any(|it| it.node == node) && view.has_all_copies(*shard)
+        };
+        (is_crowded_out && view.has_room_elsewhere()) || view.shards.keys().any(is_being_replaced)
     }
 
     /// Returns what the view should say of this node's disk, if it says something else.

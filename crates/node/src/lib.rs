@@ -21,6 +21,7 @@ mod spreading;
 mod supervisor;
 mod trackers;
 mod transfer;
+mod usage_reporter;
 mod watermarks;
 
 pub use io::*;

@@ -20,6 +20,7 @@ use crate::event_log::{self, SaveMonitor};
 use crate::follower_acks::FollowerAcks;
 use crate::shard::{Reached, Shard, Ticket};
 use crate::shards::Shards;
+use crate::usage_reporter::UsageReporter;
 use crate::watermarks::Watermarks;
 use crate::{Config, Hook, Input, Output, panics, relaying, scheduling};
 
@@ -29,6 +30,7 @@ pub struct Node {
     silence: SilenceDetector,
     follower_acks: FollowerAcks,
     saves: SaveMonitor,
+    usage_reporter: UsageReporter,
     watermarks: Watermarks,
     commons: Commons,
     shards: Shards,
@@ -52,7 +54,7 @@ impl Node {
         let me = info.peer;
         // Whatever is there belongs to a cluster, even if the record of which has gone.
         let found = found.filter(|_| disk.log.is_empty() && disk.blobs.is_empty());
-        let copies = Copies::with_limits(me, disk.log, &disk.blobs, now, limits);
+        let copies = Copies::with_limits(me, disk.log, &Vec::from_iter(disk.blobs.keys().copied()), now, limits);
         let watermarks = Watermarks::new(me.incarnation, &disk.watermarks, copies.reaches(), &disk.coordinator);
         contacts.extend(watermarks.contacts());
         let coordinator = Coordinator::new(info, found, contacts, disk.coordinator, limits.timeouts, seed, now);
@@ -68,6 +70,7 @@ impl Node {
             silence: SilenceDetector::default(),
             follower_acks: FollowerAcks::default(),
             saves: SaveMonitor::default(),
+            usage_reporter: UsageReporter::default(),
             commons: Commons {
                 memory_pressure: Default::default(),
                 view: None,
@@ -230,6 +233,7 @@ impl Node {
                 .and_then(|_| earliest([blobs.deadline(), outbox.bypasses.deadline(), self.commons.disks.deadline()])),
             self.departure.as_ref().map(Departure::deadline),
             self.shards.deadline(),
+            self.usage_reporter.deadline(),
         ];
         earliest(parts)
     }
@@ -406,8 +410,14 @@ impl Node {
         }
         self.commons.blobs.suspects.poll(now).into_iter().for_each(|blob| self.discard_if_unused(now, blob));
         relaying::probe(now, &mut self.commons);
-        if let Commons { view: Some(view), disks, copies, outbox, .. } = &mut self.commons {
+        if let Commons { view: Some(view), disks, copies, blobs, outbox, .. } = &mut self.commons {
             disks.poll(now, view, copies, outbox).into_iter().for_each(|room| self.coordinator.report_room(now, room));
+            if let Some(space) = disks.of(outbox.me.node)
+                && let Some(usage) =
+                    self.usage_reporter.poll(now, view, self.coordinator.leader(), space, copies, &blobs.copy_sizes)
+            {
+                self.coordinator.report_usage(now, usage);
+            }
         }
         stirred || !self.commons.outbox.loopback.is_empty()
     }

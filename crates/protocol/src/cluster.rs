@@ -157,6 +157,11 @@ impl ShardConfig {
         !self.backups.is_empty() && self.last_in_sync.is_empty()
     }
 
+    /// Whether the node, in any incarnation, must keep what it has of the shard.
+    pub fn lists(&self, node: NodeId) -> bool {
+        self.holders().any(|peer| peer.node == node) || self.last_in_sync.contains_key(&node)
+    }
+
     /// Every copy.
     pub fn holders(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.in_sync().chain(&self.learners)
@@ -332,6 +337,11 @@ impl View {
 
     pub fn is_crowded_out(&self, node: NodeId) -> bool {
         self.members.get(&node).is_some_and(|member| matches!(member.health.room, Room::CrowdedOut { .. }))
+    }
+
+    /// Whether the node is alive, and takes no work until its disk has room.
+    pub fn awaits_room(&self, node: NodeId) -> bool {
+        self.is_crowded_out(node) && self.living(node).is_some() && self.working(node).is_none()
     }
 
     /// The fewest in-sync copies with which a shard saves anything.

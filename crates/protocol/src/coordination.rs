@@ -244,6 +244,8 @@ pub enum Request {
     },
     /// From a node that counts as slow, and seems to be so no longer.
     Recovered(Peer),
+    /// From a node, about its own disk. No view records it.
+    Usage(Peer, crate::DiskUsage),
 }
 
 /// The fields of the Raft library's message that are in use, so that protobuf never parses bytes from the network.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::BlobId;
+use crate::{BlobId, ShardId};
 
 /// A change in a disk's room is worth reporting once it is this small a part of it.
 const NOTICEABLE_RATIO: i128 = 32;
@@ -54,8 +54,8 @@ pub type Files = BTreeMap<String, Bytes>;
 pub struct DiskImage {
     pub log: Files,
     pub coordinator: Files,
-    /// Persisted blobs.
-    pub blobs: Vec<BlobId>,
+    /// Persisted blobs, with their sizes.
+    pub blobs: BTreeMap<BlobId, u64>,
     /// What the last life left in the machine's memory. It is no part of the disk.
     pub watermarks: Bytes,
 }
@@ -75,6 +75,14 @@ pub struct DiskSpace {
     pub used_bytes: u64,
     /// How much of that is the node's own blobs. It is worked out only while the disk is full.
     pub blob_bytes: u64,
+}
+
+/// What the leader must know of a node's disk, to put copies where they fit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUsage {
+    pub space: DiskSpace,
+    /// The size of each copy that the node has, or has begun.
+    pub copies: BTreeMap<ShardId, u64>,
 }
 
 /// How badly something needs room. Each may use room that those before it may not.

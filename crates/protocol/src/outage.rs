@@ -71,7 +71,7 @@ impl fmt::Display for Outage {
             Cause::Alone => write!(
                 f,
                 "cannot save for lack of a second copy, so what depends on it waits for a node on another machine to \
-                 join and catch up."
+                 join and catch up. That one's disk must have room for the shard, which dropping refs makes smaller."
             ),
             Cause::Awaits(nodes) => write!(
                 f,

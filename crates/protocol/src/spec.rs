@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, CallerId, Constraints, ExtraOptions, Flow, GroupId, GroupSpec, NodeId, ObjectId, Resources, TaskId,
+    ActorId, CallerId, Constraints, ExtraOptions, Flow, GroupId, GroupSpec, NodeId, ObjectId, Resources, TaskId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +78,19 @@ pub struct Demand {
     /// goes on.
     pub on_divergence: Option<OnDivergence>,
     pub tenant: Tenant,
+}
+
+impl Demand {
+    /// A node that could meet it but for a full disk, if no other can.
+    pub fn awaited_disk(&self, view: &View) -> Option<NodeId> {
+        if let Placement::Node { node, soft: false } = self.placement {
+            return view.awaits_room(node).then_some(node);
+        }
+        let suits = self.constraints.filter(view, &self.resources);
+        let mut able = view.living_nodes().filter(|info| info.resources.covers(&self.resources) && suits(info));
+        let first = able.next()?.peer.node;
+        (view.awaits_room(first) && able.all(|info| view.awaits_room(info.peer.node))).then_some(first)
+    }
 }
 
 /// Whom a worker's process serves, from its first work item until it ends.

@@ -147,7 +147,7 @@ impl<C: Core> EventLoop<C> {
         if !mem::replace(has_lived, true) {
             blobs.verify_all()?;
         }
-        let mut image = DiskImage { blobs: blobs.ids(), ..DiskImage::default() };
+        let mut image = DiskImage { blobs: blobs.sizes().collect(), ..DiskImage::default() };
         let (mut volumes, mut _scrubber, mut watermarks) = (None, None, None);
         if let Some(folder) = folder {
             (image.log, image.coordinator) = (folder.load(Volume::Log)?, folder.load(Volume::Coordinator)?);

@@ -91,6 +91,7 @@ impl NodeRow {
         let state = match seen {
             _ if !member.alive => "down",
             _ if member.duty != Duty::Working => "draining",
+            _ if view.awaits_room(node) => "disk full",
             _ if view.working(node).is_none() => "joining",
             Some(_) => "ready",
             None => "unheard",
@@ -107,8 +108,9 @@ impl NodeRow {
         };
         let Some(Observation { account, usage, status, .. }) = seen.filter(|_| member.alive) else { return row };
         // A task that wakes from a get takes its CPU back even if none is free.
-        let reserved =
-            |all: i64, free: i64| if state == "joining" { 0.0 } else { (all - free.max(0)) as f64 / UNIT as f64 };
+        let reserved = |all: i64, free: i64| {
+            if matches!(state, "joining" | "disk full") { 0.0 } else { (all - free.max(0)) as f64 / UNIT as f64 }
+        };
         NodeRow {
             reserved_cpus: reserved(cpu, account.free.cpu),
             reserved_gpus: reserved(member.info.resources.gpus(), account.free.gpus()),

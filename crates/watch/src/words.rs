@@ -58,11 +58,15 @@ pub fn why(work_item: &WorkItemReport, view: &View) -> String {
     }
 }
 
-fn why_queued(Demand { resources: needs, placement, constraints, .. }: &Demand, view: &View) -> String {
+fn why_queued(demand: &Demand, view: &View) -> String {
+    let Demand { resources: needs, placement, constraints, .. } = demand;
     let suits = constraints.filter(view, needs);
 
     let is_large_enough = |info: &&NodeInfo| info.resources.covers(needs);
     match placement {
+        _ if let Some(node) = demand.awaited_disk(view) => {
+            format!("needs node {node}, which takes no work while its disk is full. It waits for room there")
+        }
         Placement::Node { node, soft: false } if view.working(*node).is_none() => {
             format!("may run only on node {node}, which is down")
         }

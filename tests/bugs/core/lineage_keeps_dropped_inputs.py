@@ -1,4 +1,5 @@
 # Bug M1204: fixed.
+# It takes gigabytes of disk.
 """D25, D52. No fault. A loop puts a batch of 20 MB, has a deterministic task make a summary of 40 kB, keeps that, and
 drops the batch. The program never holds more than 25 MB. But no batch is ever freed, so disks of 600 MB fill, and `put`
 raises OutOfDiskError from then on. Right: dropping a batch makes room, and all 60 are summed up. The control leaves out

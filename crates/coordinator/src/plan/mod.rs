@@ -1,5 +1,6 @@
 //! The rules by which one state leads to the next. Only a leader, or the convener of a recovery, runs them.
 
+mod capacity;
 mod evictions;
 mod placement;
 mod replica_reports;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use upwell_protocol::coordination::{Delta, RaftGroup, RaftGroupId, State};
 use upwell_protocol::{Duty, Health, Member, NodeId, NodeInfo, Peer, Room, ShardChange, Slowness, Time, Vacancy, View};
 
+pub(crate) use capacity::Usages;
 pub(crate) use evictions::Evictions;
 pub(crate) use replica_reports::{ReplicaReport, ReplicaReports};
 pub(crate) use roles::choose_voters;
@@ -113,9 +115,10 @@ impl<'a> Draft<'a> {
         changes: &[ShardChange],
         replica_reports: &mut ReplicaReports,
         evictions: &mut Evictions,
+        usages: &mut Usages,
     ) {
         shards::create_missing(&mut self.view);
-        let revised = shards::revise(now, &self.view, changes, &self.doubts, replica_reports, evictions);
+        let revised = shards::revise(now, &self.view, changes, &self.doubts, replica_reports, evictions, usages);
         self.view.shards.extend(revised.into_iter().map(|(shard, config)| (shard, Arc::new(config))));
         self.view.schedulers = roles::choose_schedulers(&self.view);
     }
@@ -155,6 +158,12 @@ pub(crate) fn reseat<'a>(
     draft.doubts.is_blackout = voter_slots.iter().all(|voter_slot| !state.raft_group.voter_slots.contains(voter_slot));
     draft.report_alive(voter_slots.iter().copied());
     draft.voter_slot(RaftGroup { id, voter_slots });
-    draft.settle(Time::default(), &[], &mut ReplicaReports::default(), &mut Evictions::default());
+    draft.settle(
+        Time::default(),
+        &[],
+        &mut ReplicaReports::default(),
+        &mut Evictions::default(),
+        &mut Usages::default(),
+    );
     Delta { is_recovery: true, ..draft.finish() }
 }

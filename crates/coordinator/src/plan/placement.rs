@@ -3,11 +3,15 @@
 //! In a small cluster they go on the nodes that follow the shard's home, which loads all nodes evenly. In a larger
 //! one, nodes form disjoint copysets that hold each other's shards, so that few combinations of deaths lose anything.
 //! Spot machines may all go at once, so one copy of every shard belongs on a steady one.
+//! In any of these, a node whose disk is short of room is passed over.
 
+use std::cell::Cell;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use upwell_protocol::{NodeId, NodeInfo, Peer, Set, ShardConfig, ShardId, View};
+use upwell_protocol::{Duty, NodeId, NodeInfo, Peer, Set, ShardConfig, ShardId, View};
 
+use super::capacity::{Capacity, Fit};
 use super::evictions::{Evictions, Standing};
 use crate::topology;
 
@@ -28,6 +32,8 @@ pub(super) struct Placement<'a> {
     has_several_racks: bool,
     /// The living nodes of each copyset.
     copysets: BTreeMap<u32, Vec<&'a NodeInfo>>,
+    /// Some node that was considered has less than ample room.
+    pub has_met_shortage: Cell<bool>,
 }
 
 impl<'a> Placement<'a> {
@@ -60,6 +66,7 @@ impl<'a> Placement<'a> {
             living,
             shards: view.shards.keys().copied().collect(),
             copysets,
+            has_met_shortage: Cell::new(false),
         }
     }
 
@@ -76,12 +83,38 @@ impl<'a> Placement<'a> {
     }
 
     /// The nodes that should hold the shard. The first should be its primary.
-    pub fn wanted(&self, shard: ShardId, config: &ShardConfig, evictions: &Evictions) -> Vec<Peer> {
+    pub fn wanted(
+        &self,
+        shard: ShardId,
+        config: &ShardConfig,
+        evictions: &Evictions,
+        capacity: &Capacity,
+    ) -> Vec<Peer> {
         let standing = |info: &NodeInfo| {
             let pace = if self.view.slowness(info.peer.node).is_some() { Standing::Slow } else { Standing::Good };
             evictions.standing(shard, info.peer).max(pace)
         };
-        let home = find(&self.living, shard.home());
+        let roomiest = |candidates: &mut dyn Iterator<Item = &'a NodeInfo>, is_needed| {
+            let (worst, mut fitting) = (if is_needed { Fit::InPlaceOfOthers } else { Fit::Tight }, Vec::new());
+            for info in candidates {
+                match capacity.fit(shard, config, info.peer) {
+                    Fit::Ample => return Some(info),
+                    fit => fitting.extend((fit <= worst).then_some((fit, info))),
+                }
+                self.has_met_shortage.set(true);
+            }
+            let best = fitting.into_iter().min_by_key(|(fit, info)| {
+                let is_new = config.holders().all(|holder| *holder != info.peer);
+                (is_new, *fit, Reverse(capacity.left_bytes(shard, info.peer)))
+            });
+            best.map(|(_, info)| info)
+        };
+        // A shard cannot save without a second copy, nor a node leave without a successor.
+        let is_draining = config.in_sync().any(|copy| self.view.duty(copy.node) != Duty::Working);
+        let is_needed = |chosen: &[&NodeInfo]| {
+            is_draining || (config.backups.is_empty() && chosen.iter().all(|info| config.primary == Some(info.peer)))
+        };
+        let home = roomiest(&mut find(&self.living, shard.home()).into_iter(), true);
         let home = home.filter(|info| evictions.standing(shard, info.peer) != Standing::Barred);
         let mut chosen: Vec<_> = home.or_else(|| self.view.living(config.primary?.node)).into_iter().collect();
         // A primary that is leaving needs a successor, even if the shard has no other use for a second copy.
@@ -90,16 +123,17 @@ impl<'a> Placement<'a> {
         if chosen.len() < count && !chosen.iter().any(|info| self.is_steady(info.peer.node)) {
             let first = |worst| {
                 let fits = |info: &&NodeInfo| is_new_machine(&chosen, info) && standing(info) <= worst;
-                self.steady_candidates(shard, config).find(fits)
+                roomiest(&mut self.steady_candidates(shard, config).filter(fits), is_needed(&chosen))
             };
             chosen.extend([Standing::Good, Standing::Slow, Standing::Avoided].into_iter().find_map(first));
         }
         while chosen.len() < count {
             let first = |worst, mind_racks| {
-                self.candidates(shard, config).find(|info| {
+                let mut candidates = self.candidates(shard, config).filter(|info| {
                     let fits = if mind_racks { self.suits(&chosen, info) } else { is_new_machine(&chosen, info) };
                     fits && standing(info) <= worst
-                })
+                });
+                roomiest(&mut candidates, is_needed(&chosen))
             };
             let unevicted =
                 |mind_racks| first(Standing::Good, mind_racks).or_else(|| first(Standing::Slow, mind_racks));
@@ -123,11 +157,12 @@ impl<'a> Placement<'a> {
         self.steady.iter().copied().filter(fits).any(|info| evictions.standing(shard, info.peer) == Standing::Good)
     }
 
-    /// Those that have a copy come first. The others are taken in turn, so that each has its share of the shards.
+    /// They are taken in turn, so that each has its share of the shards. Those that have a copy come first, but not in a
+    /// ring, where every newcomer's would be the same few.
     fn steady_candidates(&self, shard: ShardId, config: &ShardConfig) -> impl Iterator<Item = &'a NodeInfo> {
         let (before, after) = self.steady.split_at(self.view.seniority(shard.home()) % self.steady.len().max(1));
         let holders = config.holders().filter_map(|peer| find(&self.steady, peer.node));
-        holders.chain(after.iter().chain(before).copied())
+        holders.filter(|_| self.view.members.len() > LARGEST_RING).chain(after.iter().chain(before).copied())
     }
 
     /// Every living node, best first. Some come up twice.

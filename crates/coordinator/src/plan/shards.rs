@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use upwell_protocol::{Duty, Incarnation, Map, NodeId, Peer, ShardChange, ShardConfig, ShardId, Time, View};
 
+use super::capacity::{Capacity, Usages};
 use super::{Doubts, Evictions, ReplicaReports, placement::Placement};
 use crate::topology::is_living;
 
@@ -34,6 +35,7 @@ pub(super) fn revise(
     doubts: &Doubts,
     replica_reports: &mut ReplicaReports,
     evictions: &mut Evictions,
+    usages: &mut Usages,
 ) -> Vec<(ShardId, ShardConfig)> {
     replica_reports.forget_the_stale(view);
     evictions.forget_the_dead(view);
@@ -45,11 +47,15 @@ pub(super) fn revise(
     for primary in view.shards.values().filter_map(|config| config.primary) {
         *primaries.entry(primary.node).or_default() += 1;
     }
-    let mut reviser =
-        Reviser { now, view, placement: Placement::new(view), doubts, replica_reports, evictions, primaries };
-    let revised = view.shards.iter().filter_map(|(&shard, old)| {
+    let (placement, capacity) = (Placement::new(view), Capacity::new(view, usages));
+    let mut reviser = Reviser { now, view, placement, capacity, doubts, replica_reports, evictions, primaries };
+    let mut has_learners = false;
+    let revised = reviser.capacity.shards_in_turn().into_iter().filter_map(|shard| {
+        let old = &view.shards[&shard];
+        reviser.capacity.begin_turn(shard);
         let requests = requests.get(&shard).map_or(&[][..], Vec::as_slice);
         let mut config = reviser.revise(shard, old, requests);
+        has_learners |= !config.learners.is_empty();
         let restarts = requests.iter().any(|request| matches!(request, ShardChange::Restart { .. }));
         config.epoch.0 += u32::from(config.primary.is_some() && (restarts || config.primary != old.primary));
         (config != **old).then(|| {
@@ -57,13 +63,16 @@ pub(super) fn revise(
             (shard, config)
         })
     });
-    revised.collect()
+    let revised = revised.collect();
+    usages.note_plan(view, has_learners || reviser.placement.has_met_shortage.get());
+    revised
 }
 
 struct Reviser<'a> {
     now: Time,
     view: &'a View,
     placement: Placement<'a>,
+    capacity: Capacity<'a>,
     doubts: &'a Doubts,
     replica_reports: &'a ReplicaReports,
     evictions: &'a mut Evictions,
@@ -155,8 +164,8 @@ impl Reviser<'_> {
                 config.primary = Some(config.backups.remove(0));
             }
             config.learners.retain(|learner| *learner != copy);
-            let is_last_steady = self.placement.is_steady(copy.node) && self.steady_copies(config) == 1;
-            let must_stay = is_last_steady && self.placement.has_steady_candidate(shard, config, self.evictions);
+            let must_stay =
+                self.is_last_steady(config, copy) && self.placement.has_steady_candidate(shard, config, self.evictions);
             if config.backups.len() > 1 && !must_stay {
                 config.backups.retain(|backup| *backup != copy);
             }
@@ -165,11 +174,15 @@ impl Reviser<'_> {
 
     /// The copy is still wanted, and so is taken on as a learner in the same change.
     fn demote(&self, config: &mut ShardConfig, copy: Peer) {
-        let is_last_steady = self.placement.is_steady(copy.node) && self.steady_copies(config) == 1;
         let has_all_copies = config.in_sync().count() >= self.placement.copies.min(self.placement.living_machines);
-        if config.primary.is_some() && config.backups.len() > 1 && has_all_copies && !is_last_steady {
+        if config.primary.is_some() && config.backups.len() > 1 && has_all_copies && !self.is_last_steady(config, copy)
+        {
             config.backups.retain(|backup| *backup != copy);
         }
+    }
+
+    fn is_last_steady(&self, config: &ShardConfig, copy: Peer) -> bool {
+        self.placement.is_steady(copy.node) && self.steady_copies(config) == 1
     }
 
     fn steady_copies(&self, config: &ShardConfig) -> usize {
@@ -223,7 +236,7 @@ impl Reviser<'_> {
             || config.last_in_sync.keys().all(|node| has_offered(node) || self.view.duty(*node) == Duty::Forgotten)
     }
 
-    fn arrange_copies(&self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {
+    fn arrange_copies(&mut self, shard: ShardId, config: &mut ShardConfig, mut primary: Peer) {
         let is_relieved = !self.placement.is_staying(primary.node);
         let successors = config.backups.iter_mut().filter(|backup| self.placement.is_staying(backup.node));
         let successors = successors.filter(|backup| is_relieved || backup.node == shard.home());
@@ -236,7 +249,13 @@ impl Reviser<'_> {
         let machine = |peer: &Peer| self.view.living(peer.node).map(|info| &info.machine);
         config.backups.retain(|backup| machine(backup) != machine(&primary));
 
-        let wanted = self.placement.wanted(shard, config, self.evictions);
+        for backup in config.backups.clone() {
+            if !self.is_last_steady(config, backup) && self.capacity.gives_way(shard, config, backup) {
+                config.backups.retain(|other| *other != backup);
+            }
+        }
+
+        let wanted = self.placement.wanted(shard, config, self.evictions, &self.capacity);
         let missing = |peer: &Peer| *peer != primary && !config.backups.contains(peer);
         let mut learners: Vec<Peer> = wanted.iter().copied().filter(missing).collect();
         // A stand-in for the home node may share a machine with a wanted copy, which must wait for the handover.
@@ -251,6 +270,7 @@ impl Reviser<'_> {
             learners.retain(is_steady);
         }
         learners.sort();
+        learners.iter().for_each(|learner| self.capacity.claim(shard, *learner));
         config.learners = learners;
 
         if config.learners.is_empty() {

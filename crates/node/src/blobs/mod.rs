@@ -3,6 +3,7 @@
 //! A node has four parts to play for a blob. It may be `seeking` it, `serving` it to other readers, `pushing` it to
 //! them unasked, or keeping one of its `replicas`. The bytes themselves move by [`crate::transfer`].
 
+mod copy_sizes;
 mod entry;
 mod messages;
 mod pulls;
@@ -12,7 +13,7 @@ mod retention;
 mod seeking;
 mod serving;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use upwell_protocol::watch::{Congestion, Transfers};
 use upwell_protocol::{
@@ -20,6 +21,7 @@ use upwell_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use self::copy_sizes::CopySizes;
 use self::entry::Entry;
 use self::pulls::{Pull, Pulls};
 use self::pushing::PushCredits;
@@ -39,6 +41,7 @@ pub(crate) struct Blobs {
     entries: Map<BlobId, Entry>,
     pulls: Pulls,
     pub suspects: Suspects,
+    pub copy_sizes: CopySizes,
     events: VecDeque<BlobEvent>,
     downloads: Downloads,
     uploads: Uploads,
@@ -65,7 +68,7 @@ pub(crate) enum BlobEvent {
 
 impl Blobs {
     /// Blobs found on disk are kept until the copies of their shards say otherwise.
-    pub fn new(me: Peer, on_disk: &[BlobId]) -> Self {
+    pub fn new(me: Peer, on_disk: &BTreeMap<BlobId, u64>) -> Self {
         let (entries, pulls, suspects, events, checkpoint_bytes_per_s) = Default::default();
         let (downloads, uploads, last_generation) =
             (Downloads::new(me), Uploads::new(me), Generation(me.incarnation.0));
@@ -73,6 +76,7 @@ impl Blobs {
             entries,
             pulls,
             suspects,
+            copy_sizes: CopySizes::default(),
             events,
             downloads,
             uploads,
@@ -82,7 +86,8 @@ impl Blobs {
             last_generation,
             checkpoint_bytes_per_s,
         };
-        for blob in on_disk {
+        for (blob, size_bytes) in on_disk {
+            blobs.copy_sizes.add(*blob, *size_bytes);
             let present = Some(Stock::whole(blobs.new_generation(), MIN_PIECE_BYTES));
             blobs.entries.insert(*blob, Entry { present, persisted: true, kept: true, ..Entry::default() });
         }

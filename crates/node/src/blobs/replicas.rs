@@ -86,6 +86,9 @@ impl Blobs {
             Some(_) => out.push(Output::PersistBlob { blob, purpose }),
             None => {}
         }
+        if let Some(stock) = present.filter(|_| persisted) {
+            self.copy_sizes.add(blob, stock.available_bytes);
+        }
         if persisted || durability == Durability::None {
             self.events.push_back(BlobEvent::Kept(blob));
         }
@@ -93,6 +96,7 @@ impl Blobs {
 
     pub fn unkeep(&mut self, blob: BlobId) {
         self.entries.entry(blob).and_modify(|entry| entry.kept = false);
+        self.copy_sizes.remove(blob);
     }
 
     pub fn handle_replicated(&mut self, blob: BlobId) {
@@ -106,6 +110,9 @@ impl Blobs {
         self.repair_writes.end(blob);
         if let Some(entry) = self.entries.get_mut(&blob).filter(|entry| entry.present.is_some()) {
             entry.persisted = true;
+            if let Some(stock) = entry.present.filter(|_| entry.kept) {
+                self.copy_sizes.add(blob, stock.available_bytes);
+            }
             self.events.extend(entry.kept.then_some(BlobEvent::Kept(blob)));
         }
     }
@@ -113,6 +120,7 @@ impl Blobs {
     pub fn handle_damaged(&mut self, now: Time, blob: BlobId) {
         if let Some(entry) = self.entries.get_mut(&blob) {
             (entry.present, entry.is_replicated, entry.persisted) = (None, false, false);
+            self.copy_sizes.remove(blob);
             self.repair_writes.end(blob);
             self.want(now, blob);
         }

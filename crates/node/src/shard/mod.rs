@@ -72,6 +72,7 @@ impl Shard {
     /// Takes up where the last primary left off. `first` is the first ID for callers in this epoch.
     pub fn recover(cx: &mut Context, first: CallerId, inheritance: Inheritance, saved: Option<Reached>) -> Self {
         let (id, Inheritance { tables, end, snapshot_entries, ready, copied_blobs }) = (first.shard, inheritance);
+        cx.blobs.copy_sizes.retain(id, &copied_blobs);
         cx.copies.adopt_blobs(cx.now, id, copied_blobs);
         let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
 
@@ -253,7 +254,7 @@ impl Shard {
                 }
             }
             Effect::Forwardable(object, to) => forwarding::forward(cx, shard_log, object, to),
-            Effect::BlobFreed(blob) => blob_replicator.handle_freed(shard_log, blob),
+            Effect::BlobFreed(blob) => blob_replicator.handle_freed(cx, shard_log, blob),
             Effect::GroupNeeded(group) => {
                 if self.suspension.handle_needed(cx.now, group) {
                     self.place(cx, group.task);

@@ -118,6 +118,10 @@ impl Blobs {
         self.persistence.iter().flat_map(|persistence| [&persistence.small.pulse, &persistence.large.pulse])
     }
 
+    pub fn sizes(&self) -> impl Iterator<Item = (BlobId, u64)> {
+        self.table.iter().map(|(blob, stored)| (*blob, stored.content.size_bytes))
+    }
+
     pub fn ids(&self) -> Vec<BlobId> {
         let mut ids: Vec<_> = self.table.keys().copied().collect();
         ids.sort_unstable();

@@ -82,7 +82,7 @@ fn a_persisted_blob_is_found_again_and_a_reply_outruns_its_removal() {
     let rig = Rig::new(dir.path(), &Key::generate());
     persist(&rig, 1, 3 * MB);
     rig.put(&mut rig.local_driver(), 2, 100_000);
-    assert_eq!(rig.restart().1.blobs, [blob(1)]);
+    assert_eq!(Vec::from_iter(rig.restart().1.blobs.into_keys()), [blob(1)]);
 
     let mut driver = rig.local_driver();
     rig.order([values(driver.session, &[1]), Output::RemoveBlob(blob(1))]);
@@ -97,7 +97,7 @@ fn a_replicated_blob_has_its_file_before_it_is_persisted() {
     rig.put(&mut rig.local_driver(), 1, 100_000);
     rig.order([Output::ReplicateBlob(blob(1))]);
     hear!(rig, Input::BlobReplicated(replicated) if replicated == blob(1));
-    assert_eq!(rig.restart().1.blobs, [blob(1)]);
+    assert_eq!(Vec::from_iter(rig.restart().1.blobs.into_keys()), [blob(1)]);
     assert!(rig.get(&mut rig.local_driver(), &[1]) == [pattern(1, 100_000)]);
 }
 
@@ -193,7 +193,7 @@ fn a_blob_that_was_damaged_while_the_node_was_down_is_not_found() {
     let (dir, key) = (tempdir().unwrap(), Key::generate());
     persist(&Rig::new(dir.path(), &key), 1, 100_000);
     flip_a_bit(dir.path());
-    assert_eq!(Rig::new(dir.path(), &key).restart().1.blobs, []);
+    assert_eq!(Vec::from_iter(Rig::new(dir.path(), &key).restart().1.blobs.into_keys()), []);
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn of_several_files_of_a_blob_the_sound_one_is_kept() {
     for suffix in (0..30).flat_map(|n| [n, u64::MAX - n]) {
         fs::write(folder.join(format!("{}-{suffix:016x}", blob(1))), [0; 4096]).unwrap();
     }
-    assert_eq!(Rig::new(dir.path(), &key).restart().1.blobs, [blob(1)]);
+    assert_eq!(Vec::from_iter(Rig::new(dir.path(), &key).restart().1.blobs.into_keys()), [blob(1)]);
 }
 
 #[test]

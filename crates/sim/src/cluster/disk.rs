@@ -198,7 +198,7 @@ impl Disk {
         DiskImage {
             log: self.drives[Volume::Log as usize].mount(),
             coordinator: self.drives[Volume::Coordinator as usize].mount(),
-            blobs: self.blobs.keys().copied().collect(),
+            blobs: self.blobs.iter().map(|(blob, bytes)| (*blob, bytes.len() as u64)).collect(),
             ..DiskImage::default()
         }
     }

@@ -63,11 +63,21 @@ fn what_is_large_is_refused_while_the_disks_are_full_and_all_else_goes_on() {
 #[test]
 fn the_disk_of_a_copy_counts_too() {
     let fill = |sim: &mut Simulation, host| {
-        if host == backup_of_home(sim) {
+        if host != HOME {
             measure(sim, host, host, FULL_BYTES);
         }
     };
     refused_in(fill, |_| Ok(()), true);
+}
+
+#[test]
+fn a_copy_on_a_full_disk_moves_to_one_with_room_and_nothing_is_refused() {
+    let fill = |sim: &mut Simulation, host| {
+        if host == backup_of_home(sim) {
+            measure(sim, host, host, FULL_BYTES);
+        }
+    };
+    refused_in(fill, |_| Ok(()), false);
 }
 
 #[test]

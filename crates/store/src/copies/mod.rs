@@ -61,6 +61,7 @@ pub struct Copies {
     view: Option<Arc<View>>,
     copies: BTreeMap<ShardId, ShardCopy>,
     wal: Wal,
+    is_disk_full: bool,
     /// The files that were found may have held any copy.
     is_unreadable: bool,
     /// Kept while any copy is damaged.
@@ -94,6 +95,7 @@ impl Copies {
             view: None,
             copies,
             wal,
+            is_disk_full: false,
             is_unreadable,
             damaged_pieces,
             replica_reports: Vec::new(),
@@ -119,7 +121,6 @@ impl Copies {
     /// First called once this incarnation has joined. Views may skip versions.
     pub fn handle_view(&mut self, now: Time, view: &Arc<View>) {
         let (me, cluster_config) = (self.me, view.cluster_config);
-        let full_strength = full_strength(view);
         let mut replica_reports = Vec::new();
         let mut concerned = BTreeSet::from_iter(view.shards_changed_since(self.view.replace(view.clone()).as_deref()));
         concerned.extend(
@@ -140,15 +141,25 @@ impl Copies {
             let Some(copy) = self.copies.get_mut(&shard) else { continue };
             copy.configure(me, cluster_config, config, &mut self.outbox);
             copy.note_slow_nodes(config, view);
-            let at_full_strength = config.primary.is_some() && config.backups.len() + 1 >= full_strength;
-            if !listed && !config.last_in_sync.contains_key(&me.node) && (at_full_strength || config.lost) {
-                copy.release_blobs(&mut self.outbox);
-                self.outbox.push(Event::Reaches(shard, None));
-                self.copies.remove(&shard);
-                self.wal.forget(shard);
-            }
         }
+        self.remove_unwanted_copies();
         self.set_replica_reports(now, replica_reports);
+    }
+
+    /// A copy that its shard no longer lists is kept while that may want it back, if there is room.
+    fn remove_unwanted_copies(&mut self) {
+        let Some(view) = &self.view else { return };
+        let is_unwanted = |config: &Arc<ShardConfig>| {
+            let is_replaced = || config.backups.len() + 1 >= full_strength(view);
+            !config.lists(self.me.node)
+                && (config.lost || (config.primary.is_some() && (self.is_disk_full || is_replaced())))
+        };
+        for (shard, mut copy) in self.copies.extract_if(.., |shard, _| view.shards.get(shard).is_some_and(is_unwanted))
+        {
+            copy.release_blobs(&mut self.outbox);
+            self.outbox.push(Event::Reaches(shard, None));
+            self.wal.forget(shard);
+        }
     }
 
     fn replica_report(&self, shard: ShardId, config: &ShardConfig) -> ShardChange {
@@ -221,6 +232,8 @@ impl Copies {
 
     pub fn handle_space(&mut self, now: Time, space: DiskSpace) {
         self.wal.handle_space(space);
+        self.is_disk_full = space.is_full();
+        self.remove_unwanted_copies();
         self.due = Some(now);
     }
 
@@ -345,6 +358,11 @@ impl Copies {
         self.copies.keys().copied()
     }
 
+    /// The size of each copy's log.
+    pub fn log_sizes(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.copies.iter().map(|(shard, copy)| (*shard, copy.bytes() as u64))
+    }
+
     pub fn limits(&self) -> Limits {
         self.limits
     }
@@ -395,6 +413,14 @@ impl Copies {
     pub fn release_entry(&mut self, now: Time, shard: ShardId, attachments: impl Iterator<Item = BlobId>) {
         if let Some((primary, ..)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
             primary.release_entry(attachments);
+            self.due = Some(now);
+        }
+    }
+
+    /// The record at `lsn` has freed the blob. A lone primary's learner that has that record can do without the blob.
+    pub fn note_blob_freed(&mut self, now: Time, blob: BlobId, lsn: Lsn) {
+        if let Some((primary, ..)) = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading) {
+            primary.note_blob_freed(blob, lsn);
             self.due = Some(now);
         }
     }

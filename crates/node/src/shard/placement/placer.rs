@@ -52,6 +52,7 @@ pub(crate) struct Placer {
     last_spread: Option<NodeId>,
     warned: BTreeSet<(CallerId, Resources)>,
     told_of_loans: BTreeSet<CallerId>,
+    told_of_disks: BTreeSet<(NodeId, CallerId)>,
     pub starvation: Starvation,
 }
 
@@ -199,11 +200,13 @@ impl Placer {
             }
             Destination::Node(_) | Destination::Stranded => {
                 self.warn_if_node_is_absent(cx, shard_log, id);
+                self.warn_if_disk_is_full(cx, shard_log, id);
                 self.patient.push(id);
             }
             Destination::Outbound => {
                 self.outbound.push(cx.now, id, shape_of(work_item), work_item.spec().driver);
                 self.warn_if_too_large(cx, shard_log, id);
+                self.warn_if_disk_is_full(cx, shard_log, id);
                 self.asker.hurry();
             }
             Destination::Nowhere(reason) => {
@@ -314,6 +317,19 @@ impl Placer {
         }
     }
 
+    fn warn_if_disk_is_full(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) {
+        let Some(work_item) = shard_log.tables().work_item(id) else { return };
+        let Spec { driver, label, .. } = work_item.spec();
+        if let Some(node) = work_item.demand().awaited_disk(cx.view)
+            && self.told_of_disks.insert((node, *driver))
+        {
+            let text = format!(
+                "{label} needs node {node}, which takes no work while its disk is full. It waits for room there."
+            );
+            waiting::warn(cx, shard_log, *driver, format_args!("the disk of node {node}"), text);
+        }
+    }
+
     fn warn_if_too_large(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) {
         let Some(work_item) = shard_log.tables().work_item(id) else { return };
         let (spec, Demand { resources: needs, constraints, .. }) = (work_item.spec(), work_item.demand());
@@ -337,6 +353,7 @@ impl Placer {
         self.asker.hurry();
         self.awaited.retain(|node, _| is_absent(cx, *node));
         self.told_of.retain(|(node, _)| is_absent(cx, *node));
+        self.told_of_disks.retain(|(node, _)| cx.view.awaits_room(*node));
         for work_item in std::mem::take(&mut self.patient) {
             self.place(cx, shard_log, executor, work_item);
         }

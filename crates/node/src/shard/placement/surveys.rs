@@ -87,7 +87,7 @@ impl Surveys {
             NodeReport {
                 info: info.clone(),
                 alive: *alive,
-                free: if *alive { free.clone() } else { Resources::default() },
+                free: if *alive && !cx.view.awaits_room(info.peer.node) { free.clone() } else { Resources::default() },
             }
         };
         let nodes = cx.view.listed_members().map(report).collect();

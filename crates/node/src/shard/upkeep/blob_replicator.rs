@@ -159,20 +159,32 @@ impl BlobReplicator {
     pub fn let_go(&mut self, shard_log: &mut ShardLog, blob: BlobId) {
         self.copying.remove(&blob);
         if !shard_log.tables().objects().contains(blob.object()) {
-            self.handle_freed(shard_log, blob);
+            self.drop_once_saved(shard_log, blob);
         }
     }
 
+    pub fn handle_freed(&mut self, cx: &mut Context, shard_log: &mut ShardLog, blob: BlobId) {
+        if blob.owner() == shard_log.shard && self.is_unused(shard_log, blob) {
+            cx.copies.note_blob_freed(cx.now, blob, shard_log.appended());
+            cx.blobs.copy_sizes.remove(blob);
+        }
+        self.drop_once_saved(shard_log, blob);
+    }
+
+    fn is_unused(&self, shard_log: &ShardLog, blob: BlobId) -> bool {
+        !shard_log.tables().objects().contains(blob.object()) && !self.copying.contains_key(&blob)
+    }
+
     /// Until the record that freed it is saved, a new primary would still need the blob, unless it was provisional.
-    pub fn handle_freed(&mut self, shard_log: &mut ShardLog, blob: BlobId) {
+    fn drop_once_saved(&mut self, shard_log: &mut ShardLog, blob: BlobId) {
         shard_log.wake(blob.object());
-        let is_unused = !shard_log.tables().objects().contains(blob.object()) && !self.copying.contains_key(&blob);
+        let is_unused = self.is_unused(shard_log, blob);
         let needed_until = if is_unused && shard_log.provisional.remove(blob) { Lsn(0) } else { shard_log.appended() };
         shard_log.defer(Mark::Saved, needed_until, Deferred::DropBlob(blob));
     }
 
     pub fn drop_blob(&mut self, cx: &mut Context, shard_log: &ShardLog, blob: BlobId) {
-        if shard_log.tables().objects().contains(blob.object()) || self.copying.contains_key(&blob) {
+        if !self.is_unused(shard_log, blob) {
             return;
         }
         if blob.owner() == shard_log.shard {

@@ -38,6 +38,10 @@ impl Attachments {
         self.blobs.keys().copied()
     }
 
+    pub fn contains(&self, blob: BlobId) -> bool {
+        self.blobs.contains_key(&blob)
+    }
+
     /// Those of the entries that follow `index`.
     pub fn after(&self, index: u64) -> impl Iterator<Item = BlobId> {
         self.blobs.iter().filter(move |(_, attached)| attached.index > index).map(|(blob, _)| *blob)

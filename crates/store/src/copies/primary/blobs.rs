@@ -1,6 +1,6 @@
 //! The blobs that a shard needs on every copy.
 
-use upwell_protocol::{BlobId, Duration, Map, Peer, Set, ShardConfig, Time};
+use upwell_protocol::{BlobId, Duration, Lsn, Map, Peer, Set, ShardConfig, Time};
 
 use super::attachments::Attachments;
 use crate::copies::limits::{RETURN_TIMEOUT, SEARCH_INTERVAL};
@@ -12,6 +12,9 @@ pub struct Blobs {
     /// Each with whether records may name it, which they may once it has been attached, or reported as copied.
     needed: Map<BlobId, bool>,
     pub attachments: Attachments,
+    /// Those that unsaved records have freed, and the last of those records.
+    freed: Set<BlobId>,
+    freed_at: Lsn,
     /// Those that the node is waiting to hear about.
     awaited: Set<BlobId>,
     /// Those that may have become copied since the last look.
@@ -97,13 +100,33 @@ impl Blobs {
         let new = !self.is_needed(blob) || self.missing.remove(&blob).is_some();
         self.needed.entry(blob).or_insert(false);
         self.leftovers.remove(&blob);
+        self.freed.remove(&blob);
         self.attachments.mark(blob, false);
         self.awaited.insert(blob);
         self.check(blob);
         new
     }
 
+    pub fn note_freed(&mut self, blob: BlobId, lsn: Lsn) {
+        if self.is_needed(blob) {
+            self.freed.insert(blob);
+            self.freed_at = lsn;
+        }
+    }
+
+    /// A lone primary can save a release only with a second copy, which may have room only for what is left. But an
+    /// entry is whole only with its attachments.
+    pub fn is_waived(&self, blob: BlobId, config: &ShardConfig) -> bool {
+        config.backups.is_empty() && self.freed.contains(&blob) && !self.attachments.contains(blob)
+    }
+
+    /// A learner that has done without those must have the log this far.
+    pub fn waived_at(&self, config: &ShardConfig) -> Lsn {
+        if config.backups.is_empty() { self.freed_at } else { Lsn(0) }
+    }
+
     pub fn remove(&mut self, blob: BlobId) {
+        self.freed.remove(&blob);
         self.needed.remove(&blob);
         self.awaited.remove(&blob);
         self.missing.remove(&blob);
@@ -117,6 +140,7 @@ impl Blobs {
         let held = holdings.kept().chain(self.attachments.blobs());
         self.leftovers = held.filter(|&blob| !self.is_needed(blob)).collect();
         self.needed.extend(self.leftovers.iter().map(|&blob| (blob, true)));
+        self.freed.extend(&self.leftovers);
         self.missing.extend(blobs.iter().filter(|&&blob| holdings.lacks(blob)).map(|&blob| (blob, Vec::new())));
         self.stage = Stage::Adopted;
     }

@@ -240,11 +240,14 @@ impl Streams {
         self.feed.version == context.config.version
             && context.promised.is_none_or(|promised| self.feed.progress.least(promised) == promised)
             && self.lacking_named_blobs(context).next().is_none()
+            && self.feed.progress.durable.lsn >= context.blobs.waived_at(context.config)
             // Once it is in sync, a backup that is leaving may delete what it has.
             && !context.blobs.are_sought(context.config)
     }
 
     fn lacking_named_blobs(&self, context: &Context) -> impl Iterator<Item = BlobId> {
-        self.orders.lacking().filter(|&blob| context.blobs.may_be_named(blob))
+        self.orders
+            .lacking()
+            .filter(|&blob| context.blobs.may_be_named(blob) && !context.blobs.is_waived(blob, context.config))
     }
 }

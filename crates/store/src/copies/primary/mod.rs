@@ -259,6 +259,10 @@ impl Primary {
         self.batch.release_entry();
     }
 
+    pub fn note_blob_freed(&mut self, blob: BlobId, lsn: Lsn) {
+        self.blobs.note_freed(blob, lsn);
+    }
+
     pub fn drop_blob(&mut self, blob: BlobId, holdings: &mut Holdings, events: &mut Vec<Event>) {
         if self.blobs.attachments.mark(blob, true) {
             return;

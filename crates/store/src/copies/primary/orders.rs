@@ -123,7 +123,7 @@ impl Orders {
     }
 
     pub fn poll(&mut self, now: Time, context: &Context, channel: Channel, events: &mut Vec<Event>) {
-        self.give_orders(context.blobs);
+        self.give_orders(context);
         let first = self.cursor.sent;
         if self.cursor.should_ask(now, !self.unfinished.is_empty()) || first < self.given {
             let orders =
@@ -140,7 +140,7 @@ impl Orders {
         self.cursor.timer.deadline()
     }
 
-    fn give_orders(&mut self, blobs: &Blobs) {
+    fn give_orders(&mut self, &Context { blobs, config, .. }: &Context) {
         while self.unfinished.len() < ORDERS_IN_FLIGHT
             && let Some(blob) = self.new.pop_front()
         {
@@ -151,6 +151,9 @@ impl Orders {
             && self.unfinished_old.len() < OLD_ORDERS_IN_FLIGHT
             && let Some(blob) = self.old.pop()
         {
+            if blobs.is_waived(blob, config) {
+                continue;
+            }
             let next = self.given + 1;
             self.speak_of(blob, blobs);
             self.unfinished_old.extend(next..=self.given);
