@@ -6,7 +6,7 @@ use serde::Serialize;
 use upwell_client::Viewing;
 use upwell_link::{Address, Key, tls::Tls};
 use upwell_protocol::{
-    ABANDONED_LABEL, Counts, DiskSpace, Duty, NO_NET_LABEL, NodeId, Outage, Peer, Status, UNIT, View,
+    ABANDONED_LABEL, Counts, DiskSpace, Duty, NO_NET_LABEL, NodeId, Outage, Peer, Room, Status, UNIT, View,
 };
 
 use crate::cluster::{Cluster, LocalNode};
@@ -229,7 +229,7 @@ impl<'a> Account<'a> {
             state,
             roles: self.roles(node.id, answer.is_some()),
             disk_free_bytes: self.disk(node.id).map(|disk| disk.free_bytes),
-            disk_is_full: self.disk(node.id).is_some_and(|disk| disk.is_full()),
+            disk_is_full: self.is_disk_full(node.id),
             no_net: self.label(node.id, NO_NET_LABEL),
             abandoned: self.label(node.id, ABANDONED_LABEL),
             slow: self.slow(node.id),
@@ -257,7 +257,7 @@ impl<'a> Account<'a> {
             },
             roles: self.roles(id, member.alive),
             disk_free_bytes: self.disk(id).map(|disk| disk.free_bytes),
-            disk_is_full: self.disk(id).is_some_and(|disk| disk.is_full()),
+            disk_is_full: self.is_disk_full(id),
             no_net: self.label(id, NO_NET_LABEL),
             abandoned: self.label(id, ABANDONED_LABEL),
             slow: self.slow(id),
@@ -275,6 +275,12 @@ impl<'a> Account<'a> {
 
     fn disk(&self, node: NodeId) -> Option<DiskSpace> {
         self.answers.get(&node)?.disk
+    }
+
+    fn is_disk_full(&self, node: NodeId) -> bool {
+        let member = self.view.and_then(|view| view.members.get(&node));
+        let was_full = member.is_some_and(|member| member.alive && member.health.room != Room::Enough);
+        self.disk(node).map_or(was_full, |disk| disk.is_full())
     }
 
     fn label(&self, node: NodeId, key: &str) -> Option<String> {
@@ -305,6 +311,7 @@ impl<'a> Account<'a> {
             Some(view) if view.living(node).is_some() && view.duty(node) != Duty::Working => "draining",
             Some(view) if view.is_lost(node.shard()) => "lost",
             Some(view) if view.is_quarantined(node.shard()) => "quarantined",
+            Some(view) if view.awaits_room(node) => "disk full",
             _ => "joining",
         }
     }

@@ -25,9 +25,7 @@ def main():
     has_copies = wait_until(lambda: is_whole(address, 4), 40)
     outcomes = [attempt(lambda: len(get(ref)) == 20_000, 20) for ref in [render.remote() for _ in range(8)]]
     print(set(outcomes) - {True}, "MB on the disks:", list(map(disk_mb, machines[:4])))
-    print(
-        f"every shard has three copies after 40 s: {has_copies}. Tasks that gave their result: {outcomes.count(True)}, expected 8"
-    )
+    print(f"all copies: {has_copies}. Tasks that gave their result: {outcomes.count(True)}, expected 8")
     return not has_copies or outcomes.count(True) != 8
 
 

@@ -11,9 +11,7 @@ def main():
     address, steady, spot = spot_cluster(5, 400)
     wanted = 40 if CONTROL else 100
     refs = rollouts(spot, wanted)
-    print(
-        f"results of 4 MB: {len(refs)}, expected {wanted}. MB on the steady disks of 400 MB: {list(map(disk_mb, steady))}"
-    )
+    print(f"results of 4 MB: {len(refs)}, expected {wanted}. MB on the steady disks: {list(map(disk_mb, steady))}")
     return len(refs) < wanted
 
 

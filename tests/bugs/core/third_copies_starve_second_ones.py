@@ -17,9 +17,7 @@ def main():
     if not CONTROL:
         power_off(*spot)
     answered, _ = ray.wait([counter.add.remote() for counter in counters], num_returns=12, timeout=40)
-    print(
-        f"MB on the steady disks: {list(map(disk_mb, steady))}. Backups: {[len(it['backups']) for it in status(address)['shards']]}"
-    )
+    print(f"MB: {list(map(disk_mb, steady))}. Backups: {[len(it['backups']) for it in status(address)['shards']]}")
     print(f"actors that answer in 40 s: {get(answered).count(2)}, expected 12")
     return get(answered).count(2) != 12
 
