@@ -417,6 +417,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R804](bugs/R804-race-in-a-librarys-pool.md): a race in Dask's threads or under uvloop kills its actor. **Still open, in whole or in part.**
 - [R805](bugs/R805-threads-id-differs.md): a library's thread ID differs on the next node.
 - [R1302](bugs/R1302-savepoint-forgot-its-coroutine.md): a savepoint forgot which coroutine it was taken in.
+- [R1400](bugs/R1400-variables-were-not-recorded.md): a replay read the environment of its new node.
+- [R1401](bugs/R1401-traceback-differs-in-a-replay.md): an actor that had replied with a traceback died in its replay.
+- [R1402](bugs/R1402-machines-differ.md): what describes a machine was taken to be the same on all.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.

@@ -937,6 +937,18 @@ class Nondeterminism:
     def look_at_results(results: Sequence[Outgoing | Failure]) -> tuple[bytes, bytes] | None:
         """Notes their addresses. If anything looks like one, returns their digests, with all such and without."""
 
+class Variables:
+    @staticmethod
+    def divert_lookups(table: type) -> None:
+        """Has `instance[key]` call `look_up`, for a subclass of `dict`."""
+
+    @staticmethod
+    def read(name: bytes, present: bytes | None, is_input: bool) -> bytes | None:
+        """The value that this step is to see. It is recorded if it `is_input`."""
+
+    @staticmethod
+    def note_change(name: bytes, is_programs: bool) -> None: ...
+
 class Recorder:
     """Each call is for the calling thread's step and input stream, or its input log. With none, nothing is recalled or
     recorded.
@@ -988,6 +1000,10 @@ class Recorder:
     @staticmethod
     def discard(site: int) -> None:
         """What has yet to be recalled there never will be, by this attempt or a later one."""
+
+    @staticmethod
+    def recall_or_record_aside(site: int, entry: bytes) -> bytes | None:
+        """For an input that a replay may do without, and still be as far as the attempt that read it."""
 
     @staticmethod
     def decide(site: int, present: bool) -> bool:

@@ -90,6 +90,10 @@ pub fn is_in_handler() -> bool {
     false
 }
 
+pub fn is_recorded_caller(_: usize) -> bool {
+    false
+}
+
 pub fn is_claimed() -> bool {
     IS_CLAIMED.get()
 }

@@ -63,7 +63,7 @@ mod _native {
             is_library_of_image, replace_signal_handler, restore_image, try_image,
         },
         inputs::{
-            ClockReader, GeneratorGuard, InputLog, Recorder, Shim, StepInputStream, continue_cpu_clocks,
+            ClockReader, GeneratorGuard, InputLog, Recorder, Shim, StepInputStream, Variables, continue_cpu_clocks,
             hash_none_by_constant, number_plain_objects,
         },
         leftovers::Leftovers,

@@ -150,6 +150,12 @@ def replayed(site: int, read: Callable[[], T]) -> T:
     return past[0] if past else record(site, read())
 
 
+def replayed_aside(site: int, present: T) -> T:
+    """As `replayed`, for what a replay may not ask for, since a library has cached it."""
+    past = Recorder.recall_or_record_aside(site, entry := pickle.dumps(present))
+    return present if past is None or past == entry else pickle.loads(past)
+
+
 def locate(kind: str, site: int, ask: Callable[[], T]) -> T:
     """As `replayed`, for a PID or the like."""
     if not Recorder.is_recording():

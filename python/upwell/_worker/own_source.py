@@ -10,12 +10,17 @@ import contextlib
 import importlib.machinery
 import importlib.util
 import io
+import linecache
 import os
 import sys
 import time
 from collections.abc import Container
 from importlib.machinery import FileFinder, ModuleSpec, SourceFileLoader
 from types import CodeType, ModuleType
+from typing import Any
+
+OTHER_LINES = "it made a traceback with another release's lines"
+"""A node that is given this reason expects the actor's replay to differ. Every release can send it."""
 
 
 def read(folder: str, *, but: Container[object] = ()) -> dict[str, bytes]:
@@ -60,7 +65,25 @@ def serve_first_release(kept: tuple[str, str], sources: dict[str, bytes] | None)
         while not os.path.isdir(copy):
             time.sleep(1)
         time.sleep(5)  # It is being filled.
-    serve(folder, sources or read(copy))
+    serve(folder, sources := sources or read(copy))
+    for name, source in sources.items():
+        path = os.path.join(folder, name)
+        linecache.cache[path] = len(source), None, source.decode().splitlines(keepends=True), path
+
+
+def watch_old_tracebacks() -> None:
+    """For a restored process whose release puts its own lines in tracebacks, and reads them from the new files."""
+    if "upwell._worker.effects.tracebacks" in sys.modules or linecache.updatecache.__module__ != "linecache":
+        return
+    real, folder, native = linecache.updatecache, sys.modules["upwell"].__path__[0], sys.modules["upwell._native"]
+
+    def update_cache(filename: str, module_globals: Any = None) -> list[str]:
+        process = sys.modules.get("upwell._core.process")
+        if process and str(filename).startswith(folder + os.sep) and native.Recorder.is_replaying():
+            native.TaskContext(process.attached().session).report_divergence(OTHER_LINES)
+        return real(filename, module_globals)
+
+    linecache.updatecache = update_cache
 
 
 class _Finder(FileFinder):

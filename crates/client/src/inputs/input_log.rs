@@ -41,6 +41,8 @@ const SAVES: Key = (0, Site(2));
 /// The input stream of all that native code reads from clocks. An allocator reads them as it pleases, so what is left
 /// of these tracks says nothing about how far a replay has come.
 const NATIVE: u64 = u64::MAX;
+/// The same for other inputs that a replay may have no need of, as when a library has cached them.
+const ASIDE: u64 = u64::MAX - 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct Chunk {
@@ -170,6 +172,16 @@ impl InputLog {
         self.fresh_bytes += track.fresh_bytes() - before;
     }
 
+    /// The entry that an earlier attempt left, if any. Otherwise this one is recorded.
+    pub fn recall_or_record_aside(&mut self, (input_stream, site): Key, entry: &[u8]) -> Option<Bytes> {
+        let key = (ASIDE, Site(site.0 ^ input_stream));
+        let past = self.recall(key, Track::recall_bytes);
+        if past.is_none() {
+            self.record(key, |track| track.record_bytes(entry));
+        }
+        past
+    }
+
     /// Call just before the input log is saved for the sake of a change to the outside world.
     pub fn note_save(&mut self) {
         // A replay makes no saves for the changes that it finds in the log, so those of earlier attempts stay unread.
@@ -267,7 +279,9 @@ impl InputLog {
     }
 
     pub fn has_unread(&self) -> bool {
-        self.unread.keys().any(|input_stream| *input_stream != NATIVE && self.is_replaying(*input_stream))
+        self.unread
+            .keys()
+            .any(|input_stream| ![NATIVE, ASIDE].contains(input_stream) && self.is_replaying(*input_stream))
     }
 
     /// What has not been replayed by now never will be, by this attempt or a later one.

@@ -276,6 +276,16 @@ impl<'a> Recorder<'a> {
         self.with_input_log(site, |input_log, key| input_log.record(key, |track| track.record_bytes(entry)));
     }
 
+    /// For an input that a replay may do without, and still be as far as the attempt that read it.
+    pub fn recall_or_record_aside(self, site: Site, entry: &[u8]) -> Option<Bytes> {
+        self.with_input_log(site, |input_log, key| input_log.recall_or_record_aside(key, entry))?
+    }
+
+    /// Whether the input stream has not asked this before.
+    pub fn is_first_at(self, site: Site) -> bool {
+        self.with_inputs(|inputs, input_stream| inputs.started.insert((input_stream, site), 1).is_none()) == Some(true)
+    }
+
     /// What has yet to be recalled at this site never will be, by this attempt or a later one.
     pub fn discard(self, site: Site) {
         self.with_input_log(site, |input_log, key| input_log.record(key, |_| {}));

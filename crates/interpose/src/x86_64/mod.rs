@@ -127,6 +127,14 @@ pub fn is_exempt() -> bool {
     thread.is_caught.get() && thread.selector.load(SeqCst) == thread::ALLOW
 }
 
+/// Whether what this thread reads for the code at that address may be recorded, and should be.
+pub fn is_recorded_caller(caller: usize) -> bool {
+    let (thread, libraries) = (Thread::current(), libraries::get());
+    let is_programs = ![&libraries.engine, &libraries.interpreter].iter().any(|it| it.code.contains(&caller));
+    let is_apart = thread.is_excused() || thread.is_foreign.get() || thread.is_in_handler.get();
+    thread.selector.load(SeqCst) == thread::BLOCK && is_programs && !is_apart
+}
+
 pub fn is_claimed() -> bool {
     Thread::current().is_claimed.get()
 }

@@ -5,6 +5,7 @@ mod cpu_clocks;
 mod identities;
 mod reprs;
 mod shim;
+pub mod variables;
 
 use std::sync::{Arc, OnceLock};
 
@@ -19,6 +20,7 @@ pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::identities::{hash_none_by_constant, number_plain_objects};
 pub use self::shim::{GeneratorGuard, Shim, reclaim_generators};
+pub use self::variables::Variables;
 use crate::host::{Interpreter, OrRaise};
 use crate::refs::id_bytes;
 
@@ -146,6 +148,11 @@ impl Recorder {
     #[staticmethod]
     fn record(site: u64, entry: &[u8]) {
         recorder().inspect(|it| it.record(Site(site), entry));
+    }
+
+    #[staticmethod]
+    fn recall_or_record_aside<'py>(py: Python<'py>, site: u64, entry: &[u8]) -> Option<Bound<'py, PyBytes>> {
+        Some(PyBytes::new(py, &recorder()?.recall_or_record_aside(Site(site), entry)?))
     }
 
     #[staticmethod]

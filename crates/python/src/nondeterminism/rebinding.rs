@@ -14,6 +14,7 @@ use std::{mem, ptr, slice};
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
 use super::{child_waits, kept_ids};
 use crate::files::{loans, shared_mutexes};
+use crate::inputs::variables;
 
 const C: &CStr = c"libc.so.6";
 const CPP: &CStr = c"libstdc++.so.6";
@@ -131,6 +132,7 @@ static STUBS: &[Stub] = &[
     stub!(C, c"getrandom", GetRandom),
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
+    replacement!(c"getenv", variables::native::getenv, variables::native::GETENV),
     replacement!(c"getpid", getpid),
     replacement!(c"getppid", getppid),
     replacement!(c"gettid", kept_ids::gettid),

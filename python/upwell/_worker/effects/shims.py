@@ -6,7 +6,7 @@ from typing import Any
 
 from upwell._core.recording import told
 from upwell._native import Recorder
-from upwell._worker.effects import clocks, gauges, hashes, numpy_clock, signal_handlers
+from upwell._worker.effects import clocks, gauges, hashes, machine, numpy_clock, signal_handlers, tracebacks, variables
 from upwell._worker.effects.files import native_files, opening, sources
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.network import binding, http_clients, responses, sockets
@@ -30,6 +30,9 @@ def install() -> None:
         locations,
         binding,
         thread_names,
+        machine,
+        variables,
+        tracebacks,
     ):
         source.install()
     child_changes.install()
@@ -45,11 +48,12 @@ def install() -> None:
 
 def save() -> Any:
     """What an actor's checkpoint holds for the sake of its inputs."""
-    return Recorder.save_timeline(), list(told.items())
+    return Recorder.save_timeline(), list(told.items()), True
 
 
 def restore(saved: Any) -> None:
-    timeline, places = saved
+    timeline, places, *rest = saved
+    tracebacks.are_logged = any(rest)  # Formats 35 and 36 have no more.
     if timeline:
         Recorder.restore_timeline(timeline)
     told.update(places)

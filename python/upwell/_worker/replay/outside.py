@@ -52,6 +52,8 @@ _GO_BETWEENS = "_open_object", "_open_raw", "_run_command", "_write_array"
 _SOURCE_READERS = "/inspect.py", "/linecache.py"
 _MAX_GAP_S = 0.5
 """In a longer one this machine may have been frozen and given up."""
+_MAX_CAUSES = 8
+"""A chain of errors may be a cycle."""
 _TOUCHED = site_of("outside")
 
 _logged: tuple[bytes | None, int] = None, 0
@@ -72,7 +74,17 @@ class _Begun(NamedTuple):
 
 
 class _Raised(NamedTuple):
-    error: Exception
+    error: BaseException
+    cause: _Raised | None = None
+    context: _Raised | None = None
+    """An error's own pickle has neither."""
+    hides_context: bool = False
+
+    def restore(self) -> BaseException:
+        self.error.__cause__ = self.cause.restore() if self.cause else None
+        self.error.__context__ = self.context.restore() if self.context else None
+        self.error.__suppress_context__ = self.hides_context
+        return self.error
 
 
 class _Large(NamedTuple):
@@ -156,7 +168,7 @@ class Request:
     def outcome(self) -> Any:
         """Of one that is logged."""
         if isinstance(self._outcome, _Raised):
-            raise self._outcome.error
+            raise self._outcome.restore()
         return self._outcome
 
     def begin(self, intent: Any = None) -> bool:
@@ -194,13 +206,17 @@ class Request:
             save(self._path, follows_up=True)
 
 
-def raised(error: Exception) -> _Raised:
+def raised(error: BaseException, depth: int = _MAX_CAUSES) -> _Raised:
     """The entry of a request that has failed."""
     try:
         pickle.loads(pickle.dumps(error))
     except Exception:
         return _Raised(OSError(repr(error)))
-    return _Raised(error)
+    cause = raised(error.__cause__, depth - 1) if error.__cause__ is not None and depth else None
+    context = cause if error.__context__ is error.__cause__ else None
+    if error.__context__ is not None and depth and not context:
+        context = raised(error.__context__, depth - 1)
+    return _Raised(error, cause, context, error.__suppress_context__)
 
 
 def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:

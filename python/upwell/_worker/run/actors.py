@@ -23,7 +23,7 @@ from upwell._remote.extras import is_async
 from upwell._remote.interface import ActorSettings, decode, description_of, method_of
 from upwell._worker.checkpoint.image.marks import Marks, Midway
 from upwell._worker.checkpoint.pickle import actor_state
-from upwell._worker.effects import gpus, randomness
+from upwell._worker.effects import gpus, randomness, tracebacks
 from upwell._worker.effects.call_inputs import CallInputs
 from upwell._worker.effects.files import maps
 from upwell._worker.effects.processes import leftovers
@@ -106,6 +106,7 @@ class ActorInstance:
             randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
         else:
             randomness.seed_actor()
+            tracebacks.begin_actor(was_constructed=bool(thread.run and thread.run.finished))
         cls = self.cls
         if self.overlap is None:
             self._instance = cls(*args, **kwargs)

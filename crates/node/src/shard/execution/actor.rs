@@ -79,6 +79,8 @@ pub(crate) struct ActorInstance {
     pub warned: bool,
     /// The worker has said that its replay may not take effect in the first run's order.
     pub is_unsure: bool,
+    /// The release that began its history did not record all that it has read.
+    pub lacks_inputs: bool,
     /// Its replay has differed, and the actor is to go on from its last cut.
     pub must_end: bool,
     pub trial: Option<Trial>,
@@ -172,6 +174,7 @@ impl ActorInstance {
             is_known_to_lag: false,
             warned: false,
             is_unsure: false,
+            lacks_inputs: false,
             must_end: false,
             trial: None,
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),

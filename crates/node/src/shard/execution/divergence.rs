@@ -19,6 +19,10 @@ use crate::shard::log::ShardLog;
 const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cannot be replayed. \
     Have them share state only under a lock or through a queue, or give the class on_divergence=\"warn\" to go on regardless.";
 
+/// Formats 35 and 36 did not record tracebacks, which had the engine's own lines. A worker that reports this has not
+/// differed yet, but is expected to. It is no request of its own, since the engine in an old image must send it.
+const OTHER_LINES: &str = "it made a traceback with another release's lines";
+
 /// A request that a history records.
 #[derive(Clone, Copy)]
 pub(crate) struct Question<'a> {
@@ -174,7 +178,11 @@ impl Replay<'_> {
 
     /// Its worker has found a difference. What the attempt goes on to ask may still be in the history.
     pub fn report(&mut self, cx: &mut Context, shard_log: &mut ShardLog, reason: String) {
-        self.judge(cx, shard_log, &Difference::Reported(reason));
+        if reason != OTHER_LINES {
+            self.judge(cx, shard_log, &Difference::Reported(reason));
+        } else if let Some(instance) = &mut self.instance {
+            instance.lacks_inputs = true;
+        }
     }
 
     /// A generator has not repeated its saved items. They are like calls to its reader, all from one site, so the new
@@ -212,7 +220,8 @@ impl Replay<'_> {
     /// To go on would mix two runs of a task that has read afresh. One that kept crashing has been made to differ.
     fn policy(&self, work_item: &WorkItem, step: &Step, is_unseen: bool) -> OnDivergence {
         let would_mix = self.attempt.has_read_afresh && !step.has_redrawn() && !step.has_seen_marker();
-        policy(work_item, step, is_unseen && !would_mix)
+        let lacks_inputs = self.instance.as_ref().is_some_and(|instance| instance.lacks_inputs);
+        policy(work_item, step, (is_unseen || lacks_inputs) && !would_mix)
     }
 
     fn has_warned(&self, step: &Step) -> bool {

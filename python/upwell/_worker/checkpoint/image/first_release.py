@@ -18,7 +18,7 @@ from upwell import _native
 from upwell._worker import own_source
 
 _OURS = os.path.dirname(os.path.dirname(own_source.__file__))
-_PROGRAM = Path(own_source.__file__).read_text() + "\nserve_first_release(kept, sources)"
+_PROGRAM = Path(own_source.__file__).read_text() + "\nserve_first_release(kept, sources)\nwatch_old_tracebacks()"
 _KEPT_IN = os.path.join(sys.prefix, "upwell-35")
 _SOURCES_SHA256 = "094e1d8433ddb91e82bf7c04aba7d0417dab9f1eed16af624f558c9137452ab0"
 _LACK = (

@@ -230,7 +230,7 @@ class Ambient:
 
     def __init__(self) -> None:
         cleanups.watch()
-        self._variables = _variables().copy()
+        self._variables = _variables()
         self._path, self._directory = sys.path[:], _directory()
         self._settings = _read_settings()
 
@@ -274,7 +274,7 @@ def _read_settings() -> dict[int, Any]:
 
 
 def _variables() -> dict[bytes, bytes]:
-    return os.environ._data  # type: ignore[attr-defined, no-any-return]  # Decoding each would take far longer.
+    return dict(dict.items(os.environ._data))  # type: ignore[attr-defined]  # Decoding each would take far longer.
 
 
 def _directory() -> str | None:

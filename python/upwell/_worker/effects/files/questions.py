@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import os
+import shutil
 import stat
 import sys
 from collections.abc import Callable, Iterator
@@ -11,6 +12,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._core.recording import site_of, unrecorded
+from upwell._native import Nondeterminism
 from upwell._worker.effects.files import folders
 from upwell._worker.effects.identity import locations
 from upwell._worker.patching import sites
@@ -26,7 +28,7 @@ _QUESTIONS = {
 }
 _OF_PRESENCE = "exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"
 _LISTINGS = "listdir", "scandir", "iterdir", "glob", "iglob", "rglob"
-_KERNEL_FOLDERS = "/proc/", "/sys/", "/dev/"
+_KERNEL_FOLDERS = "/proc/", "/dev/"
 _SYSTEM_FOLDERS = "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/"
 
 
@@ -50,7 +52,9 @@ def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
 
 
 def is_logged(path: str, author: Author, is_change: bool = False) -> bool:
-    """What describes the machine is not, nor what a package reads of its own installation."""
+    """Processes and devices are not, nor what a package reads of its own installation."""
+    if path.startswith("/sys/"):
+        return not is_change
     if (path.startswith(_KERNEL_FOLDERS) and not path.startswith("/dev/shm/")) or "/__pycache__" in path:
         return False
     if is_change or author is Author.USER:
@@ -78,6 +82,8 @@ def _asking(real: Any, name: str) -> Any:
         else:
             path = folders.name_of(descriptor)
         if not path or not is_logged(path, asker[1]):
+            if path and path.startswith(_KERNEL_FOLDERS) and asker[1] is Author.USER:
+                Nondeterminism.note()
             return real(*args, **keywords)
         site = site_for(asker[0], name, path, args, keywords) if descriptor is None else sites.at(asker[0], name, path)
         if owned.has_displaced() and args and descriptor is None:
@@ -95,7 +101,8 @@ def _asking(real: Any, name: str) -> Any:
         if name not in _OF_PRESENCE:
             return outside.observe(site, ask, path)
         was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)), path)
-        if not was_there or disks.is_remade(path) or not owned.is_lost(path, disk):
+        is_within_move = asker[0].f_globals is vars(shutil)  # Its logged parts follow, so it must take the same branch.
+        if not was_there or is_within_move or disks.is_remade(path) or not owned.is_lost(path, disk):
             return was_there
         with unrecorded():  # What was on a lost disk is gone, and must be made again.
             return ask()

@@ -1,0 +1,50 @@
+"""What code is told of its machine, such as the number of cores. A replay on another is told the same."""
+
+from __future__ import annotations
+
+import errno
+import os
+from typing import Any
+
+from upwell._core.recording import replayed_aside
+from upwell._native import Recorder
+from upwell._worker.effects.files import questions
+from upwell._worker.patching import sites
+from upwell._worker.replay import outside
+
+_QUESTIONS = {
+    "os": "cpu_count process_cpu_count sched_getaffinity getpriority sysconf confstr uname getlogin get_terminal_size",
+    "platform": "uname platform libc_ver",
+    "resource": "getrlimit",
+    "socket": "if_nameindex",
+    "psutil": "net_if_addrs net_if_stats users",
+    "psutil:Process": "cpu_affinity cpu_num",
+}
+_CREDENTIALS = {"os": "getuid geteuid getgid getegid getgroups", "getpass": "getuser"}
+"""Recorded only for the user's own code. A library compares them with the owners of files that it has just made."""
+
+
+def install() -> None:
+    """After every other shim of these functions, since this one looks at its caller."""
+    questions.replace_all(_QUESTIONS, _asking)
+    questions.replace_all(_CREDENTIALS, lambda real, name: _asking(real, name, is_for_libraries=False))
+    real_set_affinity = os.sched_setaffinity
+
+    def set_affinity(pid: int, mask: Any, /) -> None:
+        try:
+            real_set_affinity(pid, mask)
+        except OSError as error:  # A replay may choose among the cores of another machine.
+            if error.errno != errno.EINVAL or not (Recorder.is_replaying() or Recorder.has_changes_ahead()):
+                raise
+
+    sites.replace(os, "sched_setaffinity", set_affinity)
+
+
+def _asking(real: Any, name: str, *, is_for_libraries: bool = True) -> Any:
+    def ask(*args: Any, **keywords: Any) -> Any:
+        answer, asker = real(*args, **keywords), outside.asker()
+        if not asker or not (is_for_libraries or sites.is_by(asker[0], sites.Author.USER)):
+            return answer
+        return replayed_aside(sites.at(asker[0], name, *(it for it in args if type(it) is str), depth=1), answer)
+
+    return ask
