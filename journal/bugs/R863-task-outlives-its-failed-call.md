@@ -24,3 +24,15 @@ A process that has crashed again now raises `CancelledError` at such a coroutine
 A cut inside a long native call that ends in a crash is still beyond help, which is part of [R540](R540-no-cut-can-be-had.md).
 
 **Tests.** `test_a_task_that_outlives_its_failed_call_is_cancelled_once_it_has_crashed_again` and the next, in `tests/recovery/test_unwinding.py`.
+
+## The test still failed now and then
+
+**Found by** a whole run of the tests. It came again once in about 800 runs on a busy machine, and that run's stacks showed another bug: the constructor's replay never began, and the event loop asked for a turn without end.
+
+**Cause.** If a failed call is left out of a replay, so are the turns of any thread that does not exist when its turn comes: that call would have started it.
+The monitor judged so from the moment that it started, just before the engine makes the actor's loops. When it won that race, it struck out the loop's turns, but the loop kept its own list of them.
+So any async actor could hang after a call had used up its retries. Threads that a pickle brings back were open to the same race.
+
+**Fix.** Nothing is judged missing until some logical thread has asked for a turn, and struck turns leave both lists.
+
+**Test.** `test_a_loop_that_is_slow_to_be_made_is_not_taken_for_a_thread_of_the_failed_call` holds the loop up. Without the fix it hangs with the same stack.

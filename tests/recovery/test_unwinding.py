@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import os
+import select
 import signal
 import threading
 import time
@@ -10,7 +11,7 @@ import time
 import pytest
 
 import upwell
-from support import crash, unreplayable, until
+from support import PATIENCE_S, crash, unreplayable, until
 from upwell import get, remote
 from upwell.exceptions import RayError, TaskCancelledError
 
@@ -223,6 +224,38 @@ def test_a_task_that_outlives_its_failed_call_is_cancelled_once_it_has_crashed_a
     until(lambda: get(look.remote()) == (token, True))
     kill_worker(server)
     assert get(look.remote()) == (token, True)
+
+
+def test_a_loop_that_is_slow_to_be_made_is_not_taken_for_a_thread_of_the_failed_call():
+    def hold_up_loops():
+        from upwell._worker.concurrency.loops import Loops
+
+        make = Loops.__init__
+        Loops.__init__ = lambda *args: (select.select([], [], [], 0.2), make(*args))[1]
+
+    class Delay:
+        def __reduce__(self):
+            return hold_up_loops, ()
+
+    @remote(**NO_RETRIES)
+    class Server:
+        count, delay = 0, Delay()
+
+        async def add(self):
+            self.count += 1
+            return self.count
+
+        async def spoil(self):
+            await asyncio.Event().wait()
+
+    server = Server.remote()
+    add = server.add.options(max_task_retries=-1)
+    spoiling = server.spoil.remote()
+    assert get(add.remote()) == 1
+    kill_worker(server)
+    with pytest.raises(RayError):
+        get(spoiling)
+    assert get(add.remote(), timeout=PATIENCE_S) == 2
 
 
 @pytest.mark.parametrize("is_task", [False, True])

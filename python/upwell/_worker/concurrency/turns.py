@@ -493,7 +493,10 @@ class Turns:
         due = self.logical_threads.get(name)
         if due.is_outside if due else len(name) == _STEP_ID_BYTES:
             return  # It waits for the engine, or the node has yet to send it.
+        if due is None and not self._taken and not self._queue:
+            return  # The engine is still making the actor's loops, or bringing back its threads.
         if due is None and self.script.has_gaps:  # A call that is left out would have started it.
+            self.script.parts.pop(name, None)
             self.script.turns = collections.deque(each for each in self.script.turns if each.logical_thread != name)
             self._wake_next()
         elif due is None and idle_s > TIMEOUT_S:
