@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -36,9 +36,28 @@ pub fn sync(paths: &[PathBuf], claim_thread: fn()) -> io::Result<()> {
     let all: BTreeSet<&Path> = paths.iter().flat_map(|path| path.ancestors().take(2)).collect();
     apart(claim_thread, || {
         for path in all.into_iter().filter(|path| path.is_file() || path.is_dir()) {
-            // Some file systems cannot sync a folder, and need not.
-            _ = open(path).and_then(|file| file.sync_all());
+            // Any other error says that it has gone, or that its file system needs no sync of a folder.
+            if let Err(error) = open(path).and_then(|file| file.sync_all())
+                && matches!(error.raw_os_error(), Some(libc::EIO | libc::ENOSPC | libc::EDQUOT))
+            {
+                return Err(error);
+            }
         }
         Ok(())
+    })
+}
+
+/// Each span is an offset and a size. One that the file no longer reaches the end of comes out empty.
+pub fn read(path: &Path, spans: &[(u64, usize)], claim_thread: fn()) -> io::Result<Vec<Vec<u8>>> {
+    apart(claim_thread, || {
+        let file = open(path)?;
+        let read = |&(offset, size_bytes): &(u64, usize)| {
+            let mut bytes = vec![0; size_bytes];
+            match file.read_exact_at(&mut bytes, offset) {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
+                outcome => outcome.map(|()| bytes),
+            }
+        };
+        spans.iter().map(read).collect()
     })
 }

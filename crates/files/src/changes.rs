@@ -26,9 +26,17 @@ pub struct Entry {
     pub is_mapped: bool,
     /// Of a symbolic link.
     pub target: Option<OsString>,
+    /// It has a record of its own. A link that lacks that gives `modified_ns`.
+    #[serde(skip)]
+    pub changed_ns: i64,
 }
 
 impl Entry {
+    pub(crate) fn append_to(&self, path: &Path, link: &mut Vec<u8>) {
+        Record::Entry(path.as_os_str().as_bytes(), self.clone()).append_to(link);
+        Record::Changed(self.changed_ns).append_to(link);
+    }
+
     pub(crate) fn of(path: &Path, metadata: &Metadata, is_mapped: bool) -> Self {
         let born = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
         Entry {
@@ -39,6 +47,7 @@ impl Entry {
             born_ns: born.map_or(0, |born| born.as_nanos() as u64),
             is_mapped,
             target: metadata.is_symlink().then(|| path.read_link().unwrap_or_default().into()),
+            changed_ns: metadata.ctime().saturating_mul(1_000_000_000).saturating_add(metadata.ctime_nsec()),
         }
     }
 }
@@ -51,6 +60,8 @@ pub(crate) enum Record<'a> {
     /// Bytes of the last entry's file, and their offset.
     Block(u64, #[serde(with = "serde_bytes")] &'a [u8]),
     Gone(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The last entry's `changed_ns`.
+    Changed(i64),
 }
 
 impl Record<'_> {
@@ -75,10 +86,18 @@ fn path_of(bytes: &[u8]) -> &Path {
 
 /// Each path that a link mentions, with what it leaves there.
 pub fn entries(link: &[u8]) -> io::Result<BTreeMap<PathBuf, Option<Entry>>> {
-    let mut entries = BTreeMap::new();
+    let (mut entries, mut last) = (BTreeMap::<PathBuf, Option<Entry>>::new(), Path::new(""));
     each_record(link, |record| {
         match record {
-            Record::Entry(path, entry) => _ = entries.insert(path_of(path).into(), Some(entry)),
+            Record::Entry(path, entry) => {
+                last = path_of(path);
+                entries.insert(last.into(), Some(Entry { changed_ns: entry.modified_ns, ..entry }));
+            }
+            Record::Changed(date_ns) => {
+                if let Some(Some(entry)) = entries.get_mut(last) {
+                    entry.changed_ns = date_ns;
+                }
+            }
             Record::Gone(path) => _ = entries.insert(path_of(path).into(), None),
             Record::Block(..) => {}
         }
@@ -99,5 +118,6 @@ pub fn apply(link: &[u8], drafts: &BTreeMap<PathBuf, PathBuf>) -> io::Result<()>
         Record::Entry(path, entry) => resize(path, entry.size_bytes).map(|file| current = file),
         Record::Gone(path) => resize(path, 0).map(|_| current = None),
         Record::Block(offset, bytes) => current.as_ref().map_or(Ok(()), |file| file.write_all_at(bytes, offset)),
+        Record::Changed(_) => Ok(()),
     })
 }

@@ -10,6 +10,6 @@ pub mod entries;
 mod owned_files;
 mod tracker;
 
-pub use self::apart::{apart, sync};
+pub use self::apart::{apart, read, sync};
 pub use self::owned_files::{Disks, OwnedFiles};
 pub use self::tracker::Tracker;

@@ -55,7 +55,7 @@ impl Tracker {
             let changed = UNIX_EPOCH + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
             let before = self.known.remove(&path);
             if before.as_ref().is_none_or(|it| it.entry != entry) {
-                Record::Entry(path.as_os_str().as_bytes(), entry.clone()).append_to(&mut self.records);
+                entry.append_to(&path, &mut self.records);
             }
             let is_as_read = before.as_ref().is_some_and(|it| it.entry == entry && it.changed == Some(changed));
             if !is_as_read && entry.size_bytes > 0 {
@@ -128,7 +128,7 @@ impl Known {
                 let digest = if *block == BLANK[..block.len()] { ZEROS } else { xxh3_128(block) };
                 if std::mem::replace(known, digest) != digest {
                     if !std::mem::replace(&mut is_named, true) {
-                        Record::Entry(path.as_os_str().as_bytes(), self.entry.clone()).append_to(link);
+                        self.entry.append_to(path, link);
                     }
                     Record::Block(start + (place * BLOCK_BYTES) as u64, block).append_to(link);
                 }

@@ -213,12 +213,13 @@ pub struct FileEntry {
     born_ns: u64,
     is_mapped: bool,
     target: Option<OsString>,
+    changed_ns: i64,
 }
 
 impl From<changes::Entry> for FileEntry {
     fn from(entry: changes::Entry) -> Self {
-        let changes::Entry { mode, size_bytes, modified_ns, inode, born_ns, is_mapped, target } = entry;
-        FileEntry { mode, size_bytes, modified_ns, inode, born_ns, is_mapped, target }
+        let changes::Entry { mode, size_bytes, modified_ns, inode, born_ns, is_mapped, target, changed_ns } = entry;
+        FileEntry { mode, size_bytes, modified_ns, inode, born_ns, is_mapped, target, changed_ns }
     }
 }
 
@@ -314,6 +315,11 @@ impl OwnFiles {
     #[staticmethod]
     fn sync(py: Python, paths: Vec<PathBuf>) -> io::Result<()> {
         py.detach(|| upwell_files::sync(&paths, claim_thread))
+    }
+
+    #[staticmethod]
+    fn read(path: PathBuf, spans: Vec<(u64, usize)>) -> io::Result<Vec<Vec<u8>>> {
+        upwell_files::read(&path, &spans, claim_thread)
     }
 
     #[staticmethod]

@@ -1,5 +1,8 @@
 //! A write to a file that was begun afresh waits for no cut, since it may as well be made twice. That is not so once a cut
 //! holds the file open and the library has read it back: restored from there, it would read its own later writes.
+//!
+//! The same goes, with no cut, for a file that Python has opened for both reading and writing, and has given to native
+//! code. A replay does not begin that afresh.
 
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
@@ -9,7 +12,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor, ByPath};
-use super::{held, opened};
+use super::{held, opened, unlogged};
 
 /// The inodes of the files that the last cut has open for writing, each with whether it has been read since.
 /// Its holder never allocates, since the C library may read with the allocator's lock held.
@@ -35,10 +38,29 @@ fn set_read(inode: u64, is_read: bool) -> bool {
     held_files().iter_mut().find(|it| it.0 == inode).is_some_and(|it| std::mem::replace(&mut it.1, is_read))
 }
 
+/// Whether a shim has given it to native code, and it can be both read and written.
+fn is_updated_by_python(descriptor: RawFd) -> bool {
+    let is_given = descriptor >= 0
+        && !upwell_interpose::is_unknown(descriptor)
+        && (upwell_interpose::is_rewritten(descriptor) || !upwell_interpose::is_accounted_for(descriptor));
+    is_given
+        && rustix::fs::fcntl_getfl(opened::borrow(descriptor)).is_ok_and(|it| it.contains(rustix::fs::OFlags::RDWR))
+        && !unlogged::is_author(descriptor)
+        && super::native::token_of(descriptor) == 0
+}
+
 /// Ahead of each of the program's own calls on files. A file's size counts as read too.
 pub fn go_ahead_of(call: &Syscall) -> Option<()> {
-    (HAS_ANY.load(SeqCst) && !upwell_interpose::is_in_handler()).then_some(())?;
+    (!upwell_interpose::is_in_handler()).then_some(())?;
     let descriptor = call.arguments[0] as RawFd;
+    match calls::by_descriptor(call) {
+        ByDescriptor::Read if !unlogged::has_read() && is_updated_by_python(descriptor) => unlogged::note_read(),
+        ByDescriptor::Write | ByDescriptor::Change if unlogged::has_read() && is_updated_by_python(descriptor) => {
+            upwell_interpose::is_rewritten(descriptor).then(unlogged::cover_reads);
+        }
+        _ => {}
+    }
+    HAS_ANY.load(SeqCst).then_some(())?;
     let inode = || Some(rustix::fs::fstat(opened::borrow(Some(descriptor).filter(|it| *it >= 0)?)).ok()?.st_ino);
     match (calls::by_path(call), calls::by_descriptor(call)) {
         (Some((ByPath::Ask { output: Some(_) }, [name])), _) if !name.is_installed(call) => {

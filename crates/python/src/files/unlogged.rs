@@ -108,6 +108,11 @@ pub fn open(call: &Syscall, path: &Path, flags: i32) -> Option<i64> {
     Some(result)
 }
 
+/// Whether native code has opened it, to begin the file afresh.
+pub fn is_author(descriptor: RawFd) -> bool {
+    authors().contains(&descriptor)
+}
+
 /// For a descriptor that is about to be closed.
 pub fn take_author(descriptor: RawFd) -> bool {
     upwell_interpose::is_rewritten(descriptor) && authors().remove(&descriptor)

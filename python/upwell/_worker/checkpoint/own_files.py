@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import os
 import posix
 import stat
@@ -20,7 +21,7 @@ from upwell._core.recording import unrecorded
 from upwell._native import ObjectRef, OwnFiles, adopt
 from upwell._worker.effects.files import handles, maps
 from upwell._worker.effects.processes import child_changes, segments
-from upwell._worker.replay import contents, disks, native_reads, owned
+from upwell._worker.replay import contents, disks, logs, native_reads, owned, rebuilding
 
 if TYPE_CHECKING:
     from upwell._native import FileEntry
@@ -34,6 +35,8 @@ _WASTE_RATIO = 3
 _MEMBERS_TRUSTED_S = 10.0
 _NO_ROOM_REST_S = 600.0
 _MAX_FORMER_FILES = 4096
+_DISTINCT_DATES = 1000
+"""So many of the oldest, and of the newest, each wait for a tick of the clock. Neighbours among the rest may tie."""
 
 _Stamp = tuple[int, int, int, int]
 """A file's inode, birth, size and date."""
@@ -54,6 +57,9 @@ class Saved(NamedTuple):
     appended: dict[str, int]
     former: list[_Stamp]
     tracker: tuple[int, bytes] | None
+    folders: tuple[str, ...] = ()
+    """See `owned.folders`."""
+    logs: dict[str, logs.Saved] | None = None
 
 
 class Outcome(NamedTuple):
@@ -130,13 +136,13 @@ def end_task() -> None:
 
 def refs() -> list[ObjectRef[bytes]]:
     """What the last `save` needs kept."""
-    return [link.ref for link in _chain.links] if _chain else []
+    return [link.ref for link in _chain.links] + logs.refs() if _chain else []
 
 
 def save() -> Saved | None:
     global _chain, _mounts
     with unrecorded(), native_reads.unseen():
-        if OwnFiles.is_empty():
+        if OwnFiles.is_empty() and not owned.folders and logs.is_empty():
             _chain = None
             return None
         owned.note_use()
@@ -145,13 +151,18 @@ def save() -> Saved | None:
         chain, _chain = _chain, None  # If this fails, the next begins another.
         if chain is None or chain.work_item != owned.work_item_name() or chain.is_wasteful():
             chain = _Chain()
-        OwnFiles.look({point: _is_private(point, disk) for point, disk in _mounts.items()}, temporary)
+        private = {point: disk if _is_private(point, disk) else () for point, disk in _mounts.items()}
+        OwnFiles.look({point: bool(disk) for point, disk in private.items()}, temporary)
         _extend(chain)
-        if not (carried := set(OwnFiles.carried())):
-            return None
-        for path in carried - chain.marked - appended.keys():  # Native code's have had no mark so far.
-            if not owned.is_adopted(path):
+        lines = logs.save(lambda path: bool(disks.disk_among(private, disks.place_of(path))))
+        for path in (carried := set(OwnFiles.carried())) - chain.marked - appended.keys():
+            owned.note_folder_of(path)
+            if not owned.is_adopted(path) and not disks.is_folder(path):  # Native code's have had no mark so far.
                 owned.mark(path, chain.work_item)
+        folders = (os.path.realpath(it) for it in list(owned.folders))
+        folders_at_risk = tuple(it for it in folders if disks.disk_among(private, os.path.join(it, "*")))
+        if not (carried or lines or folders_at_risk):
+            return None
         chain.marked = carried
         _chain, links = chain, [link.ref._id for link in chain.links]
         paths = {path: is_tree for path, is_tree in OwnFiles.paths() if path in carried}
@@ -167,6 +178,8 @@ def save() -> Saved | None:
             appended=appended,
             former=list(_former),
             tracker=segments.tracker(),
+            folders=folders_at_risk,
+            logs=lines,
         )
 
 
@@ -199,6 +212,7 @@ def _disown_shared_logs() -> dict[str, int]:
         if path in owned.appended and size_bytes > owned.appended[path] + handles.appended_bytes(path):
             del owned.appended[path]
             OwnFiles.remove(path)
+            owned.unmark(path)
     return dict(owned.appended)
 
 
@@ -233,10 +247,14 @@ def put_back(saved: Saved) -> Outcome:
         listing = {path: entry for link in links() for path, entry in OwnFiles.entries(link)}
         restore = _Restore(saved, {path: entry for path, entry in sorted(listing.items()) if entry})
         try:
+            restore.set_aside_stale()
             restore.make_places()
             for link in links() if restore.drafts else ():
                 OwnFiles.apply(link, restore.drafts)
-            return restore.finish()
+            outcome = restore.finish()
+            logs.load(saved.logs or {})
+            owned.folders.update(dict.fromkeys(saved.folders))
+            return outcome
         finally:
             for draft in restore.drafts.values():
                 with contextlib.suppress(FileNotFoundError):
@@ -253,6 +271,28 @@ class _Restore:
         self._hidden_in = functools.cache(_hidden_in)
         self.drafts: dict[str, str] = {}
         """A file is given its name only once it is whole, and only if that is still free."""
+        self._first_names: dict[tuple[disks.Disk, _Stamp], str] = {}
+        self._links: dict[str, str] = {}
+        """Each later name of a file that has several, with the first."""
+        self._logs: set[str] = set()
+        """Those whose paths are taken."""
+
+    def set_aside_stale(self) -> None:
+        """What an earlier attempt left on this disk, and the work item has since moved or removed on another."""
+        own = (path for path, entry in self._listing.items() if stat.S_ISDIR(entry.mode))
+        in_use = {*self._listing, *self._saved.folders, *(self._saved.logs or ())}
+        in_use |= {str(folder) for path in in_use for folder in PurePath(path).parents}
+        for folder in {*self._saved.folders, *own}:
+            within = os.path.join(folder, "*")
+            if disks.is_folder(folder) and disks.is_lost(within, disks.disk_among(self._saved.mounts, within)):
+                for path in {os.path.join(folder, name) for name in _names_in(folder)} - in_use:
+                    if not owned.is_hidden(path) and self._is_all_its_own(path):
+                        owned.set_aside(path, self._saved.work_item, self._listing)
+
+    def _is_all_its_own(self, path: str) -> bool:
+        within = (os.path.join(folder, name) for folder, *names in os.walk(path) for name in itertools.chain(*names))
+        is_marked = owned.is_marked(path, self._saved.work_item, by_name=True)
+        return is_marked and all(owned.maker_of(it) in (None, self._saved.work_item) for it in within)
 
     def make_places(self) -> None:
         for path, entry in self._listing.items():
@@ -285,14 +325,19 @@ class _Restore:
 
     def _make(self, path: str, entry: FileEntry, found: _Stamp | None) -> None:
         is_folder = stat.S_ISDIR(entry.mode)
-        if found and self._is_left_over(path, found, is_folder=is_folder):
+        if found and path in self._saved.appended and path not in self._saved.unique:
+            self._logs.add(path)  # Others may have added to it, even if it was the work item's own.
+        elif found and self._is_left_over(path, found, is_folder=is_folder):
             owned.set_aside(path, self._saved.work_item)
-        elif found and (os.path.isdir(path) if is_folder else path in self._saved.appended):
-            self._in_place.update([path] if is_folder else [])
-            return  # A folder may have the files of others too, and a log goes on in each machine's own.
+        elif found and is_folder and os.path.isdir(path):
+            self._in_place.add(path)
+            return  # It may have the files of others too.
         os.makedirs(folder := os.path.dirname(path), exist_ok=True)
         self._made[path] = path
-        if stat.S_ISREG(entry.mode):
+        first = self._first_names.setdefault((disks.disk_among(self._saved.mounts, path), _stamp(entry)), path)
+        if stat.S_ISREG(entry.mode) and first != path:
+            self._links[path] = first
+        elif stat.S_ISREG(entry.mode):
             self.drafts[path] = os.path.join(folder, f".upwell-draft-{os.urandom(8).hex()}")
             os.close(os.open(self.drafts[path], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
         elif is_folder:
@@ -314,20 +359,13 @@ class _Restore:
 
     def finish(self) -> Outcome:
         for path, draft in self.drafts.items():
-            entry = self._listing[path]
-            owned.mark(draft, self._saved.work_item)
+            owned.mark(draft, self._saved.work_item, path)
             disks.flush(draft)
-            try:
-                os.link(draft, path)
-            except FileExistsError:
-                if entry.is_mapped and not segments.is_segment(path) and _are_equal(draft, path):
-                    continue  # Each machine has a copy of it.
-                os.link(draft, self._displace(path))
-            os.utime(draft, ns=(entry.modified_ns, entry.modified_ns))
-            os.chmod(draft, stat.S_IMODE(entry.mode))
-        for path in reversed(self._made):
-            if stat.S_ISDIR(mode := self._listing[path].mode):
-                os.chmod(path, stat.S_IMODE(mode))
+        for path in (*self.drafts, *self._links):
+            self._name(path, self.drafts[self._links.get(path, path)])
+        for draft in self.drafts.values():
+            os.remove(draft)
+        self._set_dates()
         made = list(self._made.values())
         OwnFiles.sync([os.path.dirname(place) for place in made])
         left = [_stamp(self._listing[path]) for path in self.drafts]
@@ -336,11 +374,43 @@ class _Restore:
         unique, appended = self._saved.unique, self._saved.appended
         return Outcome(made, displaced, self._newly_displaced, in_place, unique, appended, former, owned.starts_over)
 
+    def _name(self, path: str, draft: str) -> None:
+        if path in self._logs:
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(carried := logs.carried_name(self._made.pop(path), self._saved.work_item))
+            os.link(draft, carried)
+            return
+        try:
+            os.link(draft, path)
+        except FileExistsError:
+            if self._listing[path].is_mapped and not segments.is_segment(path) and _are_equal(draft, path):
+                self._in_place.add(path)  # Each machine has a copy of it.
+            else:
+                os.link(draft, self._displace(path))
+
+    def _set_dates(self) -> None:
+        """That of a last change cannot be set. So they are changed in the order that they had, a tick apart."""
+        made = sorted(self._made.keys() - self._in_place, key=lambda it: self._listing[it].changed_ns)
+        alike = [list(it) for _, it in itertools.groupby(made, lambda it: self._listing[it].changed_ns)]
+        for rank, paths in enumerate(alike):
+            if rank and min(rank, len(alike) - rank) <= _DISTINCT_DATES:
+                rebuilding.await_later_date()
+            for place, entry in ((self._made[path], self._listing[path]) for path in paths):
+                if stat.S_ISDIR(entry.mode):
+                    owned.mark(place, self._saved.work_item)
+                os.utime(place, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
+                if not stat.S_ISLNK(entry.mode):
+                    os.chmod(place, stat.S_IMODE(entry.mode))
+
+
+def _names_in(folder: str) -> list[str]:
+    with contextlib.suppress(OSError):
+        return posix.listdir(folder)
+    return []
+
 
 def _hidden_in(folder: str) -> list[str]:
-    with contextlib.suppress(OSError):
-        return list(filter(owned.is_hidden, posix.listdir(folder)))
-    return []
+    return list(filter(owned.is_hidden, _names_in(folder)))
 
 
 def _stamp(entry: FileEntry) -> _Stamp:
@@ -364,6 +434,7 @@ def _are_equal(one: str, other: str) -> bool:
 
 def take_back(outcome: Outcome) -> None:
     """The work item cannot be restored here after all."""
+    logs.load({})
     with unrecorded():
         for place in reversed(outcome.rebuilt):
             with contextlib.suppress(OSError):
@@ -389,6 +460,7 @@ def go_on(outcome: Outcome | None) -> None:
         owned.rebuilt.update(outcome.rebuilt)
         owned.displaced.update(outcome.displaced)
         owned.appended.update(outcome.appended)
+        logs.go_on()
         for path, size_bytes in _sizes_of_logs():  # Its last attempt may have added more than the checkpoint knows of.
             owned.appended[path] = max(owned.appended.get(path, 0), size_bytes - handles.appended_bytes(path))
         owned.unique.update(outcome.unique)

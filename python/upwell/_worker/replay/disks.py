@@ -7,16 +7,18 @@ step made and has itself removed or moved since. A replay makes those again, sin
 from __future__ import annotations
 
 import contextlib
+import errno
 import functools
 import os
 import re
 import shutil
+import time
 import zlib
 from collections.abc import Iterable
 from os import close, fstat, fsync, listdir, lstat, stat, statvfs
 from os import open as open_for_real
 from pathlib import PurePath
-from stat import S_ISDIR
+from stat import S_ISDIR, S_ISREG
 
 from upwell._core.process import process
 from upwell._core.recording import excused, recall, record, site_of, unrecorded
@@ -35,6 +37,10 @@ _LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat"
 _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _MAX_CREATIONS = 4096
 _PUT_BACK = "user.upwell.put_back"
+_CLOCK_OF_FILES = 5
+"""CLOCK_REALTIME_COARSE."""
+_FAILURES_TO_WRITE = errno.EIO, errno.ENOSPC, errno.EDQUOT
+"""Any other error of a sync says that the file has gone, or is of a kind that has none."""
 
 is_guarded = False
 """This is `upwell replay`, which has no private view of the disks and must leave them alone."""
@@ -151,6 +157,13 @@ def birth_of(path: str) -> int | None:
     return None
 
 
+@excused
+def date_ns() -> int:
+    """That which a file would be given now."""
+    with unrecorded():
+        return time.clock_gettime_ns(_CLOCK_OF_FILES)
+
+
 def place_of(path: str) -> str:
     """By the folder that it really lies in."""
     folder, name = os.path.split(os.path.normpath(path))
@@ -160,8 +173,11 @@ def place_of(path: str) -> str:
 
 def is_lost(path: str, disk: Disk) -> bool:
     """Whether a logged change to this path, which was then on that disk, must be made again."""
-    if is_remade(path):
-        return True
+    return is_remade(path) or is_another(path, disk)
+
+
+def is_another(path: str, disk: Disk) -> bool:
+    """Whether this path, which was on that disk, is now on another."""
     present = disk_of(path)
     is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
     is_elsewhere |= len(disk) > 3 and len(present) > 3 and disk[3] != present[3]
@@ -263,20 +279,25 @@ def sync(file: str | int) -> None:
 
 def flush(file: str | int) -> None:
     """Closing any descriptor of a file drops the process's locks on it, SQLite's too. So one that is open is used."""
-    with contextlib.suppress(OSError, ValueError):
-        if isinstance(file, int):
-            return fsync(file)
-        if (descriptor := _descriptor_of(file)) is not None:
-            return fsync(descriptor)
-        descriptor = open_for_real(file, os.O_RDONLY | os.O_NONBLOCK)
+    try:
+        fsync(file) if isinstance(file, int) else _flush_path(file)
+    except (OSError, ValueError) as error:
+        if getattr(error, "errno", None) in _FAILURES_TO_WRITE:
+            raise
+
+
+def _flush_path(path: str) -> None:
+    if (descriptor := descriptor_of(status := stat(path))) is not None:
+        fsync(descriptor)
+    elif S_ISDIR(status.st_mode) or S_ISREG(status.st_mode):
+        descriptor = open_for_real(path, os.O_RDONLY | os.O_NONBLOCK)
         try:
             fsync(descriptor)
         finally:
             close(descriptor)
 
 
-def _descriptor_of(path: str) -> int | None:
-    status = stat(path)
+def descriptor_of(status: os.stat_result) -> int | None:
     for descriptor in () if S_ISDIR(status.st_mode) else map(int, listdir("/dev/fd")):
         with contextlib.suppress(OSError):
             if os.path.samestat(fstat(descriptor), status):

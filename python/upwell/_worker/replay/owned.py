@@ -14,6 +14,8 @@ import os
 import re
 import shutil
 import time
+import zlib
+from collections.abc import Callable, Collection
 from pathlib import PurePath
 from typing import Any
 
@@ -25,9 +27,8 @@ from upwell._worker.replay import disks
 _MAX_ADOPTED_BYTES = 32 << 20
 _MAKER = "user.upwell.maker"
 _MAX_STEM_BYTES = 200
+_MAX_FOLDERS = 4096
 _HIDDEN = re.compile(r"(^|/)\.[^/]+\.upwell-[0-9a-f-]{8,}$")
-_CLOCK_OF_FILES = 5
-"""CLOCK_REALTIME_COARSE."""
 
 rebuilt: set[str] = set()
 displaced: dict[str, str] = {}
@@ -38,6 +39,9 @@ closed. One that holds more than the work item has added is a log that others sh
 unique: set[str] = set()
 """Its temporary files and folders. Whatever has one of these names, on any machine, is from an attempt of this work
 item."""
+folders: dict[str, None] = {}
+"""Those on local disks in which it has ever made anything, but for its own. An earlier attempt may have left files
+there."""
 first_names: dict[str, str] = {}
 """Of those that are named by a PID."""
 _removed: set[str] = set()
@@ -51,6 +55,8 @@ starts_over = False
 too."""
 _forked_ns: int | None = None
 """When a replay first started a child."""
+after_task: list[Callable[[], None]] = []
+"""Each is called as a task ends that has had any of those in use."""
 
 
 def install() -> None:
@@ -60,8 +66,7 @@ def install() -> None:
 def _note_fork() -> None:
     global _forked_ns
     if _forked_ns is None and Recorder.is_recording() and Recorder.is_replaying() | Recorder.has_changes_ahead():
-        with unrecorded():
-            _forked_ns = time.clock_gettime_ns(_CLOCK_OF_FILES)
+        _forked_ns = disks.date_ns()
         note_use()
 
 
@@ -70,8 +75,10 @@ def end_task() -> None:
     OwnFiles.end_task()
     if _is_in_use:
         _is_in_use, _forked_ns, starts_over = False, None, False
-        for noted in rebuilt, displaced, appended, unique, first_names, _removed:
+        for noted in rebuilt, displaced, appended, unique, folders, first_names, _removed:
             noted.clear()
+        for listener in after_task:
+            listener()
 
 
 def note_use() -> None:
@@ -79,26 +86,55 @@ def note_use() -> None:
     _is_in_use = True
 
 
-def note(path: str, *, may_be_shared: bool = False) -> None:
-    """The work item has made it. A recovery may bring it back to this disk, with a checkpoint that knows only
-    another's."""
+def note(path: str, *, is_made: bool = True) -> None:
+    """The work item has made it, or would have. A recovery may bring it back to this disk, with a checkpoint that knows
+    only another's."""
     with unrecorded():
         OwnFiles.add(path)
-        if rebuilt or (not may_be_shared and disks.disk_of(path)):
+        if is_made and (rebuilt or disks.disk_of(path)):
             mark(path, work_item_name())
+            note_folder_of(path)
 
 
-def mark(path: str, work_item: str) -> None:
-    """If its file system has no attributes, it will be taken for another's."""
+def note_folder_of(path: str) -> None:
+    if (folder := os.path.dirname(os.path.normpath(path))) not in folders and len(folders) < _MAX_FOLDERS:
+        if not OwnFiles.has(folder):
+            folders[folder] = None
+        note_use()
+
+
+def note_found_folder(path: str) -> None:
+    """A replay would have made it, but it is another's here. The work item counts on it all the same."""
+    folders[os.path.normpath(path)] = None
+    note_use()
+
+
+def note_link(path: str) -> None:
+    """The work item has given a file another name. That does not make it the file's maker."""
+    with unrecorded():
+        if not (is_own := is_marked(path, work_item_name())):
+            _adopted.add(disks.place_of(path))
+        note(path, is_made=is_own)
+
+
+def mark(path: str, work_item: str, name: str | None = None) -> None:
+    """It is for the `name` that the file is to have. With no attributes, the file will be taken for another's."""
     with contextlib.suppress(OSError):
-        os.setxattr(path, _MAKER, _mark_of(path, work_item), follow_symlinks=False)
+        os.setxattr(path, _MAKER, b" ".join(_mark_of(path, work_item, name or path)), follow_symlinks=False)
 
 
-def is_marked(path: str, work_item: str) -> bool:
-    """Whether an attempt of this work item has made it."""
+def is_marked(path: str, work_item: str, *, by_name: bool = False) -> bool:
+    """Whether an attempt of this work item has made it. If `by_name`, no other may have renamed it since."""
     with contextlib.suppress(OSError):
-        return os.getxattr(path, _MAKER, follow_symlinks=False) == _mark_of(path, work_item)
+        words = 3 if by_name else 2
+        found = os.getxattr(path, _MAKER, follow_symlinks=False).split()
+        return found[:words] == _mark_of(path, work_item, path)[:words]
     return False
+
+
+def unmark(path: str) -> None:
+    with contextlib.suppress(OSError):
+        os.removexattr(path, _MAKER)
 
 
 def maker_of(path: str) -> str | None:
@@ -107,10 +143,10 @@ def maker_of(path: str) -> str | None:
     return None
 
 
-def _mark_of(path: str, work_item: str) -> bytes:
+def _mark_of(path: str, work_item: str, name: str) -> list[bytes]:
     """A copy of the file may be given its attributes."""
     with unrecorded():
-        return f"{work_item} {os.lstat(path).st_ino}".encode()
+        return f"{work_item} {os.lstat(path).st_ino} {zlib.crc32(os.fsencode(PurePath(name).name)):x}".encode().split()
 
 
 def note_all(path: str) -> None:
@@ -173,10 +209,12 @@ def is_childs(path: str, size_bytes: int) -> bool:
 
 
 def note_opening(path: str, flags: int, *, is_afresh: bool) -> None:
-    if is_afresh:
-        with unrecorded():
-            note(os.path.realpath(path), may_be_shared=is_log(flags))
-        note_use()
+    with unrecorded():
+        if is_afresh:
+            note(os.path.realpath(path))
+            note_use()
+        elif is_log(flags) and path not in appended and maker_of(path) not in (None, work_item_name()):
+            unmark(path)  # It is no longer its maker's alone.
     if is_afresh and is_log(flags):
         appended[path] = 0
     elif not is_log(flags):
@@ -192,6 +230,8 @@ def note_move(source: str, target: str | None) -> None:
     with unrecorded():
         if target:
             OwnFiles.follow_move(source, target)
+            if is_marked(target, work_item_name()):
+                note(target)
         if not disks.exists(source):
             OwnFiles.remove(source)
     appended.pop(source, None)
@@ -331,14 +371,16 @@ def displace(path: str, work_item: str) -> str:
     return hidden
 
 
-def set_aside(path: str, work_item: str) -> None:
+def set_aside(path: str, work_item: str, own_folders: Collection[str] = ()) -> None:
     """Frees the path of what is known to be the work item's own, from an attempt that this one cannot go on from."""
     global starts_over
     starts_over = True
     note_use()
     with unrecorded():
         folder, name = os.path.split(hidden_name(path, work_item))
-        while OwnFiles.has(folder) and not os.path.ismount(folder) and os.access(os.path.dirname(folder), os.W_OK):
+        while OwnFiles.has(folder) or folder in own_folders:
+            if os.path.ismount(folder) or not os.access(os.path.dirname(folder), os.W_OK):
+                break
             folder = os.path.dirname(folder)  # Its own folders are to be as it had them.
         shutil.move(path, os.path.join(folder, f"{name}-{os.urandom(4).hex()}"))
 

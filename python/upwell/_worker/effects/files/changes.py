@@ -2,6 +2,9 @@
 
 An attempt may die between a change and the saving of its outcome. So what the change found is saved before it, and from
 that the next attempt can tell whether it was made, or whether an error is one that the lost attempt would have met too.
+
+Each change is atomic, or safe to repeat from its start. A function that is neither, or that calls the user's code, is
+logged by its parts.
 """
 
 from __future__ import annotations
@@ -15,18 +18,21 @@ import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._core.process import attached, thread
-from upwell._core.recording import site_of, unrecorded
-from upwell._native import CoveredChanges, Nondeterminism
-from upwell._worker.effects.files import folders, handles, questions
-from upwell._worker.replay import disks, entropy, made, outside, owned
+from upwell._core.recording import Excuse, site_of, unrecorded
+from upwell._native import CoveredChanges, Nondeterminism, Recorder
+from upwell._worker.effects.files import copies, folders, handles, questions
+from upwell._worker.patching import sites
+from upwell._worker.patching.sites import Author
+from upwell._worker.replay import disks, entropy, logs, made, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request
 
 _CHANGES = {
     "os": "mkdir makedirs remove unlink rmdir rename replace symlink link truncate chmod chown utime mkfifo",
-    "shutil": "rmtree move copy copy2 copyfile copytree",
+    "shutil": "rmtree move copy copy2 copyfile copytree _copyxattr",
     "pathlib:Path": "mkdir touch unlink rmdir rename replace symlink_to hardlink_to chmod",
     "torch": "save",
     "torch.export": "save",
@@ -47,14 +53,17 @@ _SAVERS: tuple[str, ...] = "save", "save_file", "write_table", "write_feather", 
 _SAVERS += "write_dataset", "write_to_dataset"
 _CALLBACKS = "file_visitor", "metadata_collector"
 """A saver that is given one, or a stream of batches, does more than change files, so it cannot be left out."""
-_WRITERS = *_SAVERS, "copy", "copy2", "copyfile", "copytree", "move", "truncate"
-_OF_THE_SECOND = *_MOVERS, *_SAVERS, "symlink", "link", "copy", "copy2", "copyfile", "copytree"
+_COPIERS = "copy", "copy2", "copyfile", "copytree"
+_WRITERS = *_SAVERS, *_COPIERS, "move", "truncate"
+_OF_STATUS = "chmod", "chown", "utime", "touch"
+_OF_THE_SECOND = *_MOVERS, *_SAVERS, *_COPIERS, "symlink", "link", "_copyxattr"
 _INTO_FOLDERS = "move", "copy", "copy2"
 """Each returns the path that it has made, which may be within the one that it was given."""
 _REPLACERS = *_MOVERS, *_SAVERS, "copy", "copy2", "copyfile"
 _SYMLINKERS, _LINKERS = ("symlink", "symlink_to"), ("link", "hardlink_to")
 _SECOND_KEYWORDS = "dst", "target", "f", "filename", "where", "dest", "path", "root_path", "base_dir", "output_file"
 _FIRST_KEYWORDS = "path", "name", "src"
+_PLACES_OF_EXIST_OK = {"makedirs": 2, "touch": 2, "mkdir": 3, "copytree": 6}
 _SKEW_S = 60
 """Between this machine's clock and a file server's."""
 
@@ -78,12 +87,17 @@ class _Intent(NamedTuple):
     """Whether a data set's folder had nothing in it, where its writer insists on that."""
     stem: str = ""
     """How the names of a data set's new files begin, so that each attempt writes over the last one's."""
+    removed: tuple[int, int | None] | None = None
+    """The inode and the birth of what it is to move or remove."""
+    disk: disks.Disk = ()
+    """Where that was."""
 
 
 class _Done(NamedTuple):
     value: Any
     disk: disks.Disk
     token: int
+    copied: copies.Copied | None = None
 
 
 def install() -> None:
@@ -160,6 +174,10 @@ def _changing(real: Any, name: str) -> Any:
             site = questions.site_for(asker[0], name, path, (), {})
         else:
             site = questions.site_for(asker[0], name, path, args, keywords)
+        # Formats 35 and 36 have each of these as one change.
+        whole = Request(site) if name == "move" or _is_given_function(name, args, keywords) else None
+        if whole and not whole.was_begun and not whole.is_logged:
+            return _make_by_parts(asker[0], real, args, keywords)
         source = folders.path_in(keywords.get("src_dir_fd"), first) if name in _MOVERS else None
         if before_removal and name in (*_REMOVERS, *_MOVERS):
             before_removal(source or path, bool(source))
@@ -167,9 +185,41 @@ def _changing(real: Any, name: str) -> Any:
                 before_removal(path, False)
         act = functools.partial(real, *args, **keywords)
         with _dooming(path, name):
-            return _Change(name, act, path, source, (first, second if name in _OF_THE_SECOND else first)).make(site)
+            change = _Change(name, act, path, source, (first, second if name in _OF_THE_SECOND else first))
+            return change.make(site, whole)
 
     return call
+
+
+def _is_given_function(name: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> bool:
+    """Those that `shutil` and `tempfile` pass do nothing else."""
+    given = (*args[2:], *keywords.values()) if name in ("copytree", "rmtree") else ()
+    return any(callable(it) and getattr(it, "__module__", None) not in ("shutil", "tempfile") for it in given)
+
+
+def _make_by_parts(frame: FrameType, real: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    """It is called as if from the code that asked for it, so that the other shims log what it does."""
+    if len(args) <= {"move": 2, "copytree": 4}.get(real.__name__, -1):
+        keywords.setdefault("copy_function", shutil.copy2)  # Its default is the real one.
+    while frame.f_back and sites.is_by(frame, Author.STANDARD_LIBRARY):
+        frame = frame.f_back
+    excuse = Nondeterminism.set_excuse(Excuse.NONE)
+    try:
+        return sites.call_from(frame, real, *args, **keywords)
+    finally:
+        Nondeterminism.set_excuse(excuse)
+
+
+def _identity_of(path: str) -> tuple[int, int | None] | None:
+    with contextlib.suppress(OSError, ValueError):
+        return os.lstat(path).st_ino, disks.birth_of(path)
+    return None
+
+
+def _is_at(identity: tuple[int, int | None], path: str) -> bool:
+    """A server need not say when a file was made, even if its own disk does."""
+    found = _identity_of(path)
+    return bool(found and found[0] == identity[0] and (found[1] == identity[1] or not (found[1] and identity[1])))
 
 
 @contextlib.contextmanager
@@ -195,17 +245,19 @@ class _Change:
         self._first, self._subject = arguments
         self._removed = path if name in _REMOVERS else source
         self._is_move = source is not None
-        exist_ok = act.keywords.get(
-            "exist_ok", any(it is True for it in act.args[-1:]) or (name == "touch" and all(act.args[2:]))
-        )
-        self._is_exclusive = name in _MAKERS and not exist_ok and not act.keywords.get("dirs_exist_ok")
+        self._original = outside.path_of(self._first) if name in _COPIERS else None
+        keyword, place = "dirs_exist_ok" if name == "copytree" else "exist_ok", _PLACES_OF_EXIST_OK.get(name)
+        self._is_exclusive = name in _MAKERS and not (place and self._argument(keyword, place, name == "touch"))
 
-    def make(self, site: int) -> Any:
+    def _argument(self, keyword: str, place: int, default: Any) -> Any:
+        return self._act.args[place] if self._act.args[place:] else self._act.keywords.get(keyword, default)
+
+    def make(self, site: int, request: Request | None) -> Any:
         asks = self._is_exclusive or self._name in _REMOVERS  # It fails if it has been made already.
         if self._name in _SAVERS:
             outside.doubt_changes_ahead()
         Nondeterminism.save_ahead()
-        request = Request(site, None if self._is_move else self._path, asks=asks, changes=True)
+        request = request or Request(site, None if self._is_move else self._path, asks=asks, changes=True)
         if owned.has_displaced():
             self._follow_displacements(is_logged=request.is_logged)
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
@@ -221,11 +273,12 @@ class _Change:
         if request.is_logged:
             if self._removed and self._is_move and target:
                 _follow_move(self._removed, target)
-            self._make_if_lost(done.disk, request.intent, target)
+            self._make_if_lost(done, request.intent, target)
             if self._removed:
                 disks.take_away(self._removed)
         if self._removed:
             disks.forget(self._removed)
+            logs.note_removal(self._removed)
             handles.note_move(self._removed, owned.find(target) if target and self._is_move else None)
             owned.note_move(self._removed, None)
         return done.value
@@ -235,6 +288,7 @@ class _Change:
             owned.release(self._path)
         if self._first is not self._subject and (source := outside.path_of(self._first)):
             self._first = self._replace_argument(self._first, owned.follow(self._first, source))
+            self._original = self._original and owned.find(source)
         self._redirect(owned.find(self._path))
         self._removed = self._removed and owned.find(self._removed)
 
@@ -252,14 +306,20 @@ class _Change:
     def _note_products(self, intent: _Intent | None, target: str | None) -> None:
         """It has been made, by this attempt or on this disk."""
         if not intent and self._name in ("mkdir", "makedirs"):  # It was there already, but may not be on the next disk.
-            owned.note(self._path)
+            owned.note(self._path, is_made=False)
         if not intent or not target:
             return
         for folder in intent.missing_folders:
             owned.note(folder)
         if self._removed and self._is_move:
             owned.note_move(self._removed, target)
-        elif self._name in (*_MAKERS, *_WRITERS) and intent.is_possible and self._name not in _LINKERS:
+        elif self._name in _LINKERS:
+            owned.note_link(target)
+        elif self._name == "copytree" and self._original and not intent.is_possible:
+            with unrecorded():
+                for name in copies.names_from(self._original, target):
+                    owned.note(path := os.path.normpath(target) + name, is_made=not disks.is_folder(path))
+        elif self._name in (*_MAKERS, *_WRITERS) and intent.is_possible:
             owned.note_all(target) if self._name in _WRITERS else owned.note(target)
         elif self._name in _REPLACERS and not disks.is_folder(target):
             owned.note(target)
@@ -273,11 +333,13 @@ class _Change:
         if not is_idle:
             with unrecorded():
                 is_possible = disks.exists(self._removed) if self._removed else not was_there
-                missing = disks.missing_folders(self._path) if is_folder else ()
-                is_into_folder = self._name == "move" and os.path.isdir(self._path)
+                missing = disks.missing_folders(self._path) if is_folder or self._name == "copytree" else ()
+                is_into_folder = self._name in _INTO_FOLDERS and os.path.isdir(self._path)
                 is_empty = self._needs_empty_folder() and self._is_folder_empty()
                 stem = entropy.real_urandom(16).hex() if self._name in _SAVERS else ""
                 intent = _Intent(is_possible, is_into_folder, missing, is_empty, stem)
+                if self._removed:
+                    intent = intent._replace(removed=_identity_of(self._removed), disk=disks.disk_of(self._removed))
             was_begun |= request.begin(intent)
 
         def change() -> _Done:
@@ -290,12 +352,21 @@ class _Change:
                 CoveredChanges.add_savers(-savers)
                 _stem.reset(outer)
             if not is_idle:
-                self._sync(value, since_s)
+                self._sync(value, request.intent, since_s)
             is_new = request.intent and request.intent.is_possible and (is_folder or self._name in _WRITERS)
             token = site_of(entropy.real_urandom(8)) if is_new and not self._is_move else 0
             return _Done(value, disks.disk_of(self._path), token)
 
-        return request.carry_out(change)  # type: ignore[no-any-return]
+        return request.carry_out(change, self._with_copied)  # type: ignore[no-any-return]
+
+    def _with_copied(self, done: _Done) -> _Done:
+        """A source that is the work item's own, and would be lost along with the copy, is made again before that."""
+        if not (source := self._original) or not done.disk or not Recorder.is_durable():
+            return done
+        if not owned.has(source) or disks.disk_of(source) != done.disk:
+            with contextlib.suppress(FileNotFoundError, PermissionError):  # Another has taken it already.
+                return done._replace(copied=copies.keep(source, outside.path_of(done.value) or self._path))
+        return done
 
     def _needs_empty_folder(self) -> bool:
         default = "error" if self._name == "write_dataset" else None
@@ -309,63 +380,88 @@ class _Change:
             return not filesystem.get_file_info(arrow.FileSelector(path, allow_not_found=True))
         return False
 
-    def _sync(self, value: Any, since_s: float) -> None:
-        if self._name in _WRITERS:
-            target = outside.path_of(value) or self._path
+    def _sync(self, value: Any, intent: _Intent, since_s: float) -> None:
+        target = (self._name in _WRITERS and outside.path_of(value)) or self._path
+        if self._name in (*_WRITERS, *_OF_STATUS):
             disks.sync(target)
             for folder, _, names in os.walk(target) if self._name in ("copytree", *_SAVERS) else ():
                 for path in (folder, *(os.path.join(folder, name) for name in names)):
-                    with contextlib.suppress(OSError):
+                    with contextlib.suppress(FileNotFoundError, PermissionError):
                         if os.lstat(path).st_ctime >= since_s:
                             disks.sync(path)
-        disks.sync(os.path.dirname(self._path.rstrip(os.sep)))
+        for folder in {
+            os.path.dirname(it.rstrip(os.sep)) for it in (target, self._removed, *intent.missing_folders) if it
+        }:
+            disks.sync(folder)
 
     def _resume(self, intent: _Intent) -> Any:
         """What the lost attempt's call returned, or was about to."""
         if intent.is_empty:
             return self._act(existing_data_behavior="overwrite_or_ignore")
-        self._drop_folder_if_moved(intent)
-        is_gone = self._removed is not None and not disks.exists(self._removed)
-        is_made = disks.exists(self._path) and (is_gone or self._is_exclusive)
-        if not intent.is_possible or not (is_made or (is_gone and not self._is_move)):
+        if source := self._original:
+            return self._copy_again(source, intent)
+        if self._name == "move" and self._removed:
+            copies.finish_move(self._removed, target := self._target_of(self._removed, intent))
+            return target if intent.is_into_folder else self._subject
+        if self._removed and intent.is_possible and self._has_taken(self._removed, intent):
+            if disks.is_remade(self._removed):
+                _remove(self._removed)
+            is_method = self._is_move and self._act.func.__module__.startswith("pathlib")
+            return type(self._first)(self._subject) if is_method else None
+        if not (self._is_exclusive and intent.is_possible and disks.exists(self._path)):
             return self._act()
         if self._name == "touch":
             _warn_of_claim(self._path)
-        if self._name == "copytree":
-            return self._act(dirs_exist_ok=True)
-        if not self._is_move:
-            return None
-        source, target = (*self._act.args, *self._act.keywords.values())[:2]
-        if intent.is_into_folder:
-            return os.path.join(target, os.path.basename(os.fspath(source).rstrip(os.sep)))
-        is_method = self._act.func.__module__.startswith("pathlib")
-        return target if self._name == "move" else type(source)(target) if is_method else None
+        return None
 
-    def _drop_folder_if_moved(self, intent: _Intent) -> None:
-        """The replay made it again since it had gone, and perhaps only in part. The lost attempt's is in its place."""
-        if not (self._is_move and (source := self._removed) and disks.is_remade(source)):
-            return
-        with unrecorded(), contextlib.suppress(OSError):
-            name = os.path.basename(source.rstrip(os.sep))
-            target = os.path.join(self._path, name) if intent.is_into_folder else self._path
-            if os.path.isdir(source) and os.listdir(target) and os.stat(source).st_dev == os.stat(target).st_dev:
-                shutil.rmtree(source)
+    def _target_of(self, source: str, intent: _Intent) -> str:
+        name = os.path.basename(source.rstrip(os.sep))
+        return os.path.join(self._path, name) if intent.is_into_folder else self._path
 
-    def _make_if_lost(self, disk: disks.Disk, intent: _Intent | None, target: str | None) -> None:
-        with unrecorded(), contextlib.suppress(OSError):
-            is_source_scratch = self._removed is not None and disks.is_remade(self._removed)
-            if owned.is_lost(self._path, disk):
+    def _copy_again(self, source: str, intent: _Intent) -> Any:
+        if self._is_exclusive and not intent.is_possible:
+            return self._act()
+        is_tree, follows = self._name == "copytree", self._act.keywords.get("follow_symlinks", True)
+        copies_links = self._argument("symlinks", 2, False) if is_tree else not follows and intent.is_possible
+        copies.prepare_repeat(source, self._target_of(source, intent), copies_links=copies_links)
+        keywords = self._act.keywords | ({"dirs_exist_ok": True} if is_tree else {})
+        return self._act.func(*self._act.args[: _PLACES_OF_EXIST_OK["copytree"]], **keywords)
+
+    def _has_taken(self, source: str, intent: _Intent) -> bool:
+        """Whether the lost attempt has moved or removed it. Another file may have its name by now."""
+        is_gone = not disks.exists(source)
+        is_rebuilt = owned.is_rebuilt(source) or owned.is_rebuilt(self._path) or disks.is_put_back(source)
+        if intent.removed and not is_rebuilt and not disks.is_another(source, intent.disk):
+            if self._is_move and _is_at(intent.removed, self._path):
+                return True
+            is_gone |= disks.is_remade(source) or not (self._is_move or _is_at(intent.removed, source))
+        elif not intent.removed:  # Formats 35 and 36 do not say.
+            is_gone |= disks.is_remade(source) and disks.is_folder(self._path) and bool(os.listdir(self._path))
+        return is_gone and (not self._is_move or disks.exists(self._path))
+
+    def _make_if_lost(self, done: _Done, intent: _Intent | None, target: str | None) -> None:
+        is_lost, source = owned.is_lost(self._path, done.disk), self._removed or self._path
+        is_source_scratch = self._removed is not None and disks.is_remade(self._removed)
+        copied = outside.fetch(done.copied.parts) if is_lost and done.copied else None
+        if is_lost and done.copied and not copied and not copies.is_from(done.copied, self._original or ""):
+            outside.report_changed_file(self._original or "")
+
+        def make() -> None:
+            if is_lost:
                 # What it took from a disk that is still there is another's by now.
-                source = self._removed or self._path
                 is_local = disks.disk_of(source) == disks.disk_of(self._path)
-                if is_source_scratch or (is_local and (owned.is_lost(source, disk) or disks.is_put_back(source))):
-                    self._make_again(intent, target or self._path)
+                if is_source_scratch or (is_local and (owned.is_lost(source, done.disk) or disks.is_put_back(source))):
+                    self._make_again(intent, target or self._path, done.disk, copied)
                 elif is_local and target and disks.is_remade(self._path):
                     _copy_to_scratch(source, target)
-            elif self._removed and (is_source_scratch or owned.is_rebuilt(self._removed)):
-                shutil.rmtree(self._removed) if os.path.isdir(self._removed) else os.remove(self._removed)
+            else:
+                _remove(source)
 
-    def _make_again(self, intent: _Intent | None, target: str) -> None:
+        if is_lost or (self._removed and (is_source_scratch or owned.is_rebuilt(source))):
+            with contextlib.suppress(OSError):  # It rests on a file of another's, which this machine lacks.
+                rebuilding.persist(self._path, make)
+
+    def _make_again(self, intent: _Intent | None, target: str, disk: disks.Disk, copied: bytes | None) -> None:
         """What is another's here is left as it is."""
         is_anothers = disks.exists(target) and not owned.has(target)
         if self._removed and not owned.has(self._removed):
@@ -374,7 +470,7 @@ class _Change:
             return owned.note_left_in_place(self._removed)
         has_contents = self._name in (*_MOVERS, *_WRITERS, *_SYMLINKERS, *_LINKERS)
         if is_anothers and not has_contents and not (self._name in _MAKERS and owned.was_left_in_place(target)):
-            return None
+            return owned.note_found_folder(target) if self._name in ("mkdir", "makedirs") else None
         for folder in disks.missing_folders(target):
             owned.note(folder)
         if self._name in (*_MAKERS, *_MOVERS, *_WRITERS):
@@ -382,8 +478,22 @@ class _Change:
             keeps_contents = (is_merged or self._name == "truncate") and not owned.was_left_in_place(target)
             if (place := owned.make_room(target, keeps_contents=keeps_contents)) != target:
                 self._redirect(target := place)
-        self._act()
+            if disks.is_another(target, disk):
+                os.makedirs(os.path.dirname(target.rstrip(os.sep)), exist_ok=True)
+        if self._name in (*_MAKERS, *_WRITERS):
+            rebuilding.keep_order(target)
+        if copied:
+            copies.put_back(copied, target, keeps_dates=self._name in ("copy2", "copytree"))
+        elif self._original and intent:
+            self._copy_again(self._original, intent)
+        else:
+            self._act()
         self._note_products(intent, target)
+
+
+def _remove(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(path) if disks.is_folder(path) else os.remove(path)
 
 
 def _copy_to_scratch(source: str, target: str) -> None:

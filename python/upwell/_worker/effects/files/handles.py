@@ -26,7 +26,7 @@ from upwell._core.process import process, thread
 from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
 from upwell._native import Nondeterminism, Recorder, memory_file
 from upwell._worker.effects.files import fresh_maps, large_files, maps
-from upwell._worker.replay import appends, disks, markers, outside, owned
+from upwell._worker.replay import appends, disks, logs, markers, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -74,6 +74,9 @@ class _Written(NamedTuple):
     """By that handle since it was opened."""
     size_bytes: int
     position: int
+    disk: disks.Disk = ()
+    """A recovery may have moved the file since it was opened."""
+    inode: int = 0
 
 
 def find(descriptor: Any) -> Handle | None:
@@ -128,6 +131,7 @@ class Handle:
         """What the log says was written to it is not there, and is written again."""
         self._is_redone = False
         """So is the logged write that a replay has come to."""
+        self._disk: disks.Disk | None = None
         self.is_trace = False
         """A bare descriptor that appends, as hot loops have. A run of those waits only for inputs that are new."""
         self._written_at = time.monotonic()
@@ -217,7 +221,7 @@ class Handle:
         self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
         self.path = self.path and owned.find(self.path)
         self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
-        self._may_have_tail = not self.is_lost
+        self._may_have_tail, self._disk = not self.is_lost, None
 
     def has_only_recorded_reads(self) -> bool:
         return self._is_real and not self._is_writable and not self._is_exposed and self._kept is None
@@ -439,13 +443,11 @@ class Handle:
             is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
             self._last, self._may_have_tail = (_writer(), past), not self.is_lost
-            # An earlier recovery on this machine may have made the append again.
-            self._is_redone = self.is_lost and not (is_append and fstat(self.descriptor).st_size >= past.position)
-            if is_append and not self._is_redone:
+            self._is_redone = self._is_missing(past)
+            if is_append and (not self._is_redone or owned.is_log(self._flags)):
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
-            count = write(self.descriptor, data[:count]) if self._is_redone else count
-            lseek(self.descriptor, 0 if self._is_redone else count, os.SEEK_CUR)
+            count = self._write_again(data[:count])
         else:
             assert request is not None
             self._go_live(may_create=True)
@@ -463,8 +465,44 @@ class Handle:
                 if is_line:
                     markers.note_line(self._name)
             self._logged_bytes, self._written_at = self._total_bytes + count, time.monotonic()
+            self._note_lines(self.inode, count)
         self._total_bytes += count
         return count
+
+    def _present_disk(self) -> disks.Disk:
+        if self._disk is None:
+            self._disk = disks.disk_of(self.path or self._name)
+        return self._disk
+
+    def _is_missing(self, past: _Written) -> bool:
+        is_moved = past.disk and self._present_disk() not in ((), past.disk)
+        if not self.is_lost and not (is_moved and self.path and disks.is_another(self.path, past.disk)):
+            return False
+        if owned.is_log(self._flags):
+            return self.path is not None
+        if not self.is_lost:
+            if not owned.has(self.path or ""):
+                return False
+            self._open_real()
+        # An earlier recovery on this machine may have made the append again.
+        return not (self._flags & os.O_APPEND and fstat(self.descriptor).st_size >= past.position)
+
+    def _write_again(self, data: Any) -> int:
+        """The log has it."""
+        if self._is_redone and not owned.is_log(self._flags):
+            return rebuilding.persist(self._name, lambda: write(self.descriptor, data))
+        assert self._last
+        end, past = lseek(self.descriptor, len(data), os.SEEK_CUR), self._last[1]
+        if self._is_redone and self.path:
+            logs.append_again(self.path, past.disk, past.inode or self.first_inode, end - len(data), bytes(data))
+        else:
+            self._note_lines(past.inode or self.first_inode, len(data))
+        return len(data)
+
+    def _note_lines(self, inode: int, size_bytes: int) -> None:
+        """They end at its position."""
+        if self.path and owned.is_log(self._flags) and self._present_disk():
+            logs.note(self.path, inode, max(self.tell() - size_bytes, 0), size_bytes)
 
     def _is_in_run(self) -> bool:
         """A step's first append is not, so that the log names the mark, and has all that other steps had marked."""
@@ -516,7 +554,7 @@ class Handle:
     def _written(self, count: int) -> _Written:
         """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
         token, total_bytes = self._last[1][:2] if self._last and self._is_in_run() else (self._token, self._total_bytes)
-        written = _Written(token, total_bytes + count, count, self.tell())
+        written = _Written(token, total_bytes + count, count, self.tell(), self._present_disk(), self.inode)
         self._last = _writer(), written
         return written
 
@@ -525,7 +563,9 @@ class Handle:
         if self._flags & os.O_APPEND:
             with contextlib.suppress(OSError), io.FileIO(f"{_DESCRIPTORS}/{self.descriptor}") as file:
                 file.seek(size_bytes)
-                return data in file.readall()
+                if (start := file.readall().find(data)) >= 0:
+                    lseek(self.descriptor, size_bytes + start + len(data), os.SEEK_SET)
+                    return True
         return False
 
     def truncate(self, size_bytes: int | None = None) -> int:
@@ -663,6 +703,8 @@ class Handle:
 
     def _go_live(self, *, may_create: bool = False) -> None:
         """What comes next is not in the log."""
+        if not self._is_writable and logs.is_apart(self._name):
+            self.path = logs.view(self._name)
         if self._is_copy:
             return self._leave_copy()
         self._open_real(os.O_CREAT if may_create and (self._is_author or self._flags & os.O_CREAT) else 0)

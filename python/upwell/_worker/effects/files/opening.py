@@ -26,7 +26,7 @@ from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, entropy, made, outside, owned
+from upwell._worker.replay import disks, entropy, logs, made, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request
 
 _USES = {
@@ -81,6 +81,7 @@ def install() -> None:
     for name in _OF_RIGHTS.split():
         sites.replace(os, name, _with_real_files(getattr(os, name)))
     owned.install()
+    owned.after_task.append(logs.end_task)
     questions.install()
     changes.install()
     when_imported("tempfile", _record_temporary_files)
@@ -113,7 +114,12 @@ def _with_real_files(real: Any) -> Any:
 
 def _status(fd: int) -> os.stat_result:
     handle = handles.find(fd) if handles.by_descriptor else None
-    return handle.status() if handle and outside.asker() else fstat(fd)
+    if handle and outside.asker():
+        return handle.status()
+    # `rmtree` and `fwalk` compare a folder's with what was recorded of its path.
+    if Recorder.is_recording() and (folder := folders.name_of(fd)) and (asker := outside.asker()):
+        return outside.observe(sites.at(asker[0], "fstat", folder), lambda: fstat(fd))
+    return fstat(fd)
 
 
 def _locking(real: Any) -> Any:
@@ -239,18 +245,19 @@ def open_descriptor(
         Nondeterminism.cover_if_watched(path)
     if flags & os.O_TRUNC:
         owned.release(path)
-    file = owned.follow(file, path)
+    file = logs.view(path) if not is_change and logs.is_apart(path) else owned.follow(file, path)
+    is_made = bool(flags & os.O_CREAT) and not flags & os.O_TRUNC and not disks.exists(path)
     if flags & os.O_EXCL and changes.was_claimed(request, path):
         flags_now = flags & ~os.O_EXCL
     else:
         flags_now = flags
-        if flags & os.O_TRUNC or (flags & os.O_CREAT and not disks.exists(path)):
+        if flags & os.O_TRUNC or is_made:
             # The entry shows a replay that has drawn another name that it has.
             request.begin() if Nondeterminism.has_new_draw() else outside.save_news(path)
     opened: list[_Opened] = []
 
     def entry_of(descriptor: int) -> _Opened:
-        if flags & os.O_EXCL:
+        if flags & (os.O_EXCL | os.O_TRUNC) or is_made:
             disks.sync(descriptor)
         opened.append(_describe(descriptor, path, is_change))
         return opened[0]
@@ -287,8 +294,8 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
         owned.note_birth(path, first.token, is_logged=True)
     descriptor = None
     if first.token and owned.is_lost(path, first.disk) and not first.is_exported(path):
-        with unrecorded(), contextlib.suppress(OSError):
-            descriptor = _open_lost(first, path, flags, mode, is_temporary=is_temporary)
+        with contextlib.suppress(OSError):  # It rests on a file of another's, which this machine lacks.
+            descriptor = rebuilding.persist(path, lambda: _open_lost(first, path, flags, mode, is_temporary))
         is_afresh &= descriptor is not None
     owned.note_opening(owned.find(path), flags, is_afresh=is_afresh)
     is_lost = descriptor is not None
@@ -302,9 +309,11 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
     return descriptor
 
 
-def _open_lost(first: _Opened, path: str, flags: int, mode: int, *, is_temporary: bool) -> int | None:
+def _open_lost(first: _Opened, path: str, flags: int, mode: int, is_temporary: bool) -> int | None:
     """The file to which the logged writes are made again, if any is. It is never another's."""
     place, is_afresh = owned.find(path), first.is_afresh(flags)
+    if is_afresh:
+        rebuilding.keep_order(path)
     if not owned.has(place) and not owned.is_childs(place, first.size_bytes or 0):
         if is_temporary and disks.exists(place):
             _require_ownership(os.lstat(place), place)
@@ -312,13 +321,19 @@ def _open_lost(first: _Opened, path: str, flags: int, mode: int, *, is_temporary
         is_taken = disks.exists(place)
         if owned.is_log(flags) and owned.is_marked(place, owned.work_item_name()):  # Others may have added to it since.
             return open_for_real(place, flags & ~os.O_EXCL, mode)
-        if owned.is_log(flags) and (is_taken or not is_afresh):  # It goes on in this machine's own.
+        if owned.is_log(flags) and (is_taken or not is_afresh):  # Its lines are left to `logs`.
             return None
         if flags & os.O_APPEND and not is_afresh:
             return _private_copy(place, flags)
         if not (is_taken or is_afresh):
             return None
-        place = owned.make_room(path, keeps_contents=not is_afresh)
+        if disks.is_another(path, first.disk):
+            os.makedirs(os.path.dirname(place), exist_ok=True)
+        if owned.is_log(flags) and not disks.is_remade(place):
+            logs.begin_again(place)
+            owned.note_rebuilt(place)
+        else:
+            place = owned.make_room(path, keeps_contents=not is_afresh)
         flags |= os.O_CREAT
     return open_for_real(place, flags & ~os.O_EXCL | (os.O_NOFOLLOW if flags & os.O_EXCL else 0), mode)
 

@@ -1,0 +1,15 @@
+# F1502: files that were put back lost the order of their dates, and their hard links
+
+**How it showed.** A rotation by `ctime` removed the newest checkpoint after a recovery. A hard link was gone.
+
+**Found by** the testers of training programs and of the known issues.
+
+**Cause.** A restore made files in the order of their names, and `os.link` did not make its name the job's own.
+
+**Fix.** A checkpoint has each `ctime`, in a new record. No call can set one, so a restore makes its last change to each file in that order, a tick of the clock apart. A replay waits for a tick between two files too. Folders and symbolic links get their `mtime`. Names with one inode come back as one file.
+
+**Tests.** `training/rotation_by_ctime_drops_the_newest.py` and `listed/hard_link_is_lost.py`.
+
+**Cost.** Up to 4 ms for each file that is made again. A restore waits so only for the thousand oldest and the thousand newest, and neighbours among the rest may tie.
+
+**Tried.** To wait only if the clock had not ticked since the last opening. The file's writes could then tie with the next file.

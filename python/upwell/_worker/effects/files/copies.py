@@ -1,0 +1,125 @@
+"""Copies by `shutil`. What one has read is an input, since a replay that has lost the copy may find another source."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import pickle
+import shutil
+import stat
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from upwell._core.recording import site_of, unrecorded
+from upwell._native import Recorder
+from upwell._worker.replay import disks, outside
+
+
+class _Part(NamedTuple):
+    name: str
+    """What follows the path of the whole."""
+    mode: int
+    modified_ns: int
+    content: bytes
+    """Or where it leads, if it is a symbolic link."""
+
+
+class Copied(NamedTuple):
+    parts: bytes | outside.Summary
+    """Pickled, or a summary with nothing kept if they were too large."""
+    source: int
+    """A digest of the names, sizes and dates there."""
+
+
+def _names_within(path: str) -> Iterator[str]:
+    """A folder comes before what is in it."""
+    yield ""
+    for folder, folders, files in os.walk(path):
+        yield from (os.path.join(folder, name)[len(path) :] for name in sorted(folders + files))
+
+
+def names_from(source: str, target: str) -> Iterator[str]:
+    """Of what the `target` has from there. A folder may have held other files before."""
+    source = os.path.normpath(source)
+    return (name for name in _names_within(os.path.normpath(target)) if not name or os.path.lexists(source + name))
+
+
+def _digest_of(source: str) -> int:
+    stamps = []
+    for name in _names_within(source := os.path.normpath(source)):
+        with contextlib.suppress(OSError):
+            if stat.S_ISREG((status := os.stat(source + name)).st_mode):
+                stamps.append((name, status.st_size, status.st_mtime_ns))
+    return site_of(sorted(stamps))
+
+
+def keep(source: str, target: str) -> Copied:
+    """It is read from the `target`, since the source may have changed already."""
+    target, room_bytes = os.path.normpath(target), Recorder.room_bytes()
+    with unrecorded():
+        found, whole = {name: os.lstat(target + name) for name in names_from(source, target)}, None
+        if sum(status.st_size for status in found.values()) <= room_bytes:
+            whole = pickle.dumps([_read(target, name, status) for name, status in found.items()])
+        digest = _digest_of(source)
+    return Copied(outside.keep(whole, is_file=True) if whole else outside.summarise(b""), digest)
+
+
+def _read(target: str, name: str, status: os.stat_result) -> _Part:
+    content = os.readlink(os.fsencode(target + name)) if stat.S_ISLNK(status.st_mode) else b""
+    if stat.S_ISREG(status.st_mode):
+        with open(target + name, "rb") as file:
+            content = file.read()
+    return _Part(name, status.st_mode, status.st_mtime_ns, content)
+
+
+def is_from(copied: Copied, source: str) -> bool:
+    with unrecorded():
+        return copied.source == _digest_of(source)
+
+
+def put_back(whole: bytes, target: str, *, keeps_dates: bool) -> None:
+    parts: list[_Part] = pickle.loads(whole)
+    target = os.path.normpath(target)
+    for name, mode, _, content in parts:
+        _make_way(path := target + name, is_for_link=stat.S_ISLNK(mode))
+        if stat.S_ISDIR(mode):
+            os.makedirs(path, exist_ok=True)
+        elif stat.S_ISLNK(mode):
+            os.symlink(content, os.fsencode(path))
+        else:
+            with open(path, "wb") as file:
+                file.write(content)
+    for name, mode, modified_ns, _ in reversed(parts):
+        if keeps_dates:
+            os.utime(target + name, ns=(modified_ns, modified_ns), follow_symlinks=False)
+        if not stat.S_ISLNK(mode):
+            os.chmod(target + name, stat.S_IMODE(mode))
+
+
+def prepare_repeat(source: str, target: str, *, copies_links: bool) -> None:
+    """A lost attempt has made any part of the copy. Its links, and what it has made read-only, would be in the way."""
+    source, target = os.path.normpath(source), os.path.normpath(target)
+    for name in _names_within(source):
+        is_for_link = copies_links and os.path.islink(source + name)
+        if is_for_link or (os.path.exists(source + name) and not os.stat(source + name).st_mode & stat.S_IWUSR):
+            _make_way(target + name, is_for_link=is_for_link)
+
+
+def _make_way(path: str, *, is_for_link: bool) -> None:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        if stat.S_ISLNK(mode := os.lstat(path).st_mode) and is_for_link:
+            os.remove(path)
+        elif not mode & stat.S_IWUSR:
+            os.chmod(path, stat.S_IMODE(mode) | stat.S_IWUSR)
+
+
+def finish_move(source: str, target: str) -> None:
+    """One that a log of format 35 or 36 has as a single change, which was begun."""
+    if not disks.exists(source):
+        os.lstat(target)
+    elif disks.is_folder(source) and disks.is_folder(target):
+        prepare_repeat(source, target, copies_links=True)
+        shutil.copytree(source, target, symlinks=True, dirs_exist_ok=True)
+        shutil.rmtree(source)
+    else:
+        shutil.move(source, target)
