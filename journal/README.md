@@ -182,6 +182,18 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty.
 - [F1300](bugs/F1300-extension-lost-the-gil.md): an extension lost the GIL inside a write.
 - [F1301](bugs/F1301-snapshot-cut-a-write-short.md): a snapshot cut a blocking write short.
+- [F1500](bugs/F1500-compound-changes.md): a move or a copy was logged as one change, and a recovery guessed how far it had come.
+- [F1501](bugs/F1501-copy-reads-a-later-source.md): a replay copied its source as that was by then.
+- [F1502](bugs/F1502-rebuilt-dates-and-links.md): files that were put back lost the order of their dates, and their hard links.
+- [F1503](bugs/F1503-stale-files-on-a-former-disk.md): an actor that came back to a disk found what it had since removed.
+- [F1504](bugs/F1504-native-code-reads-its-own-later-writes.md): native code read its own later writes from a file that Python had opened.
+- [F1505](bugs/F1505-lines-in-a-local-log.md): a job's lines in a log on a lost disk were gone.
+- [F1510](bugs/F1510-table-named-temp.md): a SQLite table that was called `temp` got every row twice.
+- [F1511](bugs/F1511-logged-before-it-was-durable.md): the log said "done" of what a power cut could undo.
+- [F1512](bugs/F1512-subclassed-connection.md): a SQLite connection of the user's own class committed twice.
+- [F1513](bugs/F1513-commit-in-doubt.md): a commit in doubt was dropped if another had added a row.
+- [F1514](bugs/F1514-replay-with-other-keys.md): a replay with other native keys took the logged commits for its own.
+- [F1515](bugs/F1515-open-transaction-gets-new-times.md): an open transaction was run again with the time of the recovery.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.

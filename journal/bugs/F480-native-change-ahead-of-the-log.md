@@ -52,7 +52,7 @@ They are opened again with their functions and pragmas, and the open transaction
 In storms, a task and a plain, an async and a threaded actor each committed 40 transactions through 11 to 13 kills, beside a reader. All four were exact, with a rollback journal and with a WAL. The async actor had died before.
 
 **Cost.** An open transaction keeps copies of its parameters, up to 64 MB. A commit waits for a second cut if the first was in reserve. Neither was timed.
-A WAL transaction that has read back `current_timestamp` now fails if it was open at the death, as in a replay. And a renewed connection no longer checks its thread.
+A renewed connection no longer checks its thread.
 
 **Tests.** `tests/net/test_drawn_rows.py` and `own_database_has_drawn_keys.py`.
 
@@ -63,7 +63,11 @@ Such a cut is now left out while a step has logged changes ahead, and the node k
 
 An `id` now counts as a draw (`file_named_by_id_is_made_twice.py`).
 
+## Temporary tables, attached databases and hooks
+
+A connection keeps the statements that wrote to its temporary tables, and those that attached a database. A renewed one runs them again, as a replay does, and is given its hooks and extensions. Connections that share a file are renewed together (`listed/temporary_table_kills_its_actor.py`).
+
 ## Still open
 
-A connection is not renewed if it has temporary tables, attached databases, a hook, an extension, a blob, an exclusive lock for life, a query of over 1 MB half read or a transaction of over 64 MB. Nor is it while another thread waits for that file's lock, or on Python 3.10, where only its own thread can close it.
+A connection is not renewed if it has had over 64 MB of statements on temporary tables, or has a blob, an exclusive lock for life, a query of over 1 MB half read or a transaction of over 64 MB. Nor is it while another thread waits for that file's lock, or on Python 3.10, where only its own thread can close it.
 A replay that differs then warns, or its actor dies.

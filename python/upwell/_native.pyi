@@ -458,6 +458,8 @@ class FileEntry:
     @property
     def modified_ns(self) -> int: ...
     @property
+    def changed_ns(self) -> int: ...
+    @property
     def inode(self) -> int: ...
     @property
     def born_ns(self) -> int:
@@ -701,6 +703,10 @@ class OwnFiles:
     @staticmethod
     def sync(paths: list[str]) -> None:
         """With their folders. Like `next_link`, it leaves this process's locks on them."""
+
+    @staticmethod
+    def read(path: str, spans: list[tuple[int, int]]) -> list[bytes]:
+        """Each span is an offset and a size. It leaves this process's locks too."""
 
     @staticmethod
     def look(mounts: dict[str, bool], temporary: list[str]) -> None:

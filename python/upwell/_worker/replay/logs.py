@@ -1,8 +1,8 @@
 """What a work item appends to a log on a local disk is its state, even if others append there too.
 
 Its appends to one path are a *stream* of pieces. A recovery on another disk adds those that are missing to the log
-there, if that is its own or one that it has written to before. A replay also adds them to one that a recovery has begun.
-An attribute of the file says how much of the stream it has been given, so a second recovery adds nothing twice.
+there, if that is its own or one that it has written to before. A replay also adds them to one that a recovery has
+begun. An attribute of the file says how much of the stream it has been given, so a second recovery adds nothing twice.
 
 Any other log is that machine's own, and is given only new lines. The work item is then *apart* from it, and reads a
 hidden file that has its earlier lines and then that log's.

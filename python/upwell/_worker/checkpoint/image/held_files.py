@@ -60,6 +60,8 @@ class Expected(NamedTuple):
     """No copy will do, since SQLite knows its file by the inode, and Python's is told the truth."""
     renewable: tuple[str, ...] = ()
     """The databases whose connections can be renewed."""
+    are_joined: bool = False
+    """If so, all of those are renewed or none."""
 
     def check(self, rebuilt: Collection[str], moved: dict[str, str], exempt: Collection[str]) -> None:
         """Raises unless the cut can go on with them. Those that were `rebuilt` came from the cut itself."""
@@ -89,7 +91,9 @@ class Expected(NamedTuple):
         def may_differ(path: str) -> bool:
             return path in rebuilt or path.endswith("-shm") or bool(self._fault_of(path, (), path))
 
-        stale = (files for files in self.renewable_files(rebuilt) if any(map(may_differ, files)))
+        renewable = list(self.renewable_files(rebuilt))
+        stale = [files for files in renewable if any(map(may_differ, files))]
+        stale = renewable if stale and self.are_joined else stale
         return {path: _blank_file() for files in stale for path in files}
 
 
@@ -187,7 +191,10 @@ class HeldFiles:
             }
             paths = [it.path for it in self._files]  # Any other descriptor may be a connection that nobody knows of.
             renewable = tuple(it for it, count in connections.items() if it in identities and paths.count(it) == count)
-            self.expected = Expected(token, identities, {it: _stamp_of(it) for it in guarded}, databases, renewable)
+            if (are_joined := open_databases.are_joined()) and len(renewable) < len(connections):
+                renewable = ()
+            stamps = {it: _stamp_of(it) for it in guarded}
+            self.expected = Expected(token, identities, stamps, databases, renewable, are_joined)
 
     def _guarded(self) -> set[str]:
         """What native code writes under an exclusive lock. A lock table, or an empty file, stands for its folder."""
@@ -266,11 +273,11 @@ class HeldFiles:
         """Returns their files, which the cut no longer holds."""
         blanks = {it.number for it in open_descriptors() if it.path.startswith(f"/memfd:{_BLANK}")}
         files = [it for it in self._files if it.descriptor in blanks]
-        for path in self.expected.renewable if self.expected else ():
-            names = [path + suffix for suffix in open_databases.SUFFIXES]
-            if descriptors := [it.descriptor for it in files if it.path in names]:
-                open_databases.renew(path, descriptors)
         blanked = {it.path for it in files}
+        if self.expected and files:
+            open_databases.renew(
+                [it for it in self.expected.renewable if it in blanked], [it.descriptor for it in files]
+            )
         self._files = [it for it in self._files if it.path not in blanked]
         self._tables = [it for it in self._tables if it[0] not in blanked]
         return blanked

@@ -47,7 +47,7 @@ def _refuse(why: str) -> pickle.PicklingError:
 
 
 def reduce_connection(connection: Any) -> tuple[Any, ...]:
-    if (setup := getattr(connection, "_setup", None)) is None or type(connection).__module__ != "sqlite3":
+    if (setup := getattr(connection, "_upwell_setup", None)) is None or type(connection).__module__ != "sqlite3":
         raise _refuse("is not a plain one from sqlite3.connect()")
     if setup.is_closed:
         return _closed, ()
@@ -103,11 +103,11 @@ def _repeat_counts(connection: Any, contents: _Contents) -> None:
             drop table temp.counts;
             drop table temp.changes;
         """)
-    connection._setup.earlier_changes = contents.total_changes - connection.total_changes
+    connection._upwell_setup.earlier_changes = contents.total_changes - connection.total_changes
 
 
 def _set_up(connection: Any, state: tuple[dict[str, Any], list[Any], Any]) -> None:
-    attributes, calls, connection._setup.dice.generator = state
+    attributes, calls, connection._upwell_setup.dice.generator = state
     for name, value in attributes.items():
         setattr(connection, name, value)
     for name, args, keywords in calls:
@@ -135,21 +135,21 @@ def reduce_cursor(cursor: Any) -> tuple[Any, ...]:
 
 def _cursor(connection: Any, last: dict[str, Any], is_open: bool, row_factory: Any, array_size: int) -> Any:
     from upwell._worker.effects.sqlite.connections import RestoredCursor
-    from upwell._worker.effects.sqlite.file_connections import Connection, Cursor
+    from upwell._worker.effects.sqlite.file_connections import Cursor
 
-    cursor: Any = (Cursor if isinstance(connection, Connection) else RestoredCursor)(connection)
+    cursor: Any = (Cursor if hasattr(connection, "_upwell_session") else RestoredCursor)(connection)
     if isinstance(cursor, Cursor):
         vars(cursor).update(last)
     else:
         cursor.last = last
     cursor.row_factory, cursor.arraysize = row_factory, array_size
-    if not is_open and not connection._setup.is_closed:
+    if not is_open and not connection._upwell_setup.is_closed:
         cursor.close()
     return cursor
 
 
 def is_on_file(opened: Any) -> bool:
-    setup = getattr(opened, "_setup", None)
+    setup = getattr(opened, "_upwell_setup", None)
     return bool(setup and not setup.is_closed and _ask(opened, "pragma database_list")[0][2])
 
 
@@ -163,5 +163,7 @@ class Watch:
 
     def is_due(self) -> bool:
         return (
-            self._reads_unseen or self._connection._setup.is_closed or self._connection.total_changes != self._changes
+            self._reads_unseen
+            or self._connection._upwell_setup.is_closed
+            or self._connection.total_changes != self._changes
         )

@@ -6,7 +6,8 @@ import _sqlite3
 import functools
 import random
 import sys
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from upwell._core.recording import Excuse, excused
@@ -23,10 +24,16 @@ _REPEATABLE = (
     "setlimit",
     "setconfig",
 )
-_UNREPEATABLE = "set_authorizer", "set_progress_handler", "set_trace_callback", "load_extension", "blobopen"
-"""A checkpoint's own queries would set off the first three."""
+_HOOKS = "set_authorizer", "set_progress_handler", "set_trace_callback"
+_UNREPEATABLE = *_HOOKS, "load_extension", "blobopen"
+"""By a pickle, whose own queries would set off the hooks."""
+RENEWABLE = *_HOOKS, "enable_load_extension", "load_extension"
+"""A restored process can repeat these too."""
 _DIRECT = "blobopen", "serialize", "deserialize"
 """These use the database with no statement."""
+
+running = threading.local()
+"""Has the `dice` of the statement on a file that this thread is running, if any."""
 
 
 class Dice:
@@ -37,9 +44,17 @@ class Dice:
     """A statement on a file runs unrecorded, so it has its own, which is logged with it. 0 until that is drawn."""
     logged_seed = 0
     """For the next statement, if that is being run again."""
+    logged_times_ns: Iterator[int] = iter(())
 
     def begin_statement(self) -> None:
         self.generator, self.seed, self.logged_seed = None, self.logged_seed, 0
+        self._past_times_ns, self.logged_times_ns = self.logged_times_ns, iter(())
+        self.times_ns: list[int] = []
+
+    def time_ns(self, present_ns: int) -> int:
+        """Its readings of the clock are logged with it too."""
+        self.times_ns.append(next(self._past_times_ns, present_ns))
+        return self.times_ns[-1]
 
     def blob(self, size: Any) -> bytes:
         if self.seed == 0:
@@ -67,36 +82,41 @@ class Setup:
     def __init__(self, database: Any, options: dict[str, Any], dice: Dice) -> None:
         self.database, self.options, self.dice = database, options, dice
         self.calls: dict[Any, tuple[str, tuple[Any, ...], dict[str, Any]]] = {}
+        self.hooks: dict[Any, tuple[str, tuple[Any, ...], dict[str, Any]]] = {}
+        """The same for those that are only `RENEWABLE`."""
         self.obstacle: str | None = None
         self.is_closed = False
         self.earlier_changes = 0
         """Made by way of the connections that this one has been restored from."""
 
+    def authorizer(self) -> Any:
+        _, args, keywords = self.hooks.get(("set_authorizer",), ("", (None,), {}))
+        return (*args, *keywords.values())[0]
+
 
 class Connection(_sqlite3.Connection):
     __module__ = "sqlite3"
-    __slots__ = ("__weakref__", "_setup")
-    _setup: Setup
+    __slots__ = ("__weakref__", "_upwell_setup")
+    _upwell_setup: Setup
 
     def __init__(self, *args: Any, **keywords: Any) -> None:
-        """It may be called again, for another database. From Python 3.13 on that empties the slots."""
-        slots = {name: getattr(self, name) for name in ("_setup", "_session") if hasattr(self, name)}
+        """For one that has been open, and is given another database. From Python 3.13 on that empties the slots."""
+        slots = {name: getattr(self, name) for name in ("_upwell_setup", "_upwell_session") if hasattr(self, name)}
         try:
             super().__init__(*args, **keywords)
         finally:
             for name, value in slots.items():
                 setattr(self, name, value)
-            if slots:
-                self._setup.obstacle, self._setup.is_closed = "__init__", False
+            self._upwell_setup.obstacle, self._upwell_setup.is_closed = "__init__", False
 
     @excused
     def close(self) -> None:
         super().close()
-        self._setup.is_closed = True
+        self._upwell_setup.is_closed = True
 
     @property
     def total_changes(self) -> int:
-        return super().total_changes + self._setup.earlier_changes
+        return super().total_changes + self._upwell_setup.earlier_changes
 
     def backup(self, target: Any, **options: Any) -> None:
         self.go_live()
@@ -114,17 +134,18 @@ def _noting(name: str) -> Callable[..., Any]:
             self.go_live()
         result = sites.call_from(sys._getframe().f_back, getattr(_sqlite3.Connection, name), self, *args, **keywords)
         if name in _UNREPEATABLE:
-            self._setup.obstacle = name
-        elif name in _REPEATABLE:  # One that is made again replaces the last.
-            key = name, *(it for it in (*args, *keywords.values()) if type(it) in (str, int))
-            self._setup.calls.pop(key, None)
-            self._setup.calls[key] = name, args, keywords
+            self._upwell_setup.obstacle = name
+        if name in (*_REPEATABLE, *RENEWABLE):  # One that is made again replaces the last.
+            calls = self._upwell_setup.calls if name in _REPEATABLE else self._upwell_setup.hooks
+            key = name, *(it for it in (*args, *keywords.values()) if type(it) in (str, int, bool))
+            calls.pop(key, None)
+            calls[key] = name, args, keywords
         return result
 
     return method
 
 
-for _name in {*_REPEATABLE, *_UNREPEATABLE, *_DIRECT}:
+for _name in {*_REPEATABLE, *_UNREPEATABLE, *RENEWABLE, *_DIRECT}:
     if hasattr(_sqlite3.Connection, _name):
         setattr(Connection, _name, _noting(_name))
 
@@ -133,11 +154,13 @@ def options_of(args: tuple[Any, ...], keywords: dict[str, Any]) -> dict[str, Any
     return dict(zip(_OPTIONS, args, strict=False), **keywords)
 
 
-def connect(real: Callable[..., Any], database: Any, options: dict[str, Any], kind: type[Connection]) -> Any:
-    dice = Dice()
-    connection = excused(dice.open, Excuse.LOADING)(lambda: real(database, factory=kind, **options))
-    connection._setup = Setup(database, options, dice)
-    return connection
+def open_first(connection: Connection, database: Any, options: dict[str, Any]) -> None:
+    def connect() -> Connection:
+        _sqlite3.Connection.__init__(connection, database, **options)
+        return connection
+
+    excused((dice := Dice()).open, Excuse.LOADING)(connect)
+    connection._upwell_setup = Setup(database, options, dice)
 
 
 class RestoredCursor(_sqlite3.Cursor):

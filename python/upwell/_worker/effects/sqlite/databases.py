@@ -1,19 +1,17 @@
-"""Records SQLite's clock, which it reads in C, and has its connections made by `connections`."""
+"""Records SQLite's clock, which it reads in C, and has its connections made by `file_connections`."""
 
 from __future__ import annotations
 
 import ctypes
-import os
+import functools
 import sys
 from typing import Any
 
 from upwell._core.process import attached, process, thread
-from upwell._core.recording import recall, record, site_of
-from upwell._native import Borrowing, Recorder
-from upwell._worker.effects.sqlite import open_databases
+from upwell._core.recording import site_of
+from upwell._native import Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import disks, outside, owned
 
 _SITE = site_of("the time in SQLite")
 _EPOCH_IN_JULIAN_MS = 210_866_760_000_000
@@ -37,25 +35,26 @@ class _Vfs(ctypes.Structure):
 
 def install() -> None:
     when_imported("_sqlite3", _adapt)
+    when_imported("sqlite3.dbapi2", _replace_class)
 
 
 def _adapt(native: Any) -> None:
     is_clock_recorded, real = _record_clock(native), native.connect
 
     def connect(database: Any, *args: Any, **keywords: Any) -> Any:
-        from upwell._worker.effects.sqlite import connections  # Its class is built on SQLite's.
+        from upwell._worker.effects.sqlite import connections, file_connections  # Their classes are built on SQLite's.
 
-        Recorder.note_unrecorded()
         if not is_clock_recorded:
             _warn_of_clock()
         options, frame = connections.options_of(args, keywords), sys._getframe().f_back
-        if options.pop("factory", native.Connection) is not native.Connection:
-            return connections.Dice().open(lambda: sites.call_from(frame, real, database, *args, **keywords))
         if args and sys.version_info >= (3, 13):
-            sites.call_from(frame, real, ":memory:", *args).close()  # To pass those so is deprecated, and it says so.
-        if path := _file_of(database, is_uri=bool(options.get("uri"))):
-            return _connect_to_file(real, outside.asker(), database, path, options)
-        return connections.connect(real, database, options, connections.Connection)
+            sites.call_from(frame, real, ":memory:", args[0]).close()  # To pass those so is deprecated, and it says so.
+        factory = options.pop("factory", native.Connection)
+        if factory is native.Connection:
+            factory = file_connections.Connection
+        elif isinstance(factory, type) and issubclass(factory, native.Connection):
+            factory = _derived(factory, file_connections.Connection)
+        return real(database, factory=factory, **options)
 
     replacement = sites.replace(native, "connect", connect)
     for module in filter(None, map(sys.modules.get, ("sqlite3", "sqlite3.dbapi2"))):
@@ -63,55 +62,21 @@ def _adapt(native: Any) -> None:
             vars(module)["connect"] = replacement
 
 
-def _file_of(database: Any, *, is_uri: bool) -> str | None:
-    name = os.fsdecode(database) if isinstance(database, str | bytes | os.PathLike) else ""
-    if is_uri and name.startswith("file:"):
-        from urllib.parse import unquote, urlsplit
-
-        parts = urlsplit(name)
-        name = "" if "mode=memory" in parts.query or "vfs=memdb" in parts.query else unquote(parts.path)
-    return None if name in ("", ":memory:") else outside.path_of(name)
-
-
-def _connect_to_file(real: Any, asker: Any, database: Any, path: str, options: dict[str, Any]) -> Any:
-    from upwell._worker.effects.sqlite import connections, file_connections, statements
-
-    def connect(database: Any, place: str | None = None) -> Any:
-        place = place or owned.find(path)
-        if database != ":memory:" and place != path:
-            database = os.fsdecode(database).replace(os.path.basename(path), os.path.basename(place))
-        session = statements.Session(path, is_gone=database == ":memory:")
-        with Borrowing(), open_databases.barrier:
-            connection = connections.connect(real, database, options, file_connections.Connection)
-            connection._session = session
-            open_databases.add(connection)
-        return connection
-
-    if not asker:
-        return connect(database)
-    was_there, request = disks.exists(path), outside.Request(sites.at(asker[0], "database", path))
-    if request.is_logged:
-        if (is_new := recall(site_of("new database", path))) and not disks.is_lost(path, request.outcome()):
-            owned.note_birth(path, site_of(path), is_logged=True)
-            _note_journals(path)
-        if not owned.is_lost(path, request.outcome()):
-            return connect(database if was_there else ":memory:")
-        place = owned.make_room(path, keeps_contents=not is_new)
-        connection = connect(database, place)
-        _note_journals(place)
-        return connection
-    connection = request.carry_out(lambda: connect(database), lambda it: it._session.disk)
-    if not was_there:
-        record(site_of("new database", path), None)
-        owned.note_birth(path, site_of(path), is_logged=False)
-        _note_journals(path)
-        disks.sync(os.path.dirname(path))
-    return connection
+@functools.lru_cache(256)
+def _derived(factory: type, base: type) -> type:
+    return (
+        factory
+        if issubclass(factory, base)
+        else type(factory.__name__, (factory, base), {"__module__": factory.__module__})
+    )
 
 
-def _note_journals(path: str) -> None:
-    for suffix in open_databases.SUFFIXES:
-        owned.note(path + suffix)
+def _replace_class(dbapi: Any) -> None:
+    """So that a connection is recorded however it is opened, even by a subclass."""
+    from upwell._worker.effects.sqlite import file_connections
+
+    for module in filter(None, (dbapi, sys.modules.get("sqlite3"))):
+        vars(module)["Connection"] = file_connections.Connection
 
 
 def _warn_of_clock() -> None:
@@ -137,5 +102,7 @@ def _record_clock(native: Any) -> bool:
 
 @_Clock  # type: ignore[untyped-decorator]
 def _read_clock(_vfs: int, julian_ms: Any) -> int:
-    julian_ms[0] = _EPOCH_IN_JULIAN_MS + Recorder.wall_ns(_SITE) // _NS_PER_MS
+    connections = sys.modules.get(f"{__package__}.connections")
+    time_ns, dice = Recorder.wall_ns(_SITE), connections and getattr(connections.running, "dice", None)
+    julian_ms[0] = _EPOCH_IN_JULIAN_MS + (dice.time_ns(time_ns) if dice else time_ns) // _NS_PER_MS
     return _SQLITE_OK

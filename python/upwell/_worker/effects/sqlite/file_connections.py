@@ -12,11 +12,14 @@ import sys
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any
-from urllib.parse import parse_qs, quote, urlsplit
+from urllib.parse import parse_qs, quote, unquote, urlsplit
 
-from upwell._worker.effects.sqlite import connections, temporary_tables
+from upwell._core.recording import Excuse, excused, recall, record, site_of
+from upwell._native import Borrowing, Recorder
+from upwell._worker.effects.sqlite import connections, open_databases, own_queries
 from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
-from upwell._worker.replay import outside, owned
+from upwell._worker.patching import sites
+from upwell._worker.replay import disks, outside, owned
 
 _ATTRIBUTES = "row_factory", "text_factory"
 
@@ -29,9 +32,14 @@ class Cursor(_sqlite3.Cursor):
     __module__ = "sqlite3"
     description: Any = None
     rowcount = -1
-    lastrowid: int | None = None
     _rows: collections.deque[Any] | tuple[()] = ()
     _rest: tuple[Statement, Any, Any, int] | None = None
+
+    @property
+    def lastrowid(self) -> int | None:
+        connection: Any = self.connection
+        connection._upwell_session.has_shown_row = True
+        return vars(self).get("lastrowid")
 
     def execute(self, sql: str, parameters: Any = (), /) -> Any:
         return self._execute(_frame_of(outside.asker()), sql, parameters)
@@ -45,7 +53,7 @@ class Cursor(_sqlite3.Cursor):
     def _execute(self, frame: FrameType | None, sql: str, parameters: Any) -> Any:
         statement = Statement("execute", sql, parameters)
         outcome, cursor = self._run(frame, statement)
-        self.description, self.rowcount, self.lastrowid = outcome.description, outcome.rowcount, outcome.lastrowid
+        vars(self).update(description=outcome.description, rowcount=outcome.rowcount, lastrowid=outcome.lastrowid)
         self._take(statement, outcome, cursor, 0)
         return self
 
@@ -57,14 +65,14 @@ class Cursor(_sqlite3.Cursor):
         else:
             connection: Any = self.connection
             rest, count = iter(parameters), self._run(frame, Statement("executemany", sql))[0].rowcount
-            count += connection._session.run_drawn(connection, frame, sql, rest)
+            count += connection._upwell_session.run_drawn(connection, frame, sql, rest)
         self.rowcount = max(count, -1)
         return self
 
     def _executescript(self, frame: FrameType | None, sql: str) -> Any:
         connection: Any = self.connection
         if getattr(connection, "autocommit", True):
-            connection._end(frame, "commit")
+            _end(connection, frame, "commit")
         self._run(frame, Statement("executescript", sql))
         return self
 
@@ -74,7 +82,7 @@ class Cursor(_sqlite3.Cursor):
             raise TypeError(f"{statement.method}() argument 1 must be str, not {type(statement.text).__name__}")
         self.description, self.rowcount, self._rows, self._rest = None, -1, (), None
         connection: Any = self.connection
-        return connection._session.run(connection, frame, statement)  # type: ignore[no-any-return]
+        return connection._upwell_session.run(connection, frame, statement)  # type: ignore[no-any-return]
 
     def _check(self) -> None:
         """The real cursor has no rows, but raises if it is closed, or belongs to another thread."""
@@ -93,7 +101,9 @@ class Cursor(_sqlite3.Cursor):
         connection: Any = self.connection
         for _ in itertools.count() if limit is None or limit < 0 else range(limit):
             if not self._rows and (rest := self._rest):
-                outcome, cursor = connection._session.more_rows(connection, _frame_of(outside.asker(depth=2)), *rest)
+                outcome, cursor = connection._upwell_session.more_rows(
+                    connection, _frame_of(outside.asker(depth=2)), *rest
+                )
                 self._take(rest[0], outcome, cursor, rest[-1])
             if not self._rows:
                 return
@@ -136,79 +146,162 @@ def _recording(factory: Any) -> Any:
     return type(factory.__name__, (factory, Cursor), {"__module__": factory.__module__}) if is_plain else factory
 
 
-class Connection(connections.Connection):
-    __module__ = "sqlite3"
-    __slots__ = ("_session",)
-    _session: Session
+def _file_of(database: Any, options: dict[str, Any]) -> str | None:
+    name = os.fsdecode(database) if isinstance(database, str | bytes | os.PathLike) else ""
+    if options.get("uri") and name.startswith("file:"):
+        parts = urlsplit(name)
+        name = "" if "mode=memory" in parts.query or "vfs=memdb" in parts.query else unquote(parts.path)
+    return None if name in ("", ":memory:") else outside.path_of(name)
 
-    def cursor(self, factory: Any = Cursor) -> Any:
-        return super().cursor(_recording(factory))
+
+def _open_file(connection: Connection, asker: Any, database: Any, path: str, options: dict[str, Any]) -> None:
+    def connect(database: Any, place: str | None = None) -> disks.Disk:
+        place = place or owned.find(path)
+        if database != ":memory:" and place != path:
+            database = os.fsdecode(database).replace(os.path.basename(path), os.path.basename(place))
+        with Borrowing(), open_databases.barrier:
+            connections.open_first(connection, database, options)
+            connection._upwell_session = Session(path, is_gone=database == ":memory:")
+            open_databases.add(connection)
+        return connection._upwell_session.disk
+
+    if not asker:
+        connect(database)
+        return
+    was_there, request = disks.exists(path), outside.Request(sites.at(asker[0], "database", path))
+    if not request.is_logged:
+        request.carry_out(lambda: connect(database))
+        if not was_there:
+            record(site_of("new database", path), None)
+            owned.note_birth(path, site_of(path), is_logged=False)
+            _note_journals(path)
+            disks.sync(os.path.dirname(path))
+        return
+    if (is_new := recall(site_of("new database", path))) and not disks.is_lost(path, request.outcome()):
+        owned.note_birth(path, site_of(path), is_logged=True)
+        _note_journals(path)
+    if owned.is_lost(path, request.outcome()):
+        connect(database, place := owned.make_room(path, keeps_contents=not is_new))
+        _note_journals(place)
+    else:
+        connect(database if was_there else ":memory:")
+
+
+def _note_journals(path: str) -> None:
+    for suffix in open_databases.SUFFIXES:
+        owned.note(path + suffix)
+
+
+def _session_of(connection: Any) -> Session | None:
+    """None if its database is in memory."""
+    return getattr(connection, "_upwell_session", None)
+
+
+def _end(connection: Any, frame: FrameType | None, method: str) -> None:
+    if (session := _session_of(connection)) and connection.in_transaction:
+        session.run(connection, frame, Statement(method))
+    else:
+        getattr(_sqlite3.Connection, method)(connection)
+
+
+def _cursor_of(connection: Any) -> Any:
+    """For the connection's own `execute`, which passes over a subclass's `cursor` from Python 3.11 on."""
+    return Connection.cursor(connection) if sys.version_info >= (3, 11) else connection.cursor()
+
+
+class Connection(connections.Connection):
+    """A worker's `sqlite3.Connection`. It leaves all to SQLite's own if its database has no file."""
+
+    __module__ = "sqlite3"
+    __slots__ = ("_upwell_session",)
+    _upwell_session: Session
+
+    def __init__(self, database: Any, *args: Any, **keywords: Any) -> None:
+        if hasattr(self, "_upwell_setup"):
+            if session := _session_of(self):
+                session.address = 0
+            return super().__init__(database, *args, **keywords)
+        Recorder.note_unrecorded()
+        (options := connections.options_of(args, keywords)).pop("factory", None)
+        if not (path := _file_of(database, options)):
+            return connections.open_first(self, database, options)
+        is_by_connect = sys._getframe(1).f_globals.get("__package__") == __package__
+        return excused(_open_file, Excuse.INPUTS)(self, outside.asker(1 + is_by_connect), database, path, options)
+
+    def cursor(self, factory: Any = _sqlite3.Cursor) -> Any:
+        return super().cursor(_recording(factory) if _session_of(self) else factory)
 
     def execute(self, sql: str, parameters: Any = (), /) -> Any:
-        return self.cursor()._execute(_frame_of(outside.asker()), sql, parameters)
+        if not _session_of(self):
+            return super().execute(sql, parameters)
+        return _cursor_of(self)._execute(_frame_of(outside.asker()), sql, parameters)
 
     def executemany(self, sql: str, parameters: Any, /) -> Any:
-        return self.cursor()._executemany(_frame_of(outside.asker()), sql, parameters)
+        if not _session_of(self):
+            return super().executemany(sql, parameters)
+        return _cursor_of(self)._executemany(_frame_of(outside.asker()), sql, parameters)
 
     def executescript(self, sql: str, /) -> Any:
-        return self.cursor()._executescript(_frame_of(outside.asker()), sql)
+        if not _session_of(self):
+            return super().executescript(sql)
+        return _cursor_of(self)._executescript(_frame_of(outside.asker()), sql)
 
     def commit(self) -> None:
-        self._end(_frame_of(outside.asker()), "commit")
+        _end(self, _frame_of(outside.asker()), "commit")
 
     def rollback(self) -> None:
-        self._end(_frame_of(outside.asker()), "rollback")
+        _end(self, _frame_of(outside.asker()), "rollback")
 
     def __exit__(self, kind: Any, *_: object) -> Any:
         frame = _frame_of(outside.asker())
         try:
-            self._end(frame, "rollback" if kind else "commit")
+            _end(self, frame, "rollback" if kind else "commit")
         except _sqlite3.Error:
-            self._end(frame, "rollback")
+            _end(self, frame, "rollback")
             raise
         return False
 
-    def _end(self, frame: FrameType | None, method: str) -> None:
-        if self.in_transaction:
-            self._session.run(self, frame, Statement(method))
-        else:
-            getattr(super(), method)()
-
     def close(self) -> None:
-        with self._session.use:
+        if not (session := _session_of(self)):
+            return super().close()
+        with session.use:
             super().close()
-        self._session.held.clear()
-        self._session.transaction.forget()
+        session.address = 0
+        session.held.clear()
+        return session.transaction.forget()
 
     def can_be_renewed(self) -> bool:
         """See `open_databases`. Before Python 3.11 only its own thread can close it."""
         has_usual_locks = parse_qs(self._uri_options()).keys() <= {"mode"}
-        is_plain = has_usual_locks and not self._setup.obstacle and not self._setup.is_closed
-        return sys.version_info >= (3, 11) and is_plain and self._session.can_be_renewed()
+        setup = self._upwell_setup
+        is_plain = has_usual_locks and setup.obstacle in (None, *connections.RENEWABLE) and not setup.is_closed
+        return sys.version_info >= (3, 11) and is_plain and self._upwell_session.can_be_renewed()
 
     def _uri_options(self) -> str:
-        return urlsplit(os.fsdecode(self._setup.database)).query if self._setup.options.get("uri") else ""
+        return urlsplit(os.fsdecode(self._upwell_setup.database)).query if self._upwell_setup.options.get("uri") else ""
 
     def abandon(self) -> Callable[[], None]:
         """Closes it, from any thread. Returns what opens it again."""
-        setup, attributes = self._setup, {name: getattr(self, name) for name in _ATTRIBUTES}
+        setup, attributes = self._upwell_setup, {name: getattr(self, name) for name in _ATTRIBUTES}
         options = setup.options | {"uri": True, "check_same_thread": False, "isolation_level": self.isolation_level}
-        setup.earlier_changes = super().total_changes
+        setup.earlier_changes, obstacle = super().total_changes, setup.obstacle
         with contextlib.suppress(_sqlite3.Error):  # It could not roll back.
             Connection.__init__(self, ":memory:")
 
         def open_again() -> None:
-            uri = f"file:{quote(os.fsencode(owned.find(self._session.path)))}?{self._uri_options()}"
+            uri = f"file:{quote(os.fsencode(owned.find(self._upwell_session.path)))}?{self._uri_options()}"
 
             def connect() -> Connection:
                 Connection.__init__(self, uri, **options)
                 return self
 
             setup.dice.open(connect)
-            setup.obstacle = None
-            for name, args, keywords in list(setup.calls.values()):
-                getattr(self, name)(*args, **keywords)
-            self._session.renew(self)
+            hooks, setup.hooks, setup.obstacle = list(setup.hooks.values()), {}, obstacle
+            for name, args, keywords in [*setup.calls.values(), *(it for it in hooks if "extension" in it[0])]:
+                getattr(Connection, name)(self, *args, **keywords)
+            self._upwell_session.renew(self)
+            for name, args, keywords in (it for it in hooks if "extension" not in it[0]):
+                getattr(connections.Connection, name)(self, *args, **keywords)
             for name, value in attributes.items():
                 setattr(self, name, value)
 
@@ -216,11 +309,11 @@ class Connection(connections.Connection):
 
     @property
     def in_transaction(self) -> bool:
-        return super().in_transaction or bool(self._session.held)
+        return super().in_transaction or bool((session := _session_of(self)) and session.held)
 
     @property
     def total_changes(self) -> int:
-        return super().total_changes + self._session.skipped_changes
+        return super().total_changes + (session.skipped_changes if (session := _session_of(self)) else 0)
 
     @property
     def isolation_level(self) -> Any:
@@ -229,25 +322,28 @@ class Connection(connections.Connection):
     @isolation_level.setter
     def isolation_level(self, level: Any) -> None:
         if level is None:
-            self._end(_frame_of(outside.asker()), "commit")
+            _end(self, _frame_of(outside.asker()), "commit")
         _sqlite3.Connection.isolation_level.__set__(self, level)  # type: ignore[union-attr]
 
     def __setattr__(self, name: str, value: Any) -> None:
         super().__setattr__(name, value)
-        if name == "autocommit":  # Only its own thread can ask for that.
-            self._setup.options[name] = value
+        if name == "autocommit" and hasattr(_sqlite3.Connection, name):  # Only its own thread can ask for that.
+            self._upwell_setup.options[name] = value
 
     def set_trace_callback(self, trace_callback: Any) -> None:
         def trace(text: str) -> None:
-            if not text.startswith(temporary_tables.OWN):
+            if not text.startswith(own_queries.OWN):
                 trace_callback(text)
 
         super().set_trace_callback(None if trace_callback is None else trace)
 
     def go_live(self) -> None:
-        with self._session.use:
-            self._session.has_private_state = True  # What comes next is no statement.
-            self._session.go_live(self)
+        if session := _session_of(self):
+            with session.use:
+                session.is_unrenewable = True  # What comes next is no statement.
+                session.go_live(self)
 
     def restore_from(self, frame: FrameType | None, back_up: Any) -> None:
-        self._session.run(self, frame, Statement("backup", parameters=back_up))
+        session.run(self, frame, Statement("backup", parameters=back_up)) if (
+            session := _session_of(self)
+        ) else back_up()

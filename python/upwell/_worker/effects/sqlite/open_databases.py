@@ -16,7 +16,6 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from upwell._native import Borrowing, open_descriptors
-from upwell._worker.replay import owned
 
 if TYPE_CHECKING:
     from upwell._worker.effects.sqlite.file_connections import Connection
@@ -70,21 +69,24 @@ def hold(is_awaited: Callable[[], bool]) -> dict[str, int]:
     barrier.acquire()
     by_file = collections.defaultdict(list)
     for connection in _open_connections():
-        by_file[os.path.realpath(owned.find(connection._session.path))].append(connection)
-    for path, connections in by_file.items():
+        for path in connection._upwell_session.files():
+            by_file[path].append(connection)
+    for connections in by_file.values():
         _await_statements(connections)
-        if all(it.can_be_renewed() for it in connections):
-            _renewable[path] = connections
+    stuck = {id(it) for connections in by_file.values() for it in connections if not it.can_be_renewed()}
+    for _ in by_file if stuck else ():  # Those that share a file are renewed together.
+        stuck.update(id(it) for group in by_file.values() if not stuck.isdisjoint(map(id, group)) for it in group)
+    _renewable.update({path: group for path, group in by_file.items() if stuck.isdisjoint(map(id, group))})
     return {path: len(_renewable.get(path, ())) for path in by_file}
 
 
 def _open_connections() -> list[Connection]:
-    return [it for reference in _connections.valuerefs() if (it := reference()) and not it._setup.is_closed]
+    return [it for reference in _connections.valuerefs() if (it := reference()) and not it._upwell_setup.is_closed]
 
 
 def _await_writes(is_awaited: Callable[[], bool]) -> None:
     """A cut in the middle of a slow commit would replace a better one."""
-    writes = [(use, use.count) for use in (it._session.use for it in _open_connections()) if use.may_write]
+    writes = [(use, use.count) for use in (it._upwell_session.use for it in _open_connections()) if use.may_write]
     for _ in range(_UNAWAITED_TIMEOUT_TICKS):
         if not any(use.depth and use.count == count for use, count in writes) or is_awaited():
             return
@@ -93,7 +95,7 @@ def _await_writes(is_awaited: Callable[[], bool]) -> None:
 
 def _await_statements(connections: list[Connection]) -> None:
     """Unless they may be waiting for a transaction that cannot go on meanwhile."""
-    sessions = [it._session for it in connections]
+    sessions = [it._upwell_session for it in connections]
     while not any(it.transaction.is_open and not it.use.depth for it in sessions):
         if not (awaited := [it.use for it in sessions if it.use.depth and it.use.awaited_ticks < _timeout_for(it)]):
             return
@@ -112,17 +114,23 @@ def release() -> None:
         barrier.release()
 
 
-def renew(path: str, descriptors: list[int]) -> None:
-    """In a restored process, where the `descriptors` of that database and its journals lead to a blank file."""
+def are_joined() -> bool:
+    """Whether any connection that can be renewed has several files."""
+    return any(len(it._upwell_session.files()) > 1 for group in _renewable.values() for it in group)
+
+
+def renew(paths: list[str], descriptors: list[int]) -> None:
+    """In a restored process, where the `descriptors` of these databases and their journals lead to a blank file."""
     blank = os.fstat(descriptors[0])
     # All that SQLite does by these now fails, so it never comes to remove a journal, which it would do by the name.
     useless = os.open(f"/proc/self/fd/{descriptors[0]}", os.O_PATH)
     for descriptor in descriptors:
         os.dup2(useless, descriptor, inheritable=False)
     os.close(useless)
-    openers = [connection.abandon() for connection in _renewable[path]]
+    connections = {id(it): it for path in paths for it in _renewable[path]}
+    openers = [connection.abandon() for connection in connections.values()]
     # A new connection would share the old ones' memory of their locks.
     if any(it.number in descriptors and it.identity[1] == blank.st_ino for it in open_descriptors()):
-        raise OSError(f"SQLite has not let go of {path}")
+        raise OSError(f"SQLite has not let go of {', '.join(paths)}")
     for open_again in openers:
         open_again()

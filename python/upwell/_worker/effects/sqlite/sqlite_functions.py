@@ -1,4 +1,4 @@
-"""Defines a connection's `random()` and `randomblob()` by SQLite's own interface.
+"""Defines a connection's `random()` and `randomblob()` by SQLite's own interface, and learns which rows it changes.
 
 Python's cannot say that a function is innocuous, as those are. A schema that is not trusted could not use it.
 """
@@ -15,6 +15,7 @@ from typing import Any
 _UTF8_AND_INNOCUOUS = 1 | 0x200000
 _COPY_IT = c_ssize_t(-1)
 _LENGTH_LIMIT = 0
+_MAX_CHANGED_ROWS = 16
 
 _library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
 _functions: dict[tuple[int, int], Callable[..., Any]] = {}
@@ -22,6 +23,8 @@ _functions: dict[tuple[int, int], Callable[..., Any]] = {}
 
 SQLite could say when one is closed. But an exception may be on its way just then, and a callback would swallow it.
 """
+_changed_rows: dict[int, dict[tuple[str, int], None]] = {}
+"""By the address of a connection too."""
 _opening = threading.local()
 
 
@@ -39,6 +42,30 @@ def open_with(connect: Callable[[], Any], integer: Callable[[], int], blob: Call
         _opening.functions = ()
 
 
+def last_opened() -> int:
+    """The address of this thread's latest connection, or 0 if that is hidden."""
+    return getattr(_opening, "database", 0)
+
+
+def watch_rows(database: int) -> None:
+    """Ahead of a transaction. The connection must be open."""
+    _changed_rows[database] = {}
+    _ask("update_hook", c_void_p, c_void_p(database), _note_row, c_void_p(database))
+
+
+def changed_rows(database: int) -> list[tuple[str, int]]:
+    """The first few since then, each by its table and its number."""
+    return list(_changed_rows.get(database, ()))
+
+
+@CFUNCTYPE(None, c_void_p, c_int, c_char_p, c_char_p, c_int64)  # type: ignore[untyped-decorator]
+def _note_row(database: int, _action: int, schema: bytes, table: bytes, row: int) -> None:
+    if schema == b"main":
+        (rows := _changed_rows[database])[table.decode(errors="replace"), row] = None
+        if len(rows) >= _MAX_CHANGED_ROWS:
+            _ask("update_hook", c_void_p, c_void_p(database), None, None)
+
+
 def _ask(name: str, returns: Any, *args: Any) -> Any:
     function = getattr(_library, f"sqlite3_{name}")
     function.restype = returns
@@ -48,7 +75,7 @@ def _ask(name: str, returns: Any, *args: Any) -> Any:
 @CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p)  # type: ignore[untyped-decorator]
 def _define(database: int, _error: int, _interface: int) -> int:
     for name, arguments, function in getattr(_opening, "functions", ()):
-        _functions[database, arguments] = function
+        _functions[database, arguments], _opening.database = function, database
         what = c_char_p(name), arguments, _UTF8_AND_INNOCUOUS, None
         _library.sqlite3_create_function(c_void_p(database), *what, _call, None, None)
     return 0

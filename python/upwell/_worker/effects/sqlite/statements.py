@@ -9,7 +9,9 @@ from __future__ import annotations
 import _sqlite3
 import collections
 import contextlib
+import functools
 import itertools
+import os
 import re
 import threading
 import weakref
@@ -20,8 +22,11 @@ from typing import Any, NamedTuple
 from upwell._core.process import attached, thread
 from upwell._core.recording import site_of, unrecorded, with_excused_methods
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
-from upwell._worker.effects.sqlite import temporary_tables
+from upwell._worker.effects.sqlite import commits, connections, sqlite_functions, temporary_tables
+from upwell._worker.effects.sqlite.commits import Intent, Witness
 from upwell._worker.effects.sqlite.open_databases import Use
+from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query
+from upwell._worker.effects.sqlite.private_state import PrivateState, is_committed
 from upwell._worker.effects.sqlite.transactions import Transaction, fixed
 from upwell._worker.patching import sites
 from upwell._worker.replay import disks, native_reads, notices, outside, owned, repeats
@@ -30,25 +35,17 @@ from upwell.exceptions import OutcomeUnknownError
 
 ROWS_AT_A_TIME = 10_000
 _END = object()
+_MAX_WITNESSED_BYTES = 1024
 _BATCH_BYTES, _VALUE_BYTES = 1 << 20, 8
 _READS = "select", "values", "with", "explain", "pragma", "begin", "savepoint", "rollback", "attach", "detach", ""
 _COMMITS = "commit", "end", "release"
 _INSERTS = "insert", "replace"
 _OPENERS = *_INSERTS, "update", "delete"
 """Python begins a transaction for these."""
+_DEFINITIONS = "create", "drop", "alter"
 _VERB = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*(\w*)", re.DOTALL)
-_NAME = r"""\s+(?:if\s+(?:not\s+)?exists\s+)?["'`\[]?(\w+)"""
-_TARGET = re.compile(rf"\b(?:into|update(?:\s+or\s+\w+)?|delete\s+from|table|view|trigger|on){_NAME}", re.IGNORECASE)
-_TEMPORARY = re.compile(
-    rf"(?:create\s+temp\w*\s+\w+|attach\b.*(?::memory:|'').*\bas){_NAME}|\stemp\.(\w+)", re.IGNORECASE
-)
-_COPIES = re.compile(r"\bselect\b|\bupdate\b.*\bfrom\b", re.IGNORECASE | re.DOTALL)
-_OVERWRITES = re.compile(r"\b(?:replace|conflict)\b", re.IGNORECASE)
-_MAX_COPIED_ROWS = 1_000_000
-"""No more of one connection's temporary tables are logged."""
 _LASTING_PRAGMA = re.compile(r"(user_version|schema_version|application_id)\s*[=(]", re.IGNORECASE)
 _SETTING = re.compile(r"\bpragma\s+([\w.]+)\s*[=(]", re.IGNORECASE)
-_UNRENEWABLE = re.compile(r"\b(?:create\s+temp|temp\W?\.|attach\s|locking_mode\W+exclusive)", re.IGNORECASE)
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
 """Outcomes that were taken from the log in search of another."""
@@ -62,6 +59,22 @@ class Statement(NamedTuple):
     @property
     def verb(self) -> str:
         return _VERB.match(self.text)[1].lower() if self.method.startswith("execute") else self.method  # type: ignore[index]
+
+    @property
+    def is_lasting_pragma(self) -> bool:
+        return self.verb == "pragma" and bool(_LASTING_PRAGMA.search(self.text))
+
+    def parts(self) -> Iterator[Statement]:
+        if self.method != "executescript":
+            yield self
+            return
+        part = ""
+        for piece in self.text.split(";"):
+            if "\0" not in (part := f"{part}{piece};") and _sqlite3.complete_statement(
+                part.encode(errors="replace").decode()
+            ):
+                yield Statement("executescript", part)
+                part = ""
 
 
 class Outcome(NamedTuple):
@@ -82,6 +95,7 @@ class Outcome(NamedTuple):
     copied: Sequence[temporary_tables.Rows] = ()
     seed: int = 0
     """Of its `random()`, if it has used that."""
+    times_ns: Sequence[int] = ()
 
 
 class Failure:
@@ -99,9 +113,9 @@ class _CoveredRequest:
 
     def __init__(self, path: str) -> None:
         self._path, self.was_begun = path, False
-        self.intent: int | None = None
+        self.intent: Intent | None = None
 
-    def begin(self, intent: int) -> None:
+    def begin(self, intent: Intent) -> None:
         self.was_begun, self.intent = True, intent
         CoveredChanges.cover_commit(self._path)
 
@@ -116,36 +130,47 @@ class Session:
 
     def __init__(self, path: str, *, is_gone: bool) -> None:
         self.path, self.disk = path, disks.disk_of(path)
+        self.address = sqlite_functions.last_opened()
+        """Of the connection, while that is open."""
+        self.has_shown_row = False
+        """The code has asked for a `lastrowid` in the open transaction."""
         self.held: list[tuple[Statement, Outcome]] = []
         self.skipped_changes = 0
         self._is_gone = is_gone
         """The file has been removed since, and the connection has a database in memory in its place."""
-        self._has_written = False
+        self._has_written = self._has_defined = False
         """In the open transaction."""
         self._last_skipped: Outcome | None = None
-        self._private = {"temp"}
-        """The names of the tables and databases that end with the connection."""
-        self._copied_rows = 0
+        self._private = PrivateState()
         self._batches: dict[int, Callable[[], None]] = {}
         """By thread, what logs the rows that it has run from an iterator so far."""
         self.use, self.transaction = Use(), Transaction()
-        self.has_private_state = False
-        """A new connection would lack something that this one has been given, such as a temporary table."""
+        self.is_unrenewable = False
+        """A new connection would lack something that this one has been given, such as a blob."""
         self._settings: dict[str, Statement] = {}
         self._last_run: Outcome | None = None
         self._queries: weakref.WeakSet[_sqlite3.Cursor] = weakref.WeakSet()
         """Those that have more rows to give."""
 
     def can_be_renewed(self) -> bool:
-        is_busy = self.use.depth or self._queries
-        return self.transaction.is_whole and not (is_busy or self.has_private_state or self._is_gone)
+        is_in_use = self.use.depth or self._queries
+        is_whole = self.transaction.is_whole and self._private.history.is_whole
+        return is_whole and not (is_in_use or self.is_unrenewable or self._is_gone)
+
+    def files(self) -> list[str]:
+        with unrecorded():
+            return [os.path.realpath(owned.find(self.path)), *self._private.attached]
 
     def renew(self, connection: Any) -> None:
         """That has just been opened again, so it is where a replay's would be."""
         held, self.transaction = self.transaction.statements + self.held, Transaction()
-        for setting in list(self._settings.values()):
-            if (error := self._execute(connection, setting)[0].error) and _is_busy(error):
-                raise error
+        history, self._private = self._private.history.statements, PrivateState()
+        self.address, settings = sqlite_functions.last_opened(), list(self._settings.values())
+        for done in (history, []) if history else ([],):  # A setting may be for an attached database.
+            for setting in settings:
+                if (error := self._execute(connection, setting)[0].error) and is_busy(error):
+                    raise error
+            self._make_private_state(connection, done)
         self.held, self._last_skipped = held, self._last_skipped or self._last_run
         self.disk, self.transaction = disks.disk_of(self.path), Transaction()
 
@@ -153,13 +178,18 @@ class Session:
         """Also returns the cursor that has the rest of the rows, if there is one."""
         verb = statement.verb
         self._end_batch()
+        self.has_shown_row &= connection.in_transaction
+        self._has_defined |= verb in _DEFINITIONS
         if frame is None and not outside.is_stray():
             with self.use:
                 self.go_live(connection)
                 self.transaction.forget()  # No cut need go ahead of its commit.
-                outcome, cursor = self._execute(connection, statement)
+                outcome, cursor = self._execute_and_copy(connection, statement)
         else:
-            may_write = verb not in _READS or statement.method == "executescript" or _is_lasting(statement)
+            may_write = verb not in _READS or statement.method == "executescript" or statement.is_lasting_pragma
+            if verb == "with" and not may_write:
+                with self.use, unrecorded(), native_reads.unseen():
+                    may_write = bool(self._private.accesses_of(connection, statement).written)
             self.use.may_write = may_write
             commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
             if isinstance(statement.parameters, Iterator):
@@ -171,7 +201,8 @@ class Session:
             self._has_written |= may_write
             with native_reads.unseen():
                 outcome, cursor = self._run_once(connection, frame, statement, commits_itself)
-        self._has_written &= outcome.in_transaction
+        if not outcome.in_transaction:
+            self._has_written = self._has_defined = self.has_shown_row = False
         if outcome.error:
             raise outcome.error
         return outcome, cursor
@@ -189,64 +220,152 @@ class Session:
                 self._skip(connection, statement, found)
             return found, None
         is_commit = statement.verb in _COMMITS and self._has_written
-        is_lone_change = commits_itself and (statement.verb in _OPENERS or statement.method == "executescript")
-
-        def settle() -> Outcome | None:
-            """Its outcome, unless it is to be run."""
-            is_in_doubt = found.intent == checksum
-            # A row that had been added would show in the next one's number. Nothing shows an update.
-            is_hidden = is_lone_change or (is_commit and any(it.verb == "update" for it, _ in self.held))
-            if self.go_live(connection, may_be_committed=is_commit and is_in_doubt):
-                return Outcome(disk=self.disk)
-            refusal = self._refusal_to_repeat(connection) if is_hidden and is_in_doubt else None
-            return Outcome(error=refusal) if refusal else None
-
-        with self.use:
-            restores, outcome, cursor = outside.restores, settle(), None
-        if outcome is None and (is_commit or is_lone_change):
-            found.begin(checksum)
-        with self.use:
-            if outcome is None and outside.restores != restores:
-                outcome = settle()
-            if outcome is None:
+        is_change = statement.verb in (*_OPENERS, *_DEFINITIONS, "with") or statement.method == "executescript"
+        if is_commit or (commits_itself and is_change):
+            outcome, cursor = self._commit(connection, statement, found, checksum, is_lone=not is_commit)
+        else:
+            with self.use:
+                self.go_live(connection)
                 with unrecorded():
                     outcome, cursor = self._execute_and_copy(connection, statement)
-            else:
-                self.transaction = Transaction()
-            logged = outcome._replace(checksum=checksum, last_changes=_last_changes(connection, outcome))
-            if outcome.lastrowid is not None:
-                self._last_run = Outcome(lastrowid=outcome.lastrowid, last_changes=logged.last_changes)
-        found.end(logged)
+                outcome = self._with_last_changes(connection, outcome)
         self._has_written |= outcome.changes > 0
-        # Or else a process that went on from the reserve would be in doubt of this commit.
         has_committed = self._has_written and not outcome.in_transaction
+        if has_committed and (outcome.error or not found.was_begun):
+            commits.sync(self.files())
+        found.end(outcome._replace(checksum=checksum))
+        # Or else a process that went on from the reserve would be in doubt of this commit.
         if frame and has_committed and (not found.was_begun or outside.is_cut_in_reserve):
             outside.save()
+        if isinstance(found.intent, Intent):
+            commits.end(self.files()[0], found.intent)
         return outcome, cursor
 
-    def _refusal_to_repeat(self, connection: Any) -> OutcomeUnknownError | None:
-        try:
-            repeats.allow(f"a commit to {self.path}")
-        except OutcomeUnknownError as refusal:
-            _sqlite3.Connection.rollback(connection)
-            return refusal
-        return None
+    def _with_last_changes(self, connection: Any, outcome: Outcome) -> Outcome:
+        if outcome.lastrowid is not None:
+            with contextlib.suppress(_sqlite3.Error):
+                outcome = outcome._replace(last_changes=query(connection, "select changes()")[0][0])
+            self._last_run = Outcome(lastrowid=outcome.lastrowid, last_changes=outcome.last_changes)
+        return outcome
 
-    def _execute_and_copy(self, connection: Any, statement: Statement) -> tuple[Outcome, Any]:
-        may_be_private = len(self._private) > 1 or _TEMPORARY.search(statement.text)
-        parts = filter(self._is_private, _parts_of(statement)) if may_be_private else ()
-        text = " ".join(part.text for part in parts if _COPIES.search(part.text))
-        if not text or (room := _MAX_COPIED_ROWS - self._copied_rows) <= 0:
-            return self._execute(connection, statement)
-        last, copied = {}, []
-        with contextlib.suppress(_sqlite3.Error, ValueError):
-            if statement.verb == "insert" and statement.method != "executescript" and not _OVERWRITES.search(text):
-                last = temporary_tables.last_rows(connection, text)
-        outcome, cursor = self._execute(connection, statement)
-        with contextlib.suppress(_sqlite3.Error, ValueError):
-            copied = temporary_tables.copy(connection, text, last, outcome.changes, room)
-        self._copied_rows += sum(len(it.rows) for it in copied)
-        return outcome._replace(copied=copied if self._copied_rows < _MAX_COPIED_ROWS else ()), cursor
+    def _commit(
+        self, connection: Any, statement: Statement, request: Request | _CoveredRequest, checksum: int, *, is_lone: bool
+    ) -> tuple[Outcome, Any]:
+        """A statement `is_lone` if it has no transaction around it."""
+        while True:
+            restores, earlier = outside.restores, request.intent
+            with self.use:
+                is_in_doubt = (earlier.checksum if isinstance(earlier, Intent) else earlier) == checksum
+                if is_in_doubt and (outcome := self._settle(connection, earlier, is_lone=is_lone)):
+                    self.transaction = Transaction()
+                    return outcome, None
+                self.go_live(connection)
+                with unrecorded():
+                    path, is_wrapped = self.files()[0], is_lone and _can_wrap(connection, statement)
+                    if not is_lone:
+                        witness = self._witness(connection, path)
+                    elif is_wrapped:
+                        witness = Witness(commits.PREPARING)
+                    else:  # Even if it has committed nothing, it may have called the user's functions.
+                        witness = Witness(
+                            commits.RUNNING, None if _has_callbacks(connection) else commits.version_of(path)
+                        )
+                    intent = commits.begin(path, checksum, witness)
+            request.was_begun = False  # Each attempt has a witness of its own.
+            request.begin(intent)
+            with self.use, unrecorded():
+                if isinstance(earlier, Intent):
+                    commits.end(path, earlier)
+                if outside.restores == restores:
+                    return self._commit_now(connection, statement, intent, is_wrapped=is_wrapped)
+
+    def _witness(self, connection: Any, path: str) -> Witness:
+        rows = sqlite_functions.changed_rows(self.address)
+        witness = commits.witness_of(connection, path, rows, has_new_schema=self._has_defined)
+        if rows:  # So it has the write lock.
+            commits.settle_others(path, witness.version)
+        return witness._replace(version=None) if self._private.attached and not rows else witness
+
+    def _commit_now(
+        self, connection: Any, statement: Statement, intent: Intent, *, is_wrapped: bool
+    ) -> tuple[Outcome, Any]:
+        path, witness = self.files()[0], intent.witness
+
+        def execute_wrapped() -> tuple[Outcome, Any]:
+            nonlocal witness
+            self._watch_rows(connection)
+            query(connection, "begin")
+            outcome, cursor = self._execute(connection, statement)
+            if is_in_transaction(connection):  # Even one that has failed may keep some of its changes.
+                witness = self._witness(connection, path)._replace(counts=_counts_of(outcome))
+                commits.testify(path, intent, witness)
+                try:
+                    query(connection, "commit")
+                except _sqlite3.Error as error:
+                    outcome = Outcome(error=outcome.error or error, disk=self.disk)
+                    _roll_back(connection)
+            self.transaction = Transaction()
+            return outcome._replace(in_transaction=False), cursor
+
+        execute = execute_wrapped if is_wrapped else functools.partial(self._execute, connection, statement)
+        try:
+            outcome, cursor = self._private.run(connection, statement, execute)
+        finally:
+            if is_wrapped:  # It may have been interrupted.
+                _roll_back(connection)
+        if not outcome.error and not outcome.in_transaction:
+            commits.testify(path, intent, witness._replace(state=commits.MADE, counts=_counts_of(outcome)))
+            commits.sync(self.files())
+            commits.testify(path, intent, Witness(commits.DONE, counts=_counts_of(outcome)))
+        elif outcome.in_transaction and statement.method != "executescript":
+            commits.testify(path, intent, Witness(commits.FAILED))
+        return self._with_last_changes(connection, outcome), cursor
+
+    def _settle(self, connection: Any, intent: Intent | int | None, *, is_lone: bool) -> Outcome | None:
+        """The outcome of a commit that an earlier attempt began, unless it is to be made."""
+        if not (is_lone or self.held) or self._is_gone or owned.is_rebuilt(self.path) or disks.is_remade(self.path):
+            return None
+        with unrecorded():  # Formats 35 and 36 have no witness.
+            is_known = isinstance(intent, Intent)
+            is_done, witness = commits.verdict(connection, self.files()[0], intent) if is_known else (None, None)  # type: ignore[arg-type]
+        # With no rows to look for, as in a table that has no row numbers, its own changes would make it differ.
+        held, has_rows = self.held, isinstance(intent, Intent) and intent.witness.digest is not None
+        if is_done is None and not (self.go_live(connection, may_differ=not has_rows) and not has_rows):
+            try:
+                repeats.allow(f"a commit to {self.path}")
+            except OutcomeUnknownError as refusal:
+                _roll_back(connection)
+                return Outcome(error=refusal)
+            return None
+        if is_done is False:
+            return None
+        if not witness or witness.state not in (commits.MADE, commits.DONE):
+            self._warn_of_commit()
+        commits.sync(self.files())
+        self.held = []
+        with unrecorded():
+            self._make_private_state(connection, held)
+        if not (is_lone and witness and witness.counts):
+            return Outcome(disk=self.disk)
+        rowcount, lastrowid, changes, rows, names = witness.counts
+        self.skipped_changes += changes
+        description = names and tuple((name, *[None] * 6) for name in names)
+        outcome = Outcome(
+            list(map(tuple, rows)), False, description, rowcount, lastrowid, changes=changes, disk=self.disk
+        )
+        self._last_skipped = outcome = outcome._replace(last_changes=max(rowcount, 0))
+        return outcome
+
+    def _warn_of_commit(self) -> None:
+        if thread.run:
+            warning = (
+                f"{thread.label} was recovered after a failure, and had been about to commit to {self.path}. That has "
+                "changed since, so it goes on as if it had, though another may have made the change."
+            )
+            attached().session.warn_once(thread.run.driver, f"commits:{thread.label}", warning)
+
+    def _execute_and_copy(self, connection: Any, statement: Statement, **how: bool) -> tuple[Outcome, Any]:
+        return self._private.run(connection, statement, functools.partial(self._execute, connection, statement, **how))
 
     def run_drawn(self, connection: Any, frame: FrameType | None, text: str, rest: Iterator[Any]) -> int:
         """Each row is run before the next is drawn, since the iterator may reuse it, fail, or use the database."""
@@ -278,12 +397,12 @@ class Session:
             self.go_live(connection)
         cursor, before, owner = _sqlite3.Cursor(connection), connection.total_changes, threading.get_ident()
         count, drawn, outcome = 0, 0, Outcome([], disk=self.disk, checksum=checksum)
-        (dice := connection._setup.dice).begin_statement()
+        (dice := connection._upwell_setup.dice).begin_statement()
 
         def log() -> None:
             changes, is_open = connection.total_changes - before, connection.in_transaction
             ended = outcome._replace(rowcount=count, changes=changes, in_transaction=is_open)
-            found.end(ended._replace(drawn=drawn, seed=dice.seed))
+            found.end(ended._replace(drawn=drawn, seed=dice.seed, times_ns=tuple(dice.times_ns)))
 
         self._batches[owner] = log
         try:
@@ -302,9 +421,10 @@ class Session:
         return count, row
 
     def _run_row(self, cursor: _sqlite3.Cursor, text: str, row: Any) -> int:
-        if not self.transaction.is_whole:
-            return cursor.executemany(text, (row,)).rowcount
-        outcome, _ = self._execute(cursor.connection, Statement("executemany", text, (row,)), goes_on=True)
+        if not self.transaction.is_whole and not self._private.has_any:
+            with _Running(cursor.connection):
+                return cursor.executemany(text, (row,)).rowcount
+        outcome, _ = self._execute_and_copy(cursor.connection, Statement("executemany", text, (row,)), goes_on=True)
         if outcome.seed:  # That is the whole batch's.
             self.transaction.forget()
         if outcome.error:
@@ -326,7 +446,7 @@ class Session:
         while (request := Request(site)).is_logged:
             if (outcome := request.outcome()).checksum == checksum:
                 return outcome, checksum
-            if Nondeterminism.has_new_draw():
+            if not has_differed and (Nondeterminism.take_for_draw() or Nondeterminism.has_drawn()):
                 repeats.doubt()
             has_differed = True
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
@@ -335,33 +455,41 @@ class Session:
         return request, checksum
 
     def _repeat(self, connection: Any, statement: Statement, past: Outcome) -> Outcome:
-        connection._setup.dice.logged_seed = past.seed
-        return self._execute(connection, statement)[0]
+        _give_inputs(connection, past)
+        return self._execute_and_copy(connection, statement)[0]
+
+    def _watch_rows(self, connection: Any) -> None:
+        if self.address and not self.transaction.is_open and not connection._upwell_setup.is_closed:
+            sqlite_functions.watch_rows(self.address)
 
     def _execute(self, connection: Any, statement: Statement, *, goes_on: bool = False) -> tuple[Outcome, Any]:
         """If it `goes_on` with a batch, it shares that one's seed."""
-        dice = connection._setup.dice
+        dice = connection._upwell_setup.dice
         if not goes_on:
             dice.begin_statement()
         method, text, parameters = statement
         before, cursor, outcome = connection.total_changes, None, Outcome()
+        earlier_readings = len(dice.times_ns)
+        self._watch_rows(connection)
         try:
             if method == "backup":
                 parameters()
             elif not method.startswith("execute"):
                 getattr(_sqlite3.Connection, method)(connection)
             else:
-                cursor = _sqlite3.Cursor(connection)
-                getattr(cursor, method)(text, *[parameters] * (method != "executescript"))
-                batch = _batch_of(cursor) if statement.verb in _READS else (cursor.fetchall(), False)
+                with _Running(connection):
+                    cursor = _sqlite3.Cursor(connection)
+                    getattr(cursor, method)(text, *[parameters] * (method != "executescript"))
+                    only_reads = statement.verb in _READS and not (statement.verb == "with" and self.use.may_write)
+                    batch = _batch_of(cursor) if only_reads else (cursor.fetchall(), False)
                 outcome = Outcome(*batch, cursor.description, cursor.rowcount, cursor.lastrowid)
         except Exception as error:
             outcome = Outcome(error=error)
         has_ended = (
             method in ("commit", "rollback") and not outcome.error
         )  # `autocommit=False` begins the next at once.
-        state = _is_in_transaction(connection) and not has_ended, connection.total_changes - before, self.disk
-        outcome = Outcome(*outcome[:6], *state, seed=dice.seed)
+        state = is_in_transaction(connection) and not has_ended, connection.total_changes - before, self.disk
+        outcome = Outcome(*outcome[:6], *state, seed=dice.seed, times_ns=tuple(dice.times_ns[earlier_readings:]))
         self.transaction.add(statement, outcome)
         if not goes_on:
             self._note_settings(statement)
@@ -370,11 +498,11 @@ class Session:
         return outcome, cursor if outcome.has_more else None
 
     def _note_settings(self, statement: Statement) -> None:
-        if statement.method == "executescript" or statement.verb in ("pragma", "create", "attach"):
-            self.has_private_state |= bool(_UNRENEWABLE.search(statement.text))
-            for part in _parts_of(statement) if _SETTING.search(statement.text) else ():
-                if part.verb == "pragma" and not _is_lasting(part) and (name := _SETTING.search(part.text)):
+        if (statement.method == "executescript" or statement.verb == "pragma") and _SETTING.search(statement.text):
+            for part in statement.parts():
+                if part.verb == "pragma" and not part.is_lasting_pragma and (name := _SETTING.search(part.text)):
                     self._settings[name[1].lower()] = Statement("execute", part.text)
+                    self.is_unrenewable |= name[1].lower().endswith("locking_mode") and "exclusive" in part.text.lower()
 
     def more_rows(
         self, connection: Any, frame: FrameType | None, query: Statement, cursor: Any, last: Any, count: int
@@ -397,7 +525,7 @@ class Session:
     def _skip(self, connection: Any, statement: Statement, outcome: Outcome) -> None:
         if self._is_gone or owned.is_redone(self.path, outcome.disk):
             with unrecorded():
-                if not (outcome.error and _is_busy(outcome.error)):
+                if not (outcome.error and is_busy(outcome.error)):
                     self._repeat(connection, statement, outcome)
             return
         if statement.method != "backup":
@@ -409,60 +537,45 @@ class Session:
         if not outcome.in_transaction:
             held, self.held = self.held, []
             with unrecorded():
-                _sqlite3.Connection.rollback(connection)
-                for each, past in held if statement.verb != "rollback" and not outcome.error else ():
-                    for part in filter(self._is_private, _parts_of(each)):
-                        self.skipped_changes -= self._repeat(connection, part, past).changes
-                    before = connection.total_changes
-                    for rows in past.copied:
-                        temporary_tables.put_back(connection, rows)
-                    self.skipped_changes -= connection.total_changes - before
-                _sqlite3.Connection.commit(connection)
-                self.transaction = Transaction()
+                self._make_private_state(connection, held if is_committed(statement, outcome) else [])
 
-    def _is_private(self, statement: Statement) -> bool:
-        """Whether its effect is on the connection, and has died with that."""
-        verb, text = statement.verb, statement.text
-        if verb in ("create", "attach") and (named := _TEMPORARY.search(text)):
-            self._private.add((named[1] or named[2]).lower())
-        if verb in ("pragma", "attach", "detach"):
-            return not _is_lasting(statement)
-        target = _TARGET.search(text) if verb not in _READS or verb == "with" else None
-        return target is not None and target[1].lower() in self._private
+    def _make_private_state(self, connection: Any, done: list[tuple[Statement, Outcome]]) -> None:
+        def repeat(statement: Statement, past: Outcome) -> None:
+            _give_inputs(connection, past)
+            self._execute(connection, statement)
 
-    def go_live(self, connection: Any, *, may_be_committed: bool = False) -> bool:
-        """Returns whether an attempt that died in the act of committing has turned out to have done so."""
+        _roll_back(connection)
+        before = connection.total_changes
+        self._private.make_again(connection, done, repeat)
+        self.skipped_changes -= connection.total_changes - before
+        self.transaction = Transaction()
+
+    def go_live(self, connection: Any, *, may_differ: bool = False) -> bool:
+        """Returns whether the open transaction has come out otherwise. If it `may_differ`, it is then rolled back."""
         if not self.held and not self._last_skipped:
             return False
         held, self.held, last, self._last_skipped = self.held, [], self._last_skipped, None
         with unrecorded():
-            if last and not _is_in_transaction(connection):
+            if last and not is_in_transaction(connection):
                 self._set_last_row(connection, last.lastrowid, last.last_changes)
             is_same = all([self._run_again(connection, *each) for each in held])  # noqa: C419
-        if is_same:
-            return False
-        if not may_be_committed:
+        if not is_same and may_differ:
+            _roll_back(connection)
+        elif not is_same:
             outside.report_change(f"what an open transaction had found in {self.path}")
-            return False
-        _sqlite3.Connection.rollback(connection)
-        if thread.run:
-            warning = (
-                f"{thread.label} was recovered after a failure, and had been about to commit to {self.path}. That has "
-                "changed since, so it goes on as if it had, though another may have made the change."
-            )
-            attached().session.warn_once(thread.run.driver, f"commits:{thread.label}", warning)
-        return True
+        return not is_same
 
     def _run_again(self, connection: Any, statement: Statement, past: Outcome) -> bool:
         """Returns whether it came out the same."""
-        if past.error and _is_busy(past.error):
+        if past.error and is_busy(past.error):
             return True
         now = self._repeat(connection, statement, past)
         self.skipped_changes -= past.changes
-        if now.error and _is_busy(now.error):
+        if now.error and is_busy(now.error):
             _sqlite3.Connection.rollback(connection)
             raise now.error
-        is_same_row = now.lastrowid == past.lastrowid or statement.verb not in _INSERTS or not past.changes
+        is_row_known = self.has_shown_row and statement.verb in _INSERTS and past.changes
+        is_same_row = now.lastrowid == past.lastrowid or not is_row_known
         return is_same_row and (now.rows, now.changes, type(now.error)) == (past.rows, past.changes, type(past.error))
 
     def _set_last_row(self, connection: Any, number: int | None, changes: int) -> None:
@@ -475,44 +588,65 @@ class Session:
                 insert into _row select x from up limit {changes};
                 drop table temp._row
             """
-            had_private_state = self.has_private_state
             self.skipped_changes -= self._execute(connection, Statement("executescript", script))[0].changes
-            self.has_private_state = had_private_state
 
 
-def _last_changes(connection: Any, outcome: Outcome) -> int:
-    with contextlib.suppress(_sqlite3.Error):
-        if outcome.lastrowid is not None:
-            return int(_sqlite3.Cursor(connection).execute(f"{temporary_tables.OWN} select changes()").fetchone()[0])
-    return 0
+class _Running:
+    """Meanwhile SQLite's clock is read by way of the connection's dice."""
+
+    def __init__(self, connection: Any) -> None:
+        self._dice = connection._upwell_setup.dice
+
+    def __enter__(self) -> None:
+        self._outer, connections.running.dice = getattr(connections.running, "dice", None), self._dice
+
+    def __exit__(self, *_: object) -> None:
+        connections.running.dice = self._outer
 
 
-def _is_in_transaction(connection: Any) -> bool:
-    return bool(_sqlite3.Connection.in_transaction.__get__(connection))
+def _give_inputs(connection: Any, past: Outcome) -> None:
+    """To the next statement."""
+    dice = connection._upwell_setup.dice
+    dice.logged_seed, dice.logged_times_ns = past.seed, iter(past.times_ns)
+
+
+def _roll_back(connection: Any) -> None:
+    _sqlite3.Connection.rollback(connection)
+    if is_in_transaction(connection) and getattr(connection, "autocommit", None) is True:
+        query(connection, "rollback")
+
+
+def _has_callbacks(connection: Any) -> bool:
+    return bool(connection._upwell_setup.calls or connection._upwell_setup.hooks)
+
+
+def _can_wrap(connection: Any, statement: Statement) -> bool:
+    """Whether a lone statement can be given a transaction, for its witness's sake, with no other code seeing that."""
+    is_alone = connection._upwell_setup.options.get("check_same_thread", True) or threading.active_count() == 1
+    is_single = statement.method == "execute" or (statement.method == "executemany" and _is_one_row(statement))
+    return bool(is_alone and is_single and not _has_callbacks(connection))
+
+
+def _is_one_row(statement: Statement) -> bool:
+    return isinstance(statement.parameters, list | tuple) and len(statement.parameters) == 1
+
+
+def _counts_of(outcome: Outcome) -> list[Any]:
+    """For a witness, which has little room."""
+    is_plain = all(it is None or type(it) in (int, float, str) for row in outcome.rows for it in row)
+    rows = outcome.rows if is_plain and len(repr(outcome.rows)) <= _MAX_WITNESSED_BYTES else []
+    return [
+        outcome.rowcount,
+        outcome.lastrowid,
+        outcome.changes,
+        rows,
+        [it[0] for it in outcome.description or ()] or None,
+    ]
 
 
 def _opens_transaction(connection: Any, verb: str) -> bool:
     is_automatic = connection.isolation_level is None or getattr(connection, "autocommit", False) is True
     return verb in _OPENERS and not is_automatic
-
-
-def _is_lasting(statement: Statement) -> bool:
-    return statement.verb == "pragma" and bool(_LASTING_PRAGMA.search(statement.text))
-
-
-def _is_busy(error: Exception) -> bool:
-    return isinstance(error, _sqlite3.OperationalError) and "locked" in str(error)
-
-
-def _parts_of(statement: Statement) -> Iterator[Statement]:
-    if statement.method != "executescript":
-        yield statement
-        return
-    part = ""
-    for piece in statement.text.split(";"):
-        if _sqlite3.complete_statement(part := f"{part}{piece};"):
-            yield Statement("executescript", part)
-            part = ""
 
 
 def _batch_of(cursor: Any) -> tuple[list[Any], bool]:

@@ -6,11 +6,12 @@ What a statement copied to one from the file's tables may have changed there sin
 from __future__ import annotations
 
 import _sqlite3
-import re
+import contextlib
 from typing import Any, NamedTuple
 
-OWN = "/* upwell */"
-"""Begins each of the engine's own statements, which the user's trace leaves out."""
+from upwell._worker.effects.sqlite.own_queries import query, quoted
+
+_SAMPLED_BYTES = 256
 _FIRST_ROW = -(1 << 63)
 _LITERAL = """case typeof({0}) when 'text' then 'cast(x''' || hex({0}) || ''' as text)'
     when 'real' then replace(quote({0}), 'Inf', '9e999') else quote({0}) end"""
@@ -25,64 +26,87 @@ class Rows(NamedTuple):
     """Says which rows of the table these are."""
     rows: list[bytes]
     """As SQL, so that no converter of the user's sees them."""
+    database: str = "temp"
+
+    @property
+    def place(self) -> str:
+        return f"{self.database}.{self.table}"
 
 
-def _query(connection: Any, text: str) -> list[Any]:
-    return _sqlite3.Cursor(connection).execute(f"{OWN} {text}").fetchall()
+def _definition_of(connection: Any, database: str, table: str) -> str | None:
+    text = (
+        f"select cast(name as blob), cast(sql as blob) from {database}.sqlite_master where type = 'table' and rootpage"
+    )
+    return next((sql.decode() for name, sql in query(connection, text) if quoted(name) == table), None)
 
 
-def _quoted(name: bytes) -> str:
-    return '"{}"'.format(name.decode().replace('"', '""'))
+def _columns_of(connection: Any, database: str, table: str) -> list[str]:
+    return [quoted(it[1]) for it in query(connection, f"pragma {database}.table_info({table})")]
 
 
-def _named_in(connection: Any, text: str) -> dict[str, str]:
-    """With their definitions."""
-    query = "select cast(name as blob), cast(sql as blob) from temp.sqlite_master where type = 'table' and rootpage"
-    words = set(re.findall(r"\w+", text.lower()))
-    return {_quoted(name): sql.decode() for name, sql in _query(connection, query) if name.decode().lower() in words}
+def _describe(connection: Any, tables: list[tuple[str, str]]) -> list[Rows]:
+    """Those that are there, with no rows as yet."""
+    described = []
+    for database, table in ((quoted(database), quoted(name)) for database, name in tables):
+        if definition := _definition_of(connection, database, table):
+            columns = ["rowid"] * _has_row_numbers(connection, f"{database}.{table}")
+            columns += _columns_of(connection, database, table)
+            described.append(Rows(table, definition, "\0".join(columns), "1", [], database))
+    return described
 
 
-def _has_row_numbers(definition: str) -> bool:
-    return not re.search(r"without\s+rowid", definition, re.IGNORECASE)
+def _has_row_numbers(connection: Any, place: str) -> bool:
+    try:
+        query(connection, f"select rowid from {place} limit 0")
+    except _sqlite3.OperationalError:
+        return False
+    return True
 
 
-def last_rows(connection: Any, text: str) -> dict[str, int]:
-    """Ahead of a statement that only inserts."""
-    tables = [table for table, definition in _named_in(connection, text).items() if _has_row_numbers(definition)]
-    query = f"select coalesce(max(rowid), {_FIRST_ROW}) from temp."
-    return {table: _query(connection, query + table)[0][0] for table in tables}
+def last_rows(connection: Any, tables: list[tuple[str, str]]) -> dict[str, tuple[int, int]]:
+    """Ahead of a statement that inserts: the last row of each, and how many it has."""
+    with contextlib.suppress(_sqlite3.Error, ValueError):
+        places = [it.place for it in _describe(connection, tables)]
+        text = "select (select coalesce(max(rowid), {1}) from {0}), (select count(*) from {0})"
+        return {place: query(connection, text.format(place, _FIRST_ROW))[0] for place in places}
+    return {}
 
 
-def copy(connection: Any, text: str, last: dict[str, int], changes: int, max_rows: int) -> list[Rows]:
+def copy(
+    connection: Any, tables: list[tuple[str, str]], last: dict[str, tuple[int, int]], changes: int, max_rows: int
+) -> list[Rows]:
     """After the statement. If all that it has changed are rows beyond the `last`, only those."""
-    conditions = {table: f"rowid > {row}" for table, row in last.items()}
-    added = (_query(connection, f"select count(*) from temp.{it} where {conditions[it]}")[0][0] for it in conditions)
-    conditions = conditions if sum(added) == changes else {}
-    copies = []
-    for table, definition in _named_in(connection, text).items():
-        columns = ["rowid"] * _has_row_numbers(definition)
-        columns += [_quoted(_bytes(it[1])) for it in _query(connection, f"pragma temp.table_info({table})")]
-        empty = Rows(table, definition, "\0".join(columns), conditions.get(table, "1"), [])
-        copies.append(empty._replace(rows=_read(connection, empty, max_rows)))
-    return copies
 
+    def count(source: str) -> int:
+        return int(query(connection, f"select count(*) from {source}")[0][0])
 
-def _bytes(name: Any) -> bytes:
-    return name.encode() if isinstance(name, str) else bytes(name)
+    conditions = {place: f"rowid > {row}" for place, (row, _) in last.items()}
+    beyond = sum(count(f"{place} where {condition}") for place, condition in conditions.items())
+    if not beyond == changes == sum(count(place) - before for place, (_, before) in last.items()):
+        conditions = {}
+    described = (it._replace(condition=conditions.get(it.place, "1")) for it in _describe(connection, tables))
+    return [it._replace(rows=_read(connection, it, max_rows)) for it in described]
 
 
 def _read(connection: Any, rows: Rows, limit: int) -> list[bytes]:
     values = " || ',' || ".join(map(_LITERAL.format, rows.columns.split("\0")))
-    query = f"select cast({values} as blob) from temp.{rows.table} where {rows.condition} limit {limit}"
-    return [row for (row,) in _query(connection, query)]
+    text = f"select cast({values} as blob) from {rows.place} where {rows.condition} limit {limit}"
+    return [row for (row,) in query(connection, text)]
+
+
+def sample(connection: Any, table: str, condition: str) -> list[Any]:
+    """Enough to know some of the file's rows by."""
+    part = "length({0}), substr(cast({0} as blob), 1, {1}), substr(cast({0} as blob), -{1})"
+    parts = [part.format(column, _SAMPLED_BYTES) for column in _columns_of(connection, "main", table)]
+    return query(connection, f"select {', '.join(['rowid', *parts])} from main.{table} where {condition} order by 1")
 
 
 def put_back(connection: Any, rows: Rows) -> None:
     """The statement has been run again, and may have found other rows, or failed."""
-    if rows.table not in _named_in(connection, rows.table):
-        _query(connection, re.sub(r"^CREATE", "CREATE TEMP", rows.definition))
+    if not _definition_of(connection, rows.database, rows.table):
+        query(connection, rows.definition.replace("CREATE TABLE ", f"CREATE TABLE {rows.database}.", 1))
     if _read(connection, rows, -1) != rows.rows:
-        cursor, columns = _sqlite3.Cursor(connection), rows.columns.replace("\0", ",")
-        cursor.execute(f"{OWN} delete from temp.{rows.table} where {rows.condition}")
+        columns = rows.columns.replace("\0", ",")
+        query(connection, f"delete from {rows.place} where {rows.condition}")
         for row in rows.rows:
-            cursor.execute(f"{OWN} insert or replace into temp.{rows.table} ({columns}) values ({row.decode()})")
+            query(connection, f"insert or replace into {rows.place} ({columns}) values ({row.decode()})")

@@ -1,0 +1,156 @@
+"""Tells whether a commit to SQLite took effect, if its attempt died between the log's "begun" and "done".
+
+While it has the write lock, a commit leaves a *witness* in an attribute of the file: the version of the database that
+it builds on, and a digest of some rows as it leaves them. It has failed if the database still has that version, or if a
+later commit has found so. It has succeeded if it went on to say so, or if those rows are there.
+See journal/bugs/F1513-commit-in-doubt.md.
+"""
+
+from __future__ import annotations
+
+import _sqlite3
+import contextlib
+import json
+import os
+import time
+import zlib
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from upwell._worker.effects.sqlite import temporary_tables
+from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query, quoted
+from upwell._worker.replay import disks, entropy
+
+_ATTRIBUTE = "user.upwell.commit."
+_MAX_WITNESSES, _KEPT_S = 8, 3600
+"""A death may leave one behind. If a file has so many, those go that are older."""
+_CHANGE_COUNTER = slice(24, 28)
+_LAST_FRAME, _CHECKSUM_AND_SALT, _INDEX_HEADER_BYTES = slice(16, 20), slice(24, 40), 48
+
+PREPARING, COMMITTING, DONE, FAILED = "preparing", "committing", "done", "failed"
+MADE = "made"
+"""But not synced, so a power cut may have undone it."""
+RUNNING = "running"
+"""A statement or a script that takes the lock, and commits, at moments of its own."""
+
+
+class Witness(NamedTuple):
+    state: str
+    version: str | None = None
+    rows: Sequence[Sequence[Any]] = ()
+    """The table and the number of each."""
+    digest: int | None = None
+    counts: Sequence[Any] | None = None
+    """What a statement that commits by itself has returned."""
+
+
+class Intent(NamedTuple):
+    checksum: int
+    name: str
+    witness: Witness
+    """As it was at first, since a file system may have no attributes."""
+
+
+def version_of(path: str) -> str | None:
+    """Every commit changes it. It is read by SQLite's own descriptors, since to close another would drop its locks."""
+    with contextlib.suppress(OSError, TypeError):
+        header = os.pread(disks.descriptor_of(status := os.stat(path)), 100, 0)  # type: ignore[arg-type]
+        if header[18:19] != b"\2":  # It has no WAL.
+            return f"{status.st_ino} {header[_CHANGE_COUNTER].hex()}"
+        index = os.pread(disks.descriptor_of(os.stat(f"{path}-shm")), _INDEX_HEADER_BYTES, 0)  # type: ignore[arg-type]
+        return index[_CHECKSUM_AND_SALT].hex() if any(index[_LAST_FRAME]) else None
+    return None
+
+
+def witness_of(connection: Any, path: str, rows: Sequence[Sequence[Any]], *, has_new_schema: bool) -> Witness:
+    """Within the transaction."""
+    digest = _digest_of(connection, rows) if rows or has_new_schema else None
+    return Witness(COMMITTING, version_of(path), rows, digest)
+
+
+def _digest_of(connection: Any, rows: Sequence[Sequence[Any]]) -> int | None:
+    with contextlib.suppress(_sqlite3.Error, ValueError):
+        found = [] if rows else query(connection, "select cast(sql as blob) from main.sqlite_master")
+        for table in sorted({table for table, _ in rows}):
+            numbers = ",".join(str(int(number)) for name, number in rows if name == table)
+            found += temporary_tables.sample(connection, quoted(table), f"rowid in ({numbers})")
+        return zlib.crc32(repr(found).encode())
+    return None
+
+
+def begin(path: str, checksum: int, witness: Witness) -> Intent:
+    intent = Intent(checksum, f"{_ATTRIBUTE}{int(time.time())}.{entropy.real_urandom(6).hex()}", witness)
+    testify(path, intent, witness)
+    return intent
+
+
+def testify(path: str, intent: Intent, witness: Witness) -> None:
+    """If the file has no room for it, an earlier state must not stay."""
+    for version in witness, witness._replace(rows=(), digest=None):
+        with contextlib.suppress(OSError):
+            return os.setxattr(path, intent.name, json.dumps(version, separators=(",", ":")).encode())
+    return end(path, intent)
+
+
+def end(path: str, intent: Intent) -> None:
+    """Once its outcome has been saved."""
+    with contextlib.suppress(OSError):
+        os.removexattr(path, intent.name)
+
+
+def _read(path: str, name: str) -> Witness | None:
+    with contextlib.suppress(OSError, ValueError, TypeError):
+        return Witness(*json.loads(os.getxattr(path, name)))
+    return None
+
+
+def settle_others(path: str, version: str | None) -> None:
+    """With the write lock, and ahead of a commit, which would hide that those have failed."""
+    with contextlib.suppress(OSError, ValueError):
+        names = [name for name in os.listxattr(path) if name.startswith(_ATTRIBUTE)]
+        for name in names:
+            if len(names) > _MAX_WITNESSES and int(name.split(".")[-2]) < time.time() - _KEPT_S:
+                os.removexattr(path, name)
+            elif version and (other := _read(path, name)) and other[:2] in ((COMMITTING, version), (MADE, version)):
+                os.setxattr(path, name, json.dumps([FAILED]).encode(), os.XATTR_REPLACE)
+
+
+def verdict(connection: Any, path: str, intent: Intent) -> tuple[bool | None, Witness]:
+    """Whether it took effect, or None if nothing shows that."""
+    is_own = not is_in_transaction(connection)
+    try:
+        if is_own:
+            _lock(connection)
+        witness = _read(path, intent.name) or intent.witness._replace(state=COMMITTING)
+        if witness.state in (DONE, FAILED, PREPARING):
+            return witness.state == DONE, witness
+        query(connection, "pragma schema_version")  # SQLite rolls a hot journal back.
+        if witness.version and witness.version == version_of(path):
+            return False, witness
+        if witness.version and witness.state == MADE:
+            return True, witness
+        sample = witness if witness.digest is not None else intent.witness
+        return (sample.digest is not None and sample.digest == _digest_of(connection, sample.rows)) or None, witness
+    finally:
+        if is_own and is_in_transaction(connection):
+            query(connection, "rollback")
+
+
+def _lock(connection: Any) -> None:
+    """The lost attempt may be frozen in its commit."""
+    while True:
+        try:
+            query(connection, "begin immediate")
+            return
+        except _sqlite3.OperationalError as error:
+            if not is_busy(error):
+                return
+            time.sleep(0.01)
+
+
+def sync(paths: Sequence[str]) -> None:
+    """SQLite commits by removing a journal, which it does not sync, nor a WAL unless it is told to."""
+    for path in paths:
+        for file in [f"{path}-wal"] if disks.exists(f"{path}-wal") else [path, f"{path}-journal"]:
+            disks.sync(file)
+        disks.sync(os.path.dirname(path))
