@@ -128,6 +128,23 @@ enum Aim<'a> {
     Trial { swap: Option<&'a File> },
 }
 
+/// A thread that has been joined is listed until the kernel has finished with it.
+fn await_sole_thread() -> Result<(), Refused> {
+    let is_living = |id| process::Stat::read(&format!("/proc/self/task/{id}/stat")).is_ok_and(|it| !it.is_ending());
+    loop {
+        let (mut listed, mut living) = (0, 0);
+        sys::for_each_number(c"/proc/self/task", |id, _| {
+            listed += 1;
+            living += u32::from(is_living(id));
+        })?;
+        match (listed, living) {
+            (1, _) => return Ok(()),
+            (_, 1) => std::thread::sleep(Duration::from_millis(1)),
+            _ => return Err(Refused::Failed(format!("the restoring process has {listed} threads"))),
+        }
+    }
+}
+
 /// # Safety
 /// As for [`restore`].
 unsafe fn replace_process(
@@ -145,11 +162,7 @@ unsafe fn replace_process(
     let (base, _) = indexed.first().ok_or_else(|| Refused::Failed("no image was given".into()))?;
     let chain = (!deltas.is_empty()).then(|| Chain::read(base, deltas)).transpose()?;
     let manifest = chain.as_ref().map_or(&base.manifest, |chain| &chain.manifest);
-    let mut threads = 0;
-    sys::for_each_number(c"/proc/self/task", |_, _| threads += 1)?;
-    if threads != 1 {
-        return Err(Refused::Failed(format!("the restoring process has {threads} threads")));
-    }
+    await_sole_thread()?;
     let own_descriptors = sys::open_descriptors()?;
     let requirements = manifest.requirements.clone().with_substitutes(substitutes);
     let mut files = requirements.open_files(library_cache).map_err(Refused::Lacking)?;

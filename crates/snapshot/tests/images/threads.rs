@@ -136,3 +136,22 @@ fn a_thread_that_cannot_be_stopped_is_declined_by_name() {
         assert_eq!(why_declined(folder), "its thread \"deaf\" does not stop for signals");
     });
 }
+
+#[test]
+fn a_restore_waits_for_a_thread_that_has_been_joined_but_has_not_gone() {
+    /// A join returns before the kernel closes the thread's own descriptors, and this file is slow to free.
+    fn end_slowly() {
+        // SAFETY: no descriptor passes between this thread and another.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_FILES) }, 0);
+        let file = rustix::fs::memfd_create("ballast", rustix::fs::MemfdFlags::empty()).unwrap();
+        rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 512 << 20).unwrap();
+        std::mem::forget(file);
+    }
+    alone(|folder| {
+        let image = image(folder, || {});
+        assert_ends_resumed(|| {
+            thread::spawn(end_slowly).join().unwrap();
+            become_image(&[&image], &[], &[])
+        });
+    });
+}
