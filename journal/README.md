@@ -417,6 +417,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1000](bugs/R1000-freed-method-of-a-lock.md): a worker crashed as a task with threads ended.
 - [R987](bugs/R987-call-arrives-as-a-replay-is-abandoned.md): a call that arrived as a replay was abandoned never ran.
 - [K981](bugs/K981-pending-signal-stalls-a-restore.md): a restore waited for ever if a child had a signal pending.
+- [K1602](bugs/K1602-joined-thread-refuses-a-restore.md): a thread that had been joined made a node refuse a sound snapshot.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
 - [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
@@ -485,6 +486,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S1202](bugs/S1202-first-to-die-is-forgotten.md): a shard was given up although one of its copies came back whole.
 - [N1203](bugs/N1203-stale-view-denies-a-node.md): a node that was cut off denied that a newer one existed.
 - [M1204](bugs/M1204-unbounded-lineage.md): lineage kept dropped inputs, and had no end behind a boxed ref.
+- [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
 - [S1205](bugs/S1205-copies-ignore-room.md): copies were placed with no regard to room.
 - [S1206](bugs/S1206-lone-copy-frees-nothing.md): a shard with one copy could not drop its values.
 - [S1207](bugs/S1207-full-disk-strands-work.md): work waited for a node with a full disk, and nothing said so.

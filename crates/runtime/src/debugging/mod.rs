@@ -26,12 +26,16 @@ use crate::os::threads::{self, Priority};
 /// Each keeps its blobs in the store until it is written. More are dropped.
 const MAX_UNWRITTEN: usize = 256;
 
-type Unwritten = (Box<Recording>, Vec<Arc<Content>>);
+enum Order {
+    Write(Box<Recording>, Vec<Arc<Content>>),
+    /// Is answered once all earlier orders are done.
+    Flush(mpsc::Sender<()>),
+}
 
 pub struct Debugging {
     recordings: Option<Recordings>,
     /// Its thread starts with the first failure.
-    writer: Option<SyncSender<Unwritten>>,
+    writer: Option<SyncSender<Order>>,
     writing: Option<threads::Joined>,
     sampler: Sampler,
     mailbox: Mailbox,
@@ -55,18 +59,22 @@ impl Debugging {
             _ = self.start_writer(blobs).inspect_err(|error| warn!("cannot keep the recordings of failures: {error}"));
         }
         if let Some(writer) = &self.writer {
-            _ = writer.try_send((recording, contents));
+            _ = writer.try_send(Order::Write(recording, contents));
         }
     }
 
     fn start_writer(&mut self, blobs: &Blobs) -> io::Result<()> {
         let Some(recordings) = self.recordings.clone() else { return Ok(()) };
-        let ((writer, unwritten), store) = (mpsc::sync_channel::<Unwritten>(MAX_UNWRITTEN), blobs.store.clone());
+        let ((writer, unwritten), store) = (mpsc::sync_channel(MAX_UNWRITTEN), blobs.store.clone());
         let write = move || {
             let mut complaints = Throttle::default();
             loop {
                 match unwritten.recv_timeout(recordings::SWEEP_GAP) {
-                    Ok((recording, contents)) => {
+                    Ok(Order::Flush(done)) => {
+                        _ = done.send(());
+                        continue;
+                    }
+                    Ok(Order::Write(recording, contents)) => {
                         if let Err(error) = recordings.write(&recording, contents.iter().map(|it| store.load(it))) {
                             complaints.log(format_args!("cannot keep the recording of a failure: {error}"));
                         }
@@ -91,10 +99,15 @@ impl Debugging {
         {
             return answer(Err(format!("its worker, with the PID {pid}, has just ended")));
         }
+        let writer = self.writer.clone();
         let work = move || {
             answer(match inquiry {
                 Inquiry::Recording { name, offset } => {
-                    recordings.and_then(|all| all.piece(&name, offset)).ok_or_else(|| "it has no such recording".into())
+                    let look = || recordings.as_ref()?.piece(&name, offset);
+                    // Its failure may have been told while it is still being written.
+                    look()
+                        .or_else(|| flush(&writer?).and_then(|()| look()))
+                        .ok_or_else(|| "it has no such recording".into())
                 }
                 Inquiry::Stack { pid, with_locals } => sampler.stack(pid, with_locals),
                 Inquiry::Profile { pid, seconds, with_native } => sampler.profile(pid, seconds, with_native),
@@ -104,4 +117,10 @@ impl Debugging {
             self.mailbox.tell(News::Found { session, finding: Err(error.to_string()) });
         }
     }
+}
+
+fn flush(writer: &SyncSender<Order>) -> Option<()> {
+    let (done, flushed) = mpsc::channel();
+    writer.send(Order::Flush(done)).ok()?;
+    flushed.recv().ok()
 }
