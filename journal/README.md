@@ -433,6 +433,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1400](bugs/R1400-variables-were-not-recorded.md): a replay read the environment of its new node.
 - [R1401](bugs/R1401-traceback-differs-in-a-replay.md): an actor that had replied with a traceback died in its replay.
 - [R1402](bugs/R1402-machines-differ.md): what describes a machine was taken to be the same on all.
+- [R1403](bugs/R1403-task-inherits-from-its-worker.md): a task's calls rested on what earlier tasks had left in its worker.
+- [R1404](bugs/R1404-sets-follow-addresses.md): a replay walked a set of built-in objects in another order.
+- [C1405](bugs/C1405-replay-repeats-an-older-cancel.md): a replay's `cancel` interrupted a task again, if another step had cancelled it since.
+- [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay.
+- [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
+- [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.
+- [K1409](bugs/K1409-pickle-misses-a-registry.md): a pickle missed what its actor had changed in a library's registry.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.

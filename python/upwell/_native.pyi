@@ -858,6 +858,10 @@ class Nondeterminism:
         taken."""
 
     @staticmethod
+    def before_first_output(listener: Callable[[], object]) -> None:
+        """It is called once, ahead of the running step's next call, item or change, if there is any."""
+
+    @staticmethod
     def after_updates(listener: Callable[[], object]) -> None:
         """The main thread calls it between two bytecodes, when native code has updated a file and closed one."""
 
@@ -943,6 +947,14 @@ class Nondeterminism:
     def look_at_results(results: Sequence[Outgoing | Failure]) -> tuple[bytes, bytes] | None:
         """Notes their addresses. If anything looks like one, returns their digests, with all such and without."""
 
+class LastingIds:
+    @staticmethod
+    def keep(by_address: list[tuple[int, int]]) -> None:
+        """From now on the user's code is told these `id`s, and any other that it asks for is added to them."""
+
+    @staticmethod
+    def by_address() -> list[tuple[int, int]]: ...
+
 class Variables:
     @staticmethod
     def divert_lookups(table: type) -> None:
@@ -1006,6 +1018,10 @@ class Recorder:
     @staticmethod
     def discard(site: int) -> None:
         """What has yet to be recalled there never will be, by this attempt or a later one."""
+
+    @staticmethod
+    def has_inputs() -> bool:
+        """Whether the thread's input stream has any, beyond those that lie aside."""
 
     @staticmethod
     def recall_or_record_aside(site: int, entry: bytes) -> bytes | None:

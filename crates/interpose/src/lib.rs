@@ -25,6 +25,8 @@ pub use self::hooks::{
     set_lease, set_memory_watcher, set_observer, set_output_gate, set_rewriter,
 };
 pub use self::identity::set_identifier;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+pub use self::platform::is_in_installation;
 pub use self::platform::{
     POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, disarm, exempt, has_postponed_signals,
     is_accounted_for, is_claimed, is_exempt, is_in_handler, is_installed, is_recorded_caller, is_rewritten, is_unknown,

@@ -63,8 +63,8 @@ mod _native {
             is_library_of_image, replace_signal_handler, restore_image, try_image,
         },
         inputs::{
-            ClockReader, GeneratorGuard, InputLog, Recorder, Shim, StepInputStream, Variables, continue_cpu_clocks,
-            hash_none_by_constant, number_plain_objects,
+            ClockReader, GeneratorGuard, InputLog, LastingIds, Recorder, Shim, StepInputStream, Variables,
+            continue_cpu_clocks, hash_none_by_constant, number_plain_objects,
         },
         leftovers::Leftovers,
         nondeterminism::{Nondeterminism, races::Races},

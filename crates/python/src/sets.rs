@@ -78,6 +78,16 @@ pub fn lay_out_set(set: &Bound<PyAny>, members: Vec<Bound<PyAny>>, layout: &[u8]
     Ok(true)
 }
 
+/// Those in so many slots, from where `pop` would look next.
+///
+/// # Safety
+/// As for `table_of`.
+pub unsafe fn next_members(set: *mut ffi::PySetObject, slots: usize) -> impl Iterator<Item = *mut ffi::PyObject> {
+    // SAFETY: the caller's promise.
+    let (before, after) = unsafe { table_of(set).split_at(((*set).finger & (*set).mask) as usize) };
+    after.iter().chain(before).take(slots).filter(|entry| slot_of(entry) == MEMBER).map(|entry| entry.key)
+}
+
 fn raw_set(set: &Bound<PyAny>) -> PyResult<*mut ffi::PySetObject> {
     // SAFETY: it is a live object.
     let is_set = unsafe { ffi::PyAnySet_Check(set.as_ptr()) } != 0;

@@ -1,7 +1,6 @@
-# Bug K4: open.
-# Symptom: "got False, expected"
-"""An actor has pickles for a GPU. After its node's death the scheme that it had added to `urllib.parse` is gone, and
-nothing is said. It should still be there."""
+# Bug K1409: fixed.
+"""An actor has pickles for a GPU. After its node's death the scheme that it had added to `urllib.parse` was gone, and
+nothing was said."""
 
 import urllib.parse
 

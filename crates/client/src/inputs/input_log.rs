@@ -278,6 +278,10 @@ impl InputLog {
             .is_some_and(|unread| *unread > usize::from(input_stream == SAVES.0 && self.has_save_ahead()))
     }
 
+    pub fn has_inputs_of(&self, input_stream: u64) -> bool {
+        self.tracks.keys().any(|key| key.0 == input_stream)
+    }
+
     pub fn has_unread(&self) -> bool {
         self.unread
             .keys()

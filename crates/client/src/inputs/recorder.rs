@@ -281,6 +281,11 @@ impl<'a> Recorder<'a> {
         self.with_input_log(site, |input_log, key| input_log.recall_or_record_aside(key, entry))?
     }
 
+    /// Whether the input stream has any, beyond those that lie aside.
+    pub fn has_inputs(self) -> bool {
+        self.with_inputs(|inputs, input_stream| inputs.input_log.has_inputs_of(input_stream)) == Some(true)
+    }
+
     /// Whether the input stream has not asked this before.
     pub fn is_first_at(self, site: Site) -> bool {
         self.with_inputs(|inputs, input_stream| inputs.started.insert((input_stream, site), 1).is_none()) == Some(true)

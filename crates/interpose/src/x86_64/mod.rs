@@ -33,7 +33,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 pub use self::descriptors::{
     is_accounted_for, is_rewritten, is_unknown, mark_as_closed, mark_as_output, mark_as_recorded,
 };
-pub use self::paths::is_installed;
+pub use self::paths::{is_in_installation, is_installed};
 pub use self::postponed::{POSTPONED_SIGNAL, admit_postponed_signals, has_postponed_signals, may_use_engine};
 pub use self::sys::read_memory;
 pub use self::table::name_of;

@@ -53,7 +53,11 @@ pub fn set_folders(folders: &[&[u8]]) {
 
 /// A library counts wherever it lies, since the loader maps it, and no record of reads would cover that.
 pub fn is_installed(path: &std::ffi::CStr) -> bool {
-    place_of(path.as_ptr().expose_provenance()) == Place::Installed || is_library(path.to_bytes())
+    is_in_installation(path) || is_library(path.to_bytes())
+}
+
+pub fn is_in_installation(path: &std::ffi::CStr) -> bool {
+    place_of(path.as_ptr().expose_provenance()) == Place::Installed
 }
 
 /// Its name may end with a version.

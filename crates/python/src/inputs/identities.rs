@@ -1,7 +1,7 @@
-//! Hashes plain objects, functions and classes by a number that a replay repeats, so that it walks a set of them in the
-//! same order.
+//! Hashes an object by a number that a replay repeats, where Python would use its address. So a replay walks a set of
+//! them in the same order.
 //!
-//! Python hashes them by their address. The numbers are kept beside the objects, until their memory is freed.
+//! The numbers are kept beside the objects, until their memory is freed.
 
 use std::ffi::{CStr, c_int, c_ulong, c_void};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -18,6 +18,8 @@ type Free = extern "C" fn(*mut c_void, *mut c_void);
 
 /// Each of these puts two words ahead of an object: the collector's links, and the interpreter's own slots.
 const HEADER_FLAGS: [c_ulong; 2] = [ffi::Py_TPFLAGS_HAVE_GC, 1 << 3 | 1 << 4];
+/// Of a tuple in a set, so many are looked at.
+const MAX_ITEMS: isize = 8;
 const BUCKETS: usize = 1 << 14;
 
 /// By the address of the object's block of memory.
@@ -30,13 +32,12 @@ struct Originals {
     hash_by_address: ffi::hashfunc,
     free_block: Free,
     set_class: ffi::setter,
-    /// The addresses of the functions and classes that there were. They are never freed, so no newer one has such an
-    /// address.
+    /// The addresses of the objects that there were. They are never freed, so no newer one has such an address.
     older: Set<usize>,
 }
 
-/// For the classes and functions that are made from now on, and for those classes' instances. `older` has all the
-/// others, which may be in sets already.
+/// For the objects that are made from now on. `older` has every class, and all other such objects, which may be in sets
+/// already.
 #[pyfunction]
 pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()> {
     let own = |class: Bound<PyAny>, name| Ok::<_, PyErr>(class.getattr("__dict__")?.get_item(name)?.as_ptr());
@@ -66,7 +67,7 @@ pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()
         (*of_methods).d_wrapped = hash_method as *mut c_void;
         (*method.as_ptr().cast::<ffi::PyTypeObject>()).tp_hash = Some(hash_method);
         (*class_field).d_getset = Box::leak(Box::new(ffi::PyGetSetDef { set: Some(change_class), ..field }));
-        for class in older.iter().map(|it| ffi::Py_TYPE(it.as_ptr())) {
+        for class in older.iter().filter_map(|it| Some(it.cast::<pyo3::types::PyType>().ok()?.as_type_ptr())) {
             if is_hashed_by(class, hash_by_address) {
                 (*class).tp_hash = Some(hash);
             }
@@ -143,13 +144,43 @@ unsafe extern "C" fn hash(object: *mut ffi::PyObject) -> isize {
         if let Some(number) = known_number(block) {
             return number;
         }
-        let is_older =
-            (is_class || ffi::PyFunction_Check(object) != 0) && originals().older.contains(&(object as usize));
-        if is_older || !is_hashed_by(class, hash) {
+        if originals().older.contains(&(object as usize)) || !is_hashed_by(class, hash) {
             return by_address;
         }
         let number = next_number(Python::assume_attached(), CStr::from_ptr((*class).tp_name));
         keep_number(block, number.unwrap_or(by_address))
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hashing {
+    Repeatable,
+    /// By the address of something that is never freed.
+    ByFixedAddress,
+    ByAddress,
+}
+
+/// For an object that has been hashed. It runs no Python code, and so takes a class's own hash to be repeatable.
+pub unsafe fn hashing_of(object: *mut ffi::PyObject) -> Hashing {
+    // SAFETY: as above.
+    unsafe {
+        let (class, by_address) = (ffi::Py_TYPE(object), originals().hash_by_address);
+        if ffi::PyTuple_Check(object) != 0 {
+            let items = (0..ffi::PyTuple_GET_SIZE(object).min(MAX_ITEMS)).map(|at| ffi::PyTuple_GET_ITEM(object, at));
+            let plain = items.filter(|item| ffi::PyTuple_Check(*item) == 0);
+            return plain.map(|item| hashing_of(item)).max().unwrap_or(Hashing::Repeatable);
+        }
+        if ffi::PyCFunction_Check(object) != 0 {
+            let owner = ffi::PyCFunction_GetSelf(object);
+            let is_fixed = owner.is_null() || ffi::PyModule_Check(owner) != 0;
+            return if is_fixed { Hashing::ByFixedAddress } else { Hashing::ByAddress };
+        }
+        match is_hashed_by(class, hash).then(|| known_number(block_of(object))) {
+            Some(None) => Hashing::ByFixedAddress,
+            Some(Some(number)) if number == by_address(object) => Hashing::ByAddress,
+            None if is_hashed_by(class, by_address) => Hashing::ByAddress,
+            _ => Hashing::Repeatable,
+        }
     }
 }
 

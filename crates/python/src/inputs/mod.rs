@@ -3,6 +3,7 @@
 mod clock;
 mod cpu_clocks;
 mod identities;
+mod lasting_ids;
 mod reprs;
 mod shim;
 pub mod variables;
@@ -18,7 +19,8 @@ use upwell_protocol::session::{InputStream, PutKind};
 
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
-pub use self::identities::{hash_none_by_constant, number_plain_objects};
+pub use self::identities::{Hashing, hash_none_by_constant, hashing_of, number_plain_objects};
+pub use self::lasting_ids::LastingIds;
 pub use self::shim::{GeneratorGuard, Shim, reclaim_generators};
 pub use self::variables::Variables;
 use crate::host::{Interpreter, OrRaise};
@@ -103,6 +105,11 @@ impl Recorder {
     #[staticmethod]
     fn has_changes_ahead() -> bool {
         recorder().is_some_and(|it| it.has_changes_ahead())
+    }
+
+    #[staticmethod]
+    fn has_inputs() -> bool {
+        recorder().is_some_and(|it| it.has_inputs())
     }
 
     #[staticmethod]

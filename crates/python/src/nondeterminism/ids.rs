@@ -9,6 +9,7 @@ use pyo3::{ffi, intern, prelude::*};
 use upwell_protocol::Map;
 
 use super::output_gate;
+use crate::inputs::LastingIds;
 
 /// Code that is compiled again and again would otherwise be kept for ever.
 const MAX_FILES: usize = 10_000;
@@ -65,11 +66,14 @@ unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) 
     unsafe {
         let is_known = super::IS_NOTED.load(Relaxed) && output_gate::knows_of_new_draw();
         if !is_known && caller_counts(Python::assume_attached(), watched).unwrap_or(true) {
-            super::IS_NOTED.store(true, Relaxed);
-            output_gate::note_draw(); // It may come to name a file, or a row.
+            super::note_as_draw();
         }
         if !super::spelling::has_spelt() {
             _ = innermost_code(Python::assume_attached()).map(|code| super::spelling::note_id(&code));
+        }
+        let py = Python::assume_attached();
+        if LastingIds::are_kept() && is_users_frame(py) && !is_copying(py) {
+            return ffi::PyLong_FromSize_t(LastingIds::of(object.addr()));
         }
         (watched.original)(module, object)
     }
@@ -91,6 +95,16 @@ unsafe extern "C" fn thread_id<const KIND: usize>(
         }
         (watched.original)(module, none)
     }
+}
+
+pub fn is_users_frame(py: Python) -> bool {
+    ID.get().is_some_and(|watched| caller_counts(py, watched).unwrap_or(false))
+}
+
+/// Such a hook shares its table of `id`s with the `copy` module, which is told the addresses.
+fn is_copying(py: Python) -> bool {
+    let name = innermost_code(py).and_then(|code| code.getattr(intern!(py, "co_name")).ok());
+    name.is_some_and(|name| name.eq(intern!(py, "__deepcopy__")).unwrap_or(false))
 }
 
 fn innermost_code(py: Python) -> Option<Bound<PyAny>> {

@@ -10,6 +10,8 @@ pub mod excuses;
 mod former_pids;
 pub mod guard;
 mod ids;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+mod instructions;
 mod kept_ids;
 mod net;
 pub mod output_gate;
@@ -19,6 +21,7 @@ mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
 mod servers;
+mod set_walks;
 pub mod spelling;
 pub mod writes;
 
@@ -51,6 +54,7 @@ static COLLECTOR_CALLS: AtomicBool = AtomicBool::new(false);
 /// Since the last reply, the user's `unrecorded` has been watched for secrets, and may have read one.
 static WAS_WATCHED: AtomicBool = AtomicBool::new(false);
 static HAS_SECRETS: AtomicBool = AtomicBool::new(false);
+static BEFORE_OUTPUT: Mutex<Option<Py<PyAny>>> = Mutex::new(None);
 static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
 thread_local! {
@@ -90,6 +94,25 @@ fn note_addresses(payload: &Outgoing) -> bool {
         }
     }
     has_any
+}
+
+/// It may come to name a file, or a row.
+fn note_as_draw() {
+    IS_NOTED.store(true, Relaxed);
+    output_gate::note_draw();
+}
+
+/// Something rests on the addresses of objects that are never freed. A replay from an image has the same.
+fn note_fixed_addresses() {
+    const ALL_OF_THEM: u64 = 0;
+    let is_saved = *SHOWN.lock().entry(ALL_OF_THEM).or_default();
+    (!is_saved).then(note_as_draw);
+}
+
+/// Ahead of an output, for what may have happened at any time.
+fn look_at_code() {
+    #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+    instructions::are_loaded().then(note_as_draw);
 }
 
 fn digest_without_addresses(payload: &Outgoing) -> Digest {
@@ -159,6 +182,9 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn look_at_threads(py: Python) -> PyResult<()> {
+        look_at_code();
+        let listener = BEFORE_OUTPUT.lock().take();
+        listener.map_or(Ok(()), |listener| listener.call0(py).map(drop))?;
         net::look_at_threads(py, false)
     }
 
@@ -200,6 +226,7 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn watch_id(is_users: Bound<PyAny>) -> PyResult<()> {
+        set_walks::watch(is_users.py())?;
         ids::watch(is_users)
     }
 
@@ -211,6 +238,11 @@ impl Nondeterminism {
     #[staticmethod]
     fn ahead_of_outputs(take_savepoint: Py<PyAny>) {
         TAKE_SAVEPOINT.get_or_init(|| take_savepoint);
+    }
+
+    #[staticmethod]
+    fn before_first_output(listener: Py<PyAny>) {
+        let _earlier = BEFORE_OUTPUT.lock().replace(listener);
     }
 
     #[staticmethod]
@@ -313,6 +345,8 @@ impl Nondeterminism {
     #[staticmethod]
     fn take_at_reply(py: Python) -> PyResult<bool> {
         crate::files::await_appends();
+        look_at_code();
+        let _unheard = BEFORE_OUTPUT.lock().take();
         let is_nondeterministic = Self::take();
         writes::forget();
         if WAS_WATCHED.swap(false, Relaxed) {

@@ -28,7 +28,8 @@ class CheckpointPolicy:
         """For a step that has run alone, and may have a `checkpoint` already. An image is kept before this returns."""
         if gpus.are_present and not actor.uses_gpu:
             actor.look_for_gpu()
-        is_due = self._is_due(actor, run)
+        is_nondeterministic = _is_nondeterministic(actor)
+        is_due = self._is_due(actor, run, is_nondeterministic)
         if _replace_has_read(False) and Recorder.is_recording():
             outside.touch_unrecorded()
         if _is_worth_a_look():
@@ -36,6 +37,8 @@ class CheckpointPolicy:
             checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
         if is_due and not run.finished:
             checkpoint = actor.save_for_reply()
+        if is_nondeterministic and checkpoint is None and not run.finished and actor.uses_pickles():
+            actor.turn_to_cuts()
         if ref_futures.resolvers and ref_futures.are_any_awaited():
             self._snapshots.cuts.begin()  # Their callbacks will race with the next calls.
         return checkpoint
@@ -45,15 +48,15 @@ class CheckpointPolicy:
         if gpus.are_present:
             actor.look_for_gpu()
         if _is_nondeterministic(actor):
-            self._snapshots.cuts.begin(is_needed=True)
+            self._snapshots.cuts.begin(is_needed=True) if actor.inputs.is_saveable else actor.turn_to_cuts()
             actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
         is_nondeterministic = actor.has_unsaved_nondeterminism and actor.inputs.is_saveable and actor.uses_pickles()
         return not run.finished and (is_nondeterministic or (actor.uses_gpu and actor.is_due_for_gpu(run)))
 
-    def _is_due(self, actor: ActorInstance, run: Run) -> bool:
+    def _is_due(self, actor: ActorInstance, run: Run, is_nondeterministic: bool) -> bool:
         """Whether a replay of the step might not come to the same state."""
         needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
-        is_nondeterministic, locked = _is_nondeterministic(actor), self._snapshots.locked_files
+        locked = self._snapshots.locked_files
         if is_nondeterministic and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
             self._snapshots.cuts.begin(is_needed=True)
             is_nondeterministic = actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.can_be_had()

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import gc
 import sys
-from types import FunctionType
+from collections.abc import Iterable
 from typing import Any
 
 from upwell._native import hash_none_by_constant, lay_out_set, number_plain_objects, set_layout
@@ -13,7 +13,20 @@ from upwell._native import hash_none_by_constant, lay_out_set, number_plain_obje
 def install() -> None:
     if sys.version_info < (3, 12):
         _fix_hash_of_none()
-    number_plain_objects([it for it in gc.get_objects() if issubclass(type(it), FunctionType | type)])
+    by_address = vars(object)["__hash__"]
+    number_plain_objects([it for it in _all_objects() if issubclass(type(it), type) or type(it).__hash__ is by_address])
+
+
+def _all_objects() -> Iterable[Any]:
+    """With those that the collector does not track, if anything leads to them."""
+    found: dict[int, Any] = {}
+    newest = [object, *gc.get_objects()]
+    while fresh := {id(it): it for it in newest if type(it) is not str and id(it) not in found}:
+        found |= fresh
+        classes = [it for it in fresh.values() if issubclass(type(it), type)]
+        newest = gc.get_referents(*fresh.values(), *map(vars, classes))
+        newest += [subclass for it in classes for subclass in type.__subclasses__(it)]
+    return found.values()
 
 
 def _fix_hash_of_none() -> None:

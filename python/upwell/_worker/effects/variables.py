@@ -8,13 +8,16 @@ from collections.abc import Iterator
 from typing import Any
 
 from upwell._core.recording import replayed_aside, site_of
-from upwell._native import Variables
+from upwell._native import Recorder, Variables
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import outside
+from upwell._worker.replay import importing, outside
 
 _NAMES = site_of("names of variables")
 _MAPPING_MODULES = __name__, "os", "collections.abc", "_collections_abc"
+
+_read_by_imports: dict[tuple[int, bytes], bytes | None] = {}
+"""By the input stream of each of the user's modules, and by name."""
 
 
 def install() -> None:
@@ -22,12 +25,26 @@ def install() -> None:
     os.environ._data = os.environb._data = _Table(os.environb)  # type: ignore[attr-defined]
 
 
+def repeat_reads_of_imports() -> bool:
+    """For a task that finds its modules imported. Returns whether its earlier attempts were shown the same."""
+    is_same = True
+    if _read_by_imports and (own := Recorder.input_stream()):
+        for (input_stream, name), value in _read_by_imports.copy().items():
+            outer = Recorder.enter(own.sibling(input_stream))
+            is_same &= Variables.read(name, value, True) == value
+            Recorder.enter(outer)
+    return is_same
+
+
 class _Table(dict[bytes, bytes]):
     """What `os.environ` and `os.environb` keep their variables in. It has just the methods that those call."""
 
     def look_up(self, name: bytes) -> bytes:
         """In place of `__getitem__`, which a compiler such as PyTorch's would try to trace."""
-        if (value := Variables.read(name, self.get(name), _is_input())) is None:
+        value = Variables.read(name, self.get(name), is_input := _is_input())
+        if is_input and importing.importer() is not None and (input_stream := Recorder.input_stream()):
+            _read_by_imports.setdefault((input_stream.id, name), value)
+        if value is None:
             raise KeyError(name)
         return value
 

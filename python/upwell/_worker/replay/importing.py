@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import importlib._bootstrap
 import threading
+from collections.abc import Callable
 from typing import Any
 
 from upwell._core.process import process
@@ -20,9 +21,13 @@ class _Importers(threading.local):
 
     def __init__(self) -> None:
         self.ids: list[int] = []
+        self.done: dict[str, bool] = {}
+        """The modules that the outermost has imported so far, and whether each has read any input."""
 
 
 _importers = _Importers()
+after_imports: list[Callable[[dict[str, bool]], None]] = []
+"""Each is called as an outermost import ends."""
 
 
 def importer() -> int | None:
@@ -51,11 +56,16 @@ def install() -> None:
 
     def leave(self: Any, *args: Any) -> None:
         if hasattr(self, "upwell_outer"):
+            _importers.done[self._name] = Recorder.has_inputs()
             Recorder.enter(self.upwell_outer)
             _importers.ids.pop()
         if hasattr(self, "upwell_reads"):
             self.upwell_reads.__exit__(None, None, None)
         Nondeterminism.set_excuse(self.upwell_excuse)
         real_exit(self, *args)
+        if _importers.done and not _importers.ids:
+            done, _importers.done = _importers.done, {}
+            for listener in after_imports:
+                listener(done)
 
     manager.__enter__, manager.__exit__ = enter, leave

@@ -62,7 +62,7 @@ class ActorInstance:
     """The last call that has asked for savepoints."""
     has_unsaved_nondeterminism = False
     """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
-    is_replying = has_begun_hooks = _has_named_cost = False
+    is_replying = has_begun_hooks = has_turned_to_cuts = _has_named_cost = False
 
     def __init__(
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
@@ -236,7 +236,12 @@ class ActorInstance:
         """One that has been written to be pickled expects its hooks to bring it back."""
         if not hasattr(self, "settings") or self.settings.keeps_no_history or self.settings.deterministic:
             return False
-        return not (self._asks_for_pickles() or self.uses_gpu)
+        return not ((self._asks_for_pickles() and not self.has_turned_to_cuts) or self.uses_gpu)
+
+    def turn_to_cuts(self) -> None:
+        """No replay would give its reply, and no pickle could be made. A class that saves itself may have a secret."""
+        self.has_turned_to_cuts = not hasattr(self.cls, "__upwell_save__")
+        self._stage.snapshots.cuts.begin(is_needed=True)
 
     def _asks_for_pickles(self) -> bool:
         has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)

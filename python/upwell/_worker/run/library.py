@@ -6,7 +6,7 @@ import contextlib
 import gc
 import hashlib
 import signal
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 from upwell._core import classes
 from upwell._core.code import Parcel
@@ -15,6 +15,7 @@ from upwell._core.process import Attachment, process
 from upwell._core.serialization import Pickler, forwarded
 from upwell._native import TaskContext, digest
 from upwell._worker.run.captures import Captures
+from upwell._worker.run.inheritance import Inheritance
 from upwell._worker.run.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
@@ -32,6 +33,8 @@ class Loaded(NamedTuple):
     captures: Captures | None
     likeness: bytes
     """The same for twins."""
+    inheritance: Inheritance | None
+    """None for an actor's class, which has a new process."""
 
     @property
     def target(self) -> Any:
@@ -40,6 +43,9 @@ class Loaded(NamedTuple):
     @property
     def definitions(self) -> list[Any]:
         return self.code[1]
+
+    def has_inherited(self) -> bool:
+        return self.inheritance is not None and self.inheritance.has_any(*self.code)
 
 
 class Library:
@@ -64,6 +70,9 @@ class Library:
         self._surroundings.check_files()
         return loaded
 
+    def has_inherited(self, run: Run) -> bool:
+        return self._by_id[run.code_id].has_inherited()
+
     def check_files(self) -> None:
         self._surroundings.check_files()
 
@@ -81,7 +90,8 @@ class Library:
             code = parcel.unpack()
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
-            loaded = Loaded(code, attachment, parcel.path, captures, likeness)
+            inheritance = None if isinstance(code[0], type) else Inheritance(code[1])
+            loaded = Loaded(code, attachment, parcel.path, captures, likeness, inheritance)
             _remember(self._by_content, content, loaded)
         else:
             self._enter(loaded.attachment, loaded.path)
@@ -123,11 +133,15 @@ class Library:
         try:
             self._surroundings.enter(attachment, path)
         except Outdated:
-            TaskContext(self._session).report_outdated()
-            while True:  # Until the node kills this process.
-                with contextlib.suppress(KeyboardInterrupt):
-                    signal.pause()
+            self.give_up_worker()
         process.attachment = attachment
+
+    def give_up_worker(self) -> NoReturn:
+        """Its step is given to another, at no cost in retries."""
+        TaskContext(self._session).report_outdated()
+        while True:  # Until the node kills this process.
+            with contextlib.suppress(KeyboardInterrupt):
+                signal.pause()
 
 
 ENTERING = Library._enter.__code__

@@ -34,13 +34,13 @@ from upwell._worker.checkpoint.image import restoring
 from upwell._worker.checkpoint.image.imaging import Snapshotter
 from upwell._worker.checkpoint.pickle import actor_state
 from upwell._worker.checkpoint.policy import CheckpointPolicy
-from upwell._worker.effects import gpus, nondeterminism, randomness
+from upwell._worker.effects import gpus, nondeterminism, randomness, variables
 from upwell._worker.effects.files import maps
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import appends, owned, queues, races, unwinding
-from upwell._worker.run import interruptions
+from upwell._worker.replay import appends, importing, owned, queues, races, unwinding
+from upwell._worker.run import inheritance, interruptions
 from upwell._worker.run.actors import ActorInstance
-from upwell._worker.run.library import Library
+from upwell._worker.run.library import Library, Loaded
 from upwell._worker.run.output import Output
 from upwell._worker.run.surroundings import Surroundings
 from upwell._worker.steps import failures, lineage
@@ -65,6 +65,8 @@ class Worker:
         self._output = Output(self._session)
         self._task_context = TaskContext(self._session)
         self._is_new = True
+        self._minds_inheritance = False
+        """It has run a task, and may have cuts."""
         self._past_turns: list[PastTurns] = []
         self._limited_calls: collections.Counter[int] = collections.Counter()
         """How often each function that has `max_calls` has been run here."""
@@ -80,6 +82,7 @@ class Worker:
             self._probe.cuts = self.snapshots.cuts
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
         interruptions.listen(self._task_context)
+        importing.after_imports.append(inheritance.note_imports)
 
     def serve(self) -> NoReturn:
         """Runs every task on the main thread. Anything that escapes an order ends the whole process."""
@@ -186,6 +189,19 @@ class Worker:
             self._run(run)
         finally:
             Recorder.note_unrecorded()
+            self._minds_inheritance = self.snapshots.capturer.saves
+
+    def _begin_warm_task(self, run: Run, loaded: Loaded) -> None:
+        """No replay could rest on what earlier tasks have left here, and so no replay may find any."""
+        if run.replaying and (loaded.has_inherited() or not variables.repeat_reads_of_imports()):
+            self._library.give_up_worker()
+        Nondeterminism.before_first_output(self._cover_inheritance)
+
+    def _cover_inheritance(self) -> None:
+        variables.repeat_reads_of_imports()
+        if (run := self.snapshots.cuts.task) and self._library.has_inherited(run):
+            nondeterminism.trace("Noise: a variable that has changed since its code was loaded")
+            self.snapshots.cuts.begin(is_needed=True)
 
     def _run(self, run: Run) -> None:
         label, returns, args, needed = run.open()
@@ -214,6 +230,8 @@ class Worker:
                     process.task = label, driver, run.max_retries
                     self.snapshots.cuts.task = run
                     _take_races()
+                    if self._minds_inheritance and not run.deterministic:
+                        self._begin_warm_task(run, loaded)
                     if run.replaying:
                         if races.waiters:
                             races.note_waiters()

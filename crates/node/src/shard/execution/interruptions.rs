@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{Duration, Failure, SessionId, TaskId, Time, earliest};
+use upwell_protocol::{Cancel, Duration, Failure, SessionId, TaskId, Time, earliest};
 use upwell_store::tables::{Record, StepId, WorkItem};
 
 use super::attempt::Attempt;
@@ -29,6 +29,8 @@ const BLOCKED_GRACE: Duration = Duration::from_secs(5);
 pub(crate) struct Interruptions {
     /// Cancelled steps that may still be open, each with the worker that has been told, and of which `cancel`.
     cancelled: BTreeMap<StepId, Option<(SessionId, u64)>>,
+    /// The cancellations by steps that each of those has been told of. A replay sends its own again.
+    delivered: BTreeSet<(StepId, u64)>,
     /// When each of those that were evicted is no longer waited for.
     returning: BTreeMap<StepId, Time>,
     comebacks: BTreeMap<StepId, Comeback>,
@@ -166,6 +168,7 @@ impl Interruptions {
         self.returning.retain(|step, until| cx.now < *until && executor.is_returning(step.work_item));
         self.look_at = self.returning.values().copied().min();
         self.comebacks.retain(|step, _| self.cancelled.contains_key(step));
+        self.delivered.retain(|(step, _)| self.cancelled.contains_key(step));
         self.cancelled.retain(|step, told| {
             let Some(cancel) = shard_log.tables().cancellation(*step) else { return false };
             if !cancel.force && self.returning.contains_key(step) {
@@ -250,7 +253,10 @@ impl Interruptions {
                     }
                 }
                 Whereabouts::Sent(worker) => {
-                    if told.replace((worker, cancel.serial)) != Some((worker, cancel.serial)) {
+                    let is_repeat =
+                        cancel.serial >= Cancel::OF_A_STEP && !self.delivered.insert((*step, cancel.serial));
+                    let is_latest = told.replace((worker, cancel.serial)) == Some((worker, cancel.serial));
+                    if !(is_latest || (is_repeat && is_told)) {
                         cx.reply(worker, Reply::Cancel(cancel.task));
                     }
                     return true;

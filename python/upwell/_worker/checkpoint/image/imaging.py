@@ -116,7 +116,8 @@ class Snapshotter:
     def obstacle(self) -> str | None:
         """Why this process can have no snapshots, if that is known without trying one."""
         actor = process.actor
-        if chosen_interval_s() == math.inf or (actor and actor.settings.checkpoint == "pickle"):
+        has_only_pickles = actor and actor.settings.checkpoint == "pickle" and not actor.has_turned_to_cuts
+        if chosen_interval_s() == math.inf or has_only_pickles:
             return _TURNED_OFF
         if process.gpu_ids:
             return "no snapshot holds the memory of a GPU"

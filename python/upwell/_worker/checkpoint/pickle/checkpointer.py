@@ -15,7 +15,7 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core import environments, ref_futures
-from upwell._native import ObjectRef, adopt, digest
+from upwell._native import LastingIds, ObjectRef, adopt, digest
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.pickle import (
     ambient,
@@ -31,6 +31,7 @@ from upwell._worker.checkpoint.pickle import (
 from upwell._worker.checkpoint.pickle.arrays import SharedMemory
 from upwell._worker.checkpoint.pickle.dependencies import Dependencies
 from upwell._worker.checkpoint.pickle.library_globals import LibraryGlobals
+from upwell._worker.checkpoint.pickle.library_tables import LibraryTables
 from upwell._worker.checkpoint.pickle.pickling import Knowledge, StatePickler, StateUnpickler
 from upwell._worker.checkpoint.pickle.variables import LARGE_BYTES, Measure, Saved, Variables
 from upwell._worker.effects import gpus
@@ -91,6 +92,7 @@ class Checkpointer:
         self._dependencies = Dependencies(getattr(cls, "__upwell_stateless__", ()), known.spotter.name_of)
         known.names = self._dependencies.names
         self._library_globals = LibraryGlobals()
+        self._library_tables = LibraryTables(self._dependencies)
         self._variables = Variables(known.spotter, self._dependencies, self._measure)
         self._confusion: Exception | None = None
         with self._looking():
@@ -99,6 +101,9 @@ class Checkpointer:
 
     def begin(self, *, uses_pickles: bool) -> None:
         """Before the constructor. To measure a variable runs the hooks of its class, which an image has no need of."""
+        if uses_pickles:
+            LastingIds.keep([])
+            self._library_tables.watch()
         with self._looking():
             self._variables.measure_new() if uses_pickles else self._variables.put_off_measuring()
 
@@ -134,6 +139,8 @@ class Checkpointer:
         self._survey()
         self._variables.measure_new()
         self._refuse_hidden_state()
+        self._library_tables.watch()
+        tables = {at: it for at, it in self._library_tables.changes().items() if self._measure(it, False).digest}
         has_grown = True
         while has_grown:  # What is in the state may reach more than the actor's class does.
             variables = self._variables.to_save(is_lenient=self._saves_itself)
@@ -142,7 +149,7 @@ class Checkpointer:
             changed = self._ambient.settings(with_callbacks=not self._saves_itself, with_cleanups=not has_hooks)
             # An actor that restores itself asks for its futures again, if it wants them.
             futures = [] if has_hooks or self._saves_itself else ref_futures.with_callbacks()
-            settings = changed, patches, futures
+            settings = changed, patches, futures, tables
             self._knowledge.may_hold_descriptors = self._dependencies.opens_descriptors
             self._knowledge.may_resize_arrays = self._dependencies.resizes
             try:
@@ -165,7 +172,8 @@ class Checkpointer:
             trust.try_round_trip(pickler.unsure, self._copy, (), "object of a class that pickles itself")
 
         met_sets = [it for it in spotted if type(it) in (set, frozenset) and not self._path_of(it)] + pickler.sets
-        tag, pieces, buffers, refs = self._finish(pickler, (sets.layouts_of(met_sets), pickler.outside))
+        findings = sets.layouts_of(met_sets), pickler.outside, _lasting_ids(pickler)
+        tag, pieces, buffers, refs = self._finish(pickler, findings)
         self.size_bytes = _size_bytes(*pieces, *buffers)
         self._met = met_sets, pickler.outside
         groundwork, hashing = tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler)
@@ -216,6 +224,8 @@ class Checkpointer:
         # second pass, but a small view may be all that is kept of a huge array.
         shared = (SharedMemory(pickler.arrays, pickler.holders) or None) if pickler.arrays else None
         addresses = pickler.memo.copy() if self._dependencies.takes_addresses else None
+        for address, _ in LastingIds.by_address():  # These keep their numbers.
+            (addresses or {}).pop(address, None)
         if not shared and not addresses:
             return pickler, spotted
         pickler.release()
@@ -295,13 +305,19 @@ class Checkpointer:
         self._variables.measure_new()
         unpickler = StateUnpickler(stream, buffers, self._definitions)
         with sets.hashing_early([scopes.follow(path, self._definitions) for path in hashing]) as too_early:
-            (state, variables, (settings, patches, *_)), (layouts, outside) = unpickler.load(), unpickler.load()
-        if too_early:
+            (state, variables, (settings, patches, *others)), findings = unpickler.load(), unpickler.load()
+        layouts, outside, *rest = findings
+        ids = rest[0] if rest else []  # Formats 35 and 36 have none.
+        has_asked_early = bool(ids and LastingIds.by_address())
+        LastingIds.keep([(id(it), number) for it, number in ids])
+        if too_early or has_asked_early:
             sets.rehash(unpickler.memo.copy().values())
         self._variables.restore(Saved(*variables), self._definitions)
         sets.lay_out(layouts)
         self._ambient.restore(settings)
         ambient.patch(patches)
+        self._library_tables.watch()
+        self._library_tables.restore(others[1] if others[1:] else {})
         self._library_globals.start_afresh()
         self._met = [each for each, _, _ in layouts], outside
         self.size_bytes = _size_bytes(stream, *buffers)
@@ -312,6 +328,15 @@ class _TrialUnpickler(StateUnpickler):
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         return bytes if found is adopt else found  # A fork has no session.
+
+
+def _lasting_ids(pickler: StatePickler) -> list[tuple[Any, int]]:
+    """The objects that it has saved, and whose `id` the user's code has asked for."""
+    if not (told := LastingIds.by_address()):
+        return []
+    memo = pickler.memo.copy()
+    LastingIds.keep([(address, number) for address, number in told if address in memo or address != number])
+    return [(memo[address][1], number) for address, number in told if address in memo]
 
 
 def _size_bytes(*parts: Any) -> int:

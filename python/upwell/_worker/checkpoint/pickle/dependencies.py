@@ -47,37 +47,40 @@ class Dependencies:
         self.names: set[str] = set()
         self._globals: dict[int, set[str]] = {}
         self._modules: list[types.ModuleType] = []
-        self._libraries: set[str] = set()
+        self.libraries: set[str] = set()
+        self.library_functions: list[types.FunctionType] = []
+        """Those that it has by their own names."""
         self._pending: list[Any] = []
 
     def reaches(self, owner: Any, name: Any) -> bool:
         if isinstance(owner, types.ModuleType | dict):
-            return name in self._globals.get(id(owner if type(owner) is dict else vars(owner)), ())
+            return name in self.globals_of(owner)
         return id(owner) in self._seen
+
+    def globals_of(self, owner: Any) -> set[str]:
+        """The names by which it may reach those of a module or a script."""
+        return self._globals.get(id(vars(owner) if isinstance(owner, types.ModuleType) else owner), set())
 
     def add(self, roots: Iterable[Any], *, has_imported: bool = False) -> bool:
         """Returns whether a checkpoint may now need more."""
         self._pending += [root for root in roots if self._key(root) not in self._seen]
         if not self._pending and not has_imported:
             return False
-        before, libraries = self._extent(), len(self._libraries)
+        before, libraries = self._extent(), len(self.libraries)
         self._pending += filter(None, map(sys.modules.get, self.imports))
         while self._pending:
             while self._pending:
                 self._visit(self._pending.pop())
             for module in self._modules:  # Any attribute of any name may be one of its variables.
                 self._reach(vars(module), self.names)
-        if self.hidden_state is None and (has_imported or len(self._libraries) > libraries):
+        if self.hidden_state is None and (has_imported or len(self.libraries) > libraries):
             self.hidden_state = self._find_native_code()
         return self._extent() != before
 
     def unknown_packages(self) -> set[str]:
         """The libraries that it uses or may import, and for which nobody has vouched."""
         return (
-            set(map(origins.package_of, self._libraries | self.imports))
-            - origins.KNOWN
-            - self._stateless
-            - {"__main__"}
+            set(map(origins.package_of, self.libraries | self.imports)) - origins.KNOWN - self._stateless - {"__main__"}
         )
 
     def findings(self) -> tuple[Any, ...]:
@@ -122,7 +125,7 @@ class Dependencies:
             if is_folder or origins.is_users_module(name):
                 self._modules.append(value)
             else:
-                self._libraries.add(name)
+                self.libraries.add(name)
         elif isinstance(value, type | types.FunctionType) and origins.is_users(value):
             self._pending += scopes.bindings_of(value).values()
             if isinstance(value, type):
@@ -130,9 +133,10 @@ class Dependencies:
             else:
                 self._read(value)
         elif isinstance(value, type | types.BuiltinFunctionType):
-            self._libraries.add(str(value.__module__))
+            self.libraries.add(str(value.__module__))
         else:
-            self._libraries.add(str((value if type(value) is types.FunctionType else type(value)).__module__))
+            self.libraries.add(str((value if type(value) is types.FunctionType else type(value)).__module__))
+            self.library_functions += [value] if type(value) is types.FunctionType and not value.__closure__ else []
             bindings = scopes.bindings_of(value)
             self._pending += [bindings.get("__wrapped__")] if type(value) is types.FunctionType else bindings.values()
 
@@ -181,7 +185,7 @@ class Dependencies:
         return value.__code__ if type(value) is types.FunctionType and not self._has_path(value) else id(value)
 
     def _find_native_code(self) -> str | None:
-        packages = set(map(origins.package_of, self._libraries))
+        packages = set(map(origins.package_of, self.libraries))
         if not self.names.isdisjoint(_LOADERS) and "ctypes" in sys.modules and "ctypes" not in self._stateless:
             return "ctypes"
         pending, cleared = sorted(packages - origins.KNOWN), set(origins.KNOWN | self._stateless)

@@ -1,0 +1,17 @@
+# R1406: a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay
+
+**Found by** the tester of the listed bugs. The manual had called it a limit.
+
+**Cause.** Neither instruction makes a system call, so no snapshot was taken.
+
+**Fix.** Ahead of an output, each newly loaded library that is not part of the installation is searched for `rdtsc`, `rdtscp`, `rdrand` and `rdseed` (`crates/python/src/nondeterminism/instructions.rs`).
+A function that has their bytes is decoded, by `yaxpeax-x86`. If it has the instruction, every later output of that process waits for a snapshot. That also covers code which does not ask `cpuid` first.
+
+**Rejected, without a trial.** The kernel's trap for `rdtsc` catches every reading of a clock too, of which MuJoCo makes thousands in a step, and children inherit it. To hide `rdrand` needs a processor that can trap `cpuid`.
+To patch the instructions is unsafe once a library has started its threads.
+
+**Tests.** `listed/rdtsc_kills_its_actor.py` and `listed/rdrand_kills_its_actor.py`.
+
+**Cost.** A snapshot for each output, even if the library only times itself. So it is for later tasks of that worker.
+
+**What is left.** Installed packages are not searched, since OpenBLAS and its like have `rdtsc` for their idle threads. Nor is code that is compiled as the program runs.

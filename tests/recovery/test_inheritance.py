@@ -1,0 +1,136 @@
+"""A task's outputs agree with its result, though they rest on what its worker had before it, or on a set's order."""
+
+import importlib
+import math
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+import upwell
+from support import on_node, once_exists, until
+from upwell._worker.checkpoint.image.cuts import THREAD_NAME
+
+MODULE = """
+import collections, functools, logging, os, pathlib, random, re, time
+import numpy as np
+
+count, seen, log = 0, [], logging.getLogger(__name__)
+generator, dice = np.random.default_rng(0), random.Random(0)
+ROOT, PATTERN, WEIGHTS, OPTIONS = pathlib.Path("/a/b"), re.compile("a"), np.arange(5.0), {"sizes": [1, 2]}
+
+class Episodes:
+    by_kind = collections.Counter()
+
+def by_global():
+    global count
+    count += 1
+    return count
+
+def by_list():
+    seen.append(None)
+    return len(seen)
+
+def by_class():
+    Episodes.by_kind["any"] += 1
+    return Episodes.by_kind["any"]
+
+def by_generator():
+    return int(generator.integers(1000))
+
+def by_default(dice=dice):
+    return dice.randrange(1000)
+
+@functools.cache
+def shared():
+    return iter(range(100))
+
+def by_cache():
+    return next(shared())
+
+@functools.cache
+def square(number):
+    return [number * number]
+
+def only_read():
+    log.info("read")
+    return str(ROOT), bool(PATTERN.match("a")), float(WEIGHTS.sum()), OPTIONS["sizes"][0], square(3)
+"""
+
+
+@upwell.remote(num_cpus=0)
+class Ledger:
+    def __init__(self):
+        self.rows = []
+
+    def add(self, row):
+        self.rows.append(row)
+
+    def read(self):
+        return self.rows
+
+
+def tell(ledger, read, gate=()):
+    upwell.get(ledger.add.remote(row := read()))
+    upwell.get(list(gate))
+    return row
+
+
+@pytest.fixture
+def episodes(idle_testbed, tmp_path, monkeypatch):
+    (tmp_path / "episodes.py").write_text(MODULE)
+    monkeypatch.syspath_prepend(tmp_path)
+    idle_testbed.start()
+    yield importlib.import_module("episodes")
+    del sys.modules["episodes"]
+
+
+def kill_amid_last(testbed, path, task, args, earlier=0):
+    """Returns the results, and what the tasks had told."""
+    here, doomed = on_node(upwell.get_runtime_context().get_node_id()), testbed.cluster.other_node()["id"]
+    ledger, task = Ledger.options(**here).remote(), task.options(**on_node(doomed, soft=True))
+    rows = [upwell.get(task.remote(ledger, *args)) for _ in range(earlier)]
+    last = task.remote(ledger, *args, gate=[once_exists.options(**here).remote(path)])
+    until(lambda: len(upwell.get(ledger.read.remote())) > earlier)
+    testbed.kill_node(doomed)
+    path.touch()
+    return [*rows, upwell.get(last)], upwell.get(ledger.read.remote())
+
+
+@pytest.mark.parametrize("name", ["by_global", "by_list", "by_class", "by_generator", "by_default", "by_cache"])
+def test_what_earlier_tasks_have_left_is_not_drawn_again(idle_testbed, episodes, tmp_path, name):
+    read = getattr(episodes, name)
+
+    @upwell.remote(num_cpus=2)
+    def play(ledger, gate=()):
+        return tell(ledger, read, gate)
+
+    results, told = kill_amid_last(idle_testbed, tmp_path / "go", play, (), earlier=3)
+    assert results == told and len(set(told)) > 1
+
+
+def test_a_task_that_only_reads_its_variables_takes_no_cuts(episodes):
+    read = episodes.only_read
+
+    @upwell.remote(num_cpus=2)
+    def play(ledger):
+        upwell.get(ledger.add.remote(read()))
+        return [it.read_text().strip() for it in Path("/proc/self/task").glob("*/comm")]
+
+    ledger = Ledger.remote()
+    assert not any(THREAD_NAME in upwell.get(play.remote(ledger)) for _ in range(8))
+
+
+@pytest.mark.parametrize(
+    "walk",
+    [
+        lambda: [names[it] for names in [{threading.Lock(): n for n in range(500)}] for it in set(names)],
+        lambda: [it.__name__ for it in {it for it in vars(math).values() if callable(it)}],
+        lambda: [it.__name__ for it in {int, str, float, bytes, list, dict, set, tuple, complex, range, slice, map}],
+    ],
+    ids=["locks", "built-in functions", "built-in classes"],
+)
+def test_a_set_of_objects_that_python_hashes_by_address_is_walked_in_one_order(testbed, tmp_path, walk):
+    results, told = kill_amid_last(testbed, tmp_path / "go", upwell.remote(num_cpus=2)(tell), [walk])
+    assert results == told
