@@ -126,11 +126,19 @@ impl Overview {
     }
 
     fn of_remote(address: &Address, key: &Key) -> Result<Self, Error> {
-        match ask(address.resolve()?, &Tls::new(key)) {
+        let (mut asked, tls) = (address.resolve()?, Tls::new(key));
+        match ask(asked.clone(), &tls) {
             (answers, Some(failure)) if answers.is_empty() => Err(failure.into()),
-            (answers, _) => {
+            (mut answers, _) => {
+                // Only the voters show whether that view can still change.
+                let mut voters = Account::new(&answers).view.map(View::contacts).unwrap_or_default();
+                voters.retain(|voter| !asked.contains(voter));
+                asked.extend(&voters);
+                answers.extend(ask(voters, &tls).0);
                 let account = Account::new(&answers);
-                let (nodes, shards) = (account.member_rows(|_| true), account.shard_rows());
+                let (mut nodes, shards) = (account.member_rows(|_| true), account.shard_rows());
+                let is_silent = |row: &&mut Row| row.alive && row.counts.is_none() && asked.contains(&row.endpoint);
+                nodes.iter_mut().filter(is_silent).for_each(|row| row.state = "silent");
                 Ok(Overview { address: address.to_string(), nodes, shards, waiting: account.waiting() })
             }
         }
@@ -270,7 +278,19 @@ impl<'a> Account<'a> {
         let awaited = self.answers.values().find_map(|status| status.awaited.as_ref());
         let otherwise = "No node that answers has joined the cluster yet. If this lasts, start those that are down.";
         let has_no_view = self.view.is_none() && !self.answers.is_empty();
-        awaited.map(ToString::to_string).or(has_no_view.then(|| otherwise.to_owned()))
+        awaited.map(ToString::to_string).or(has_no_view.then(|| otherwise.to_owned())).or_else(|| self.lack_of_voters())
+    }
+
+    fn lack_of_voters(&self) -> Option<String> {
+        let voters = &self.view?.voters;
+        let silent: Vec<_> = voters.iter().filter(|it| !self.answers.contains_key(it)).map(NodeId::to_string).collect();
+        (!silent.is_empty() && 2 * silent.len() >= voters.len()).then(|| {
+            format!(
+                "These voters do not answer: {}. Without a majority nothing is decided, so the rest of this status may \
+                 be old. Start them again. For one whose disk is lost, start an empty node with its --id.",
+                silent.join(", ")
+            )
+        })
     }
 
     fn disk(&self, node: NodeId) -> Option<DiskSpace> {
