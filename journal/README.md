@@ -493,7 +493,9 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S1202](bugs/S1202-first-to-die-is-forgotten.md): a shard was given up although one of its copies came back whole.
 - [N1203](bugs/N1203-stale-view-denies-a-node.md): a node that was cut off denied that a newer one existed.
 - [M1204](bugs/M1204-unbounded-lineage.md): lineage kept dropped inputs, and had no end behind a boxed ref.
+- [N1603](bugs/N1603-drivers-list-of-nodes-goes-stale.md): a driver and its children lost a cluster that was well.
 - [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
+- [O1604](bugs/O1604-status-calls-dead-voters-ready.md): `upwell status` passed off an old view as the present.
 - [S1205](bugs/S1205-copies-ignore-room.md): copies were placed with no regard to room.
 - [S1206](bugs/S1206-lone-copy-frees-nothing.md): a shard with one copy could not drop its values.
 - [S1207](bugs/S1207-full-disk-strands-work.md): work waited for a node with a full disk, and nothing said so.

@@ -1342,6 +1342,10 @@ class Session:
         """The node that this process is attached to now, in hex."""
 
     @property
+    def contacts(self) -> list[str]:
+        """Endpoints by which another driver can find this one's cluster now."""
+
+    @property
     def caller_id(self) -> str:
         """In hex. A driver's equals `Run.driver` of its work."""
 

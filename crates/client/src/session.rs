@@ -1,6 +1,7 @@
 //! What drivers and workers can both ask for.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
@@ -68,7 +69,8 @@ impl Session {
             crate::Clock::follow(boot);
         }
         let lease = Lease::new(alarm.clone(), birthplace);
-        let state = State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?);
+        let mut state = State::new(role, connection, lease.clone(), alarm.clone(), Bell::new()?);
+        state.contacts.extend(roaming.iter().flat_map(|it| it.discovery.view().contacts()));
         let has_unshown_warning = state.has_unshown_warning.clone();
         let exchange = Exchange::new(state, alarm, birthplace);
         let io_thread = Mutex::new(Some(io_thread::spawn(exchange.clone(), roaming)?));
@@ -83,6 +85,11 @@ impl Session {
     /// The node that the process is attached to, or was last.
     pub fn node(&self) -> Result<NodeId, Error> {
         Ok(self.submitter.exchange.lock()?.node)
+    }
+
+    /// Nodes by which another driver can find this one's cluster, though all that it was given may have gone.
+    pub fn contacts(&self) -> Result<Vec<SocketAddr>, Error> {
+        Ok(self.submitter.exchange.lock()?.contacts.clone())
     }
 
     pub fn id_of(&self, object: &Ref) -> Result<ObjectId, Error> {

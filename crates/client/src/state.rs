@@ -2,6 +2,7 @@
 //! driven with. Nothing here blocks, or calls the host.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -49,6 +50,8 @@ pub enum Allocation {
 pub struct State {
     pub session: Machine,
     pub node: NodeId,
+    /// Where a roaming driver's node last said that the cluster can be found.
+    pub contacts: Vec<SocketAddr>,
     /// `None` after the ending, and while a driver looks for its shard.
     pub connection: Option<Connection>,
     /// The last one, while a driver looks for its next. A node takes the hang-up of a local driver for its death.
@@ -84,6 +87,7 @@ impl State {
         let mut state = State {
             session: Machine::new(caller, role, saves),
             node,
+            contacts: Vec::new(),
             connection: Some(connection),
             forsaken: None,
             reconnections: 0,
@@ -293,6 +297,7 @@ impl State {
                         self.handle_fault(fault);
                     }
                 }
+                Heard::Contacts(contacts) => self.contacts = contacts,
                 Heard::Allocated(blob, offset) => {
                     let answer = offset.map_or(Allocation::Refused, |offset| Allocation::Granted { offset });
                     self.allocations.entry(blob).and_modify(|allocation| *allocation = answer);

@@ -243,6 +243,11 @@ where
 }
 
 impl View {
+    /// The living voters' addresses. While the cluster works at all, one of them answers.
+    pub fn contacts(&self) -> Vec<SocketAddr> {
+        self.voters.iter().filter_map(|voter| Some(self.living(*voter)?.peer.address)).collect()
+    }
+
     pub fn living(&self, node: NodeId) -> Option<&NodeInfo> {
         self.members.get(&node).filter(|member| member.alive).map(|member| &member.info)
     }

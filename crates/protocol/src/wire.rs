@@ -64,6 +64,8 @@ pub enum ClientFrame {
     Return(BlobId),
     /// The driver is done. A Unix socket that closes says the same; a TCP connection that closes says nothing.
     Goodbye,
+    /// Answered by [`NodeFrame::Contacts`], and again whenever those change.
+    FollowContacts,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,4 +95,6 @@ pub enum NodeFrame {
     /// The next of the [payloads](Reply::payloads_mut) of a reply that is too long for one frame, and comes without
     /// any.
     Payloads(Vec<Bytes>),
+    /// See [`crate::View::contacts`].
+    Contacts(Vec<SocketAddr>),
 }

@@ -89,6 +89,11 @@ impl Session {
     }
 
     #[getter]
+    fn contacts(&self) -> PyResult<Vec<String>> {
+        Ok(self.client.contacts().or_raise()?.iter().map(ToString::to_string).collect())
+    }
+
+    #[getter]
     fn caller_id(&self) -> String {
         self.client.caller().to_string()
     }

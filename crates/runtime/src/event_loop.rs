@@ -535,6 +535,9 @@ impl<C: Core> EventLoop<C> {
 
     /// Replies go first: they are the cheapest to write, and each ends a wait, while a packet has a disk ahead of it.
     fn write(&mut self, now: Time) {
+        if let Some(view) = self.core.view() {
+            self.sessions.share_contacts(view, &self.blobs);
+        }
         self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.peers.flush(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);

@@ -5,7 +5,7 @@ from __future__ import annotations
 import sys
 from typing import Any
 
-from upwell._core.process import Environment, Package, Program, current_address, process, thread
+from upwell._core.process import Environment, Package, Program, address_for_child, process, thread
 from upwell._native import ObjectRef
 
 _KEY = "upwell"
@@ -18,7 +18,7 @@ class _AtSpawn:
 
     def __reduce__(self) -> tuple[Any, ...]:
         attachment = thread.attachment or process.attachment
-        return dict, (_describe(current_address(), attachment.program) if attachment else inherited(),)
+        return dict, (_describe(address_for_child(), attachment.program) if attachment else inherited(),)
 
 
 def pass_on(module: Any) -> None:

@@ -218,7 +218,14 @@ def current_address() -> str:
     return process.address or f"unix:{os.environ['UPWELL_SOCKET']}"
 
 
+def address_for_child() -> str:
+    """The nodes that this process was given may have gone since."""
+    given, slash, fingerprint = current_address().partition("/")
+    return ",".join(dict.fromkeys([*given.split(","), *attached().session.contacts])) + slash + fingerprint
+
+
 class _Forking(threading.local):
+    address: str | None = None
     pins: object = None
     """While the child has this, the arrays that it inherits stay where they are in the node's memory."""
 
@@ -230,15 +237,17 @@ _inherited: list[object] = []
 def _before_fork() -> None:
     if process.attachment:
         _forking.pins = process.attachment.session.lend_to_child()
+        _forking.address = process.address and address_for_child()
 
 
 def _after_fork() -> None:
-    _forking.pins = None
+    _forking.pins = _forking.address = None
 
 
 def _forget_parent() -> None:
     if attachment := thread.attachment or process.attachment:
-        process.parents = process.address or f"unix:{os.environ.get('UPWELL_SOCKET')}", attachment.program
+        address = _forking.address or process.address or f"unix:{os.environ.get('UPWELL_SOCKET')}"
+        process.parents = address, attachment.program
     _inherited.append(_forking.pins)
     process.forget()
     vars(thread).clear()

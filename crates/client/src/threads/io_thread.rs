@@ -127,6 +127,7 @@ impl IoThread {
             self.silence.get_or_insert(Silence { signs_of_life, since: now, next_probe: now + SUSPICION_DELAY });
         if silence.next_probe <= now {
             silence.next_probe = now + ((now - silence.since) / 8).clamp(MIN_PROBE_GAP, MAX_PROBE_GAP);
+            roaming.discovery.learn(self.exchange.state().contacts.clone());
             roaming.discovery.probe();
         }
         roaming.discovery.has_moved(roaming.caller.shard)
@@ -143,6 +144,7 @@ impl IoThread {
     fn reconnect(&mut self) {
         let Roaming { discovery, caller, timeout } = self.roaming.as_mut().expect("other sessions end with their node");
         self.silence = None;
+        discovery.learn(self.exchange.state().contacts.clone());
         let (lost_at, mut told) = (Instant::now(), None);
         while self.exchange.state().ending.is_none() {
             match discovery.rejoin(*caller) {

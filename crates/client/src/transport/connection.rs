@@ -58,6 +58,7 @@ pub struct Welcome {
 pub enum Heard {
     /// With one delivery for each of the reply's values.
     Reply(Reply, Vec<Delivery>),
+    Contacts(Vec<SocketAddr>),
     Allocated(BlobId, Option<u64>),
 }
 
@@ -166,6 +167,7 @@ impl Connection {
                     return Ok(Some(Heard::Reply(reply, deliveries)));
                 }
                 NodeFrame::Allocated { blob, offset } => return Ok(Some(Heard::Allocated(blob, offset))),
+                NodeFrame::Contacts(contacts) => return Ok(Some(Heard::Contacts(contacts))),
                 NodeFrame::Lent { blob, offset, size_bytes } => {
                     let pin = self.memory.as_ref().and_then(|memory| memory.borrow(blob, offset, size_bytes));
                     self.blobs.push_back((blob, pin.ok_or_else(|| breach("lent memory that it has not shared"))?));
@@ -216,7 +218,7 @@ fn greet(stream: &mut (impl Read + Write), hello: &Hello) -> Result<(Welcome, Fr
 /// A node that has been cut off from its cluster may well go on printing, and timing out waits.
 fn shows_progress(frame: &NodeFrame) -> bool {
     match frame {
-        NodeFrame::Reply(Reply::Notice(_) | Reply::Crowded) => false,
+        NodeFrame::Reply(Reply::Notice(_) | Reply::Crowded) | NodeFrame::Contacts(_) => false,
         NodeFrame::Reply(Reply::Ready { indices, .. }) => !indices.is_empty(),
         _ => true,
     }

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::{Arc, mpsc};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use upwell_link::{Address, tls::Tls};
-use upwell_protocol::wire::Hello;
+use upwell_protocol::wire::{ClientFrame, Hello};
 use upwell_protocol::{Awaited, CallerId, Peer, Set, ShardId, View};
 
 use super::{connection::Connection, status::status_through};
@@ -26,6 +26,8 @@ const ROUND: Duration = Duration::from_millis(100);
 const HANG_UPS_BORNE: usize = 5;
 const NODES_PER_ROUND: usize = 4;
 const NODES_PER_PROBE: usize = 2;
+/// While no node answers, the cluster's names are looked up again this often.
+const LOOKUP_GAP: Duration = Duration::from_secs(3);
 
 type Answer = (Route, Result<Report, upwell_link::Error>);
 
@@ -46,6 +48,9 @@ pub struct Discovery {
     alarm: Arc<Alarm>,
     /// Every address that has been listed or has been a member's, in the order in which to ask them.
     endpoints: VecDeque<SocketAddr>,
+    address: Address,
+    lookup: Option<JoinHandle<Vec<SocketAddr>>>,
+    looked_up_at: Instant,
     asking: Set<Route>,
     channel: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
     /// The newest that any node has shown.
@@ -83,6 +88,9 @@ impl Discovery {
                     tls: tls.clone(),
                     alarm: alarm.clone(),
                     endpoints: endpoints.iter().copied().collect(),
+                    address: address.clone(),
+                    lookup: None,
+                    looked_up_at: Instant::now(),
                     asking: Set::default(),
                     channel: mpsc::channel(),
                     view,
@@ -208,12 +216,27 @@ impl Discovery {
 
     fn attach(&self, route: Route, report: &Report, resume: Option<CallerId>) -> Option<Connection> {
         let hello = Hello::Driver { resume };
-        Connection::local(&report.socket, &hello, None, &self.alarm)
+        let mut connection = Connection::local(&report.socket, &hello, None, &self.alarm)
             .or_else(|_| Connection::remote(route.relay, route.endpoint, &self.tls, &hello))
-            .ok()
+            .ok()?;
+        connection.outbox.push(&ClientFrame::FollowContacts);
+        Some(connection)
+    }
+
+    /// Nodes may have come back at other addresses under the same name. A lookup may hang, so it has a thread.
+    fn look_up(&mut self) {
+        if let Some(lookup) = self.lookup.take_if(|it| it.is_finished()) {
+            self.learn(lookup.join().unwrap_or_default());
+        }
+        if self.lookup.is_none() && self.answered_at.max(self.looked_up_at).elapsed() > LOOKUP_GAP {
+            let address = self.address.clone();
+            self.lookup = thread::Builder::new().spawn(move || address.resolve().unwrap_or_default()).ok();
+            self.looked_up_at = Instant::now();
+        }
     }
 
     fn ask_next(&mut self, count: usize) {
+        self.look_up();
         for _ in 0..count.min(self.endpoints.len()) {
             self.ask(self.endpoints[0].into());
             self.endpoints.rotate_left(1);
@@ -245,9 +268,12 @@ impl Discovery {
     }
 
     fn learn_members(&mut self) {
+        self.learn(self.view.listed_members().map(|member| member.info.peer.address).collect());
+    }
+
+    pub fn learn(&mut self, endpoints: Vec<SocketAddr>) {
         let mut known: Set<SocketAddr> = self.endpoints.iter().copied().collect();
-        let members = self.view.listed_members().map(|member| member.info.peer.address);
-        self.endpoints.extend(members.filter(|address| known.insert(*address)));
+        self.endpoints.extend(endpoints.into_iter().filter(|address| known.insert(*address)));
     }
 }
 

@@ -161,9 +161,16 @@ impl Wire {
     }
 
     /// Skips flushes, which a driver may send at any time.
+    fn read(&mut self) -> ClientFrame {
+        match self.reader.read_frame(&mut self.stream).unwrap() {
+            ClientFrame::FollowContacts => self.read(),
+            frame => frame,
+        }
+    }
+
     pub fn frame(&mut self) -> ClientFrame {
         let is_flush = |frame: &ClientFrame| matches!(frame, ClientFrame::Request(Request { op: Op::Flush, .. }));
-        std::iter::repeat_with(|| self.reader.read_frame(&mut self.stream).unwrap()).find(|it| !is_flush(it)).unwrap()
+        std::iter::repeat_with(|| self.read()).find(|it| !is_flush(it)).unwrap()
     }
 
     pub fn has_ended(&mut self) -> bool {
@@ -171,7 +178,7 @@ impl Wire {
     }
 
     pub fn request_or_flush(&mut self) -> Request {
-        match self.reader.read_frame(&mut self.stream).unwrap() {
+        match self.read() {
             ClientFrame::Request(request) => request,
             frame => panic!("expected a request, not {frame:?}"),
         }

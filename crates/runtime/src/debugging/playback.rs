@@ -89,7 +89,10 @@ impl Playback {
                         self.blobs.extend(partial.remove(&blob).map(|bytes| (blob, bytes.into())));
                     }
                 }
-                ClientFrame::Written(_) | ClientFrame::Return(_) | ClientFrame::Goodbye => {}
+                ClientFrame::Written(_)
+                | ClientFrame::Return(_)
+                | ClientFrame::Goodbye
+                | ClientFrame::FollowContacts => {}
             }
         }
     }

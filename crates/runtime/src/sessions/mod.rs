@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod consoles;
+mod contacts;
 pub mod crowding;
 mod deaths;
 mod descriptors;
@@ -35,7 +36,7 @@ use upwell_link::{leftovers::Spared, unix};
 use upwell_node::Input;
 use upwell_protocol::session::{Op, Reply};
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
-use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, earliest};
+use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, View, earliest};
 
 use crate::blobs::{Blobs, Buffer};
 use crate::mailbox::{Inbox, News};
@@ -64,6 +65,7 @@ pub struct Sessions {
     deaths: Deaths,
     kills: KillCounter,
     favours: Favours,
+    contacts: contacts::Contacts,
     pub fork_server: ForkServer,
     pub consoles: Consoles,
     worker_cpu_us: u64,
@@ -78,7 +80,7 @@ impl Sessions {
         io_queue: Arc<IoQueue>,
     ) -> io::Result<Self> {
         let lines = Switchboard::new(registry, tokens::SESSIONS)?.with_io_queue(io_queue);
-        let (draining, stranded, departed, deaths, favours) = Default::default();
+        let (draining, stranded, departed, deaths, favours, contacts) = Default::default();
         Ok(Sessions {
             _acceptor: acceptor,
             lines,
@@ -88,6 +90,7 @@ impl Sessions {
             deaths,
             kills: KillCounter::default(),
             favours,
+            contacts,
             fork_server,
             consoles: Consoles::new(node, registry)?,
             worker_cpu_us: 0,
@@ -211,6 +214,7 @@ impl Sessions {
                         inbox.push(News::Stored(chunk.blob, blobs.store.in_memory(buffer)));
                     }
                 }
+                ClientFrame::FollowContacts => self.contacts.follow(id),
                 ClientFrame::Goodbye => {
                     session.outbox = Outbox::default();
                     self.close(id);
@@ -267,6 +271,12 @@ impl Sessions {
         if let Some(line) = self.lines.get(id.0) {
             line.state.outbox.push_frame(frame);
             self.pump(id, blobs);
+        }
+    }
+
+    pub fn share_contacts(&mut self, view: &View, blobs: &Blobs) {
+        for (id, frame) in self.contacts.poll(view, |id| self.lines.get(id.0).is_some()) {
+            self.send(id, frame, blobs);
         }
     }
 
