@@ -1,6 +1,6 @@
 # Bug O1601: fixed.
-"""A task fails while its node's disk is slow. `upwell replay` said that no node had its recording, which was still being
-written. It should wait for that, and fail as the task did."""
+"""A task fails while its node's disk is slow. `upwell replay` said that no node had its recording, which was still
+being written. It should wait for that, and fail as the task did."""
 
 import fcntl
 import threading
