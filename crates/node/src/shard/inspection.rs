@@ -224,6 +224,7 @@ impl Inspection<'_> {
                 }
                 Some(step) if step.spec.id == id => report.state,
                 Some(step) => State::Serving(step.spec.id),
+                None if instance.is_restoring() => State::Replaying { left: instance.vitals.left_to_replay() },
                 None => State::Idle,
             };
         }
