@@ -436,6 +436,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1403](bugs/R1403-task-inherits-from-its-worker.md): a task's calls rested on what earlier tasks had left in its worker.
 - [R1404](bugs/R1404-sets-follow-addresses.md): a replay walked a set of built-in objects in another order.
 - [C1405](bugs/C1405-replay-repeats-an-older-cancel.md): a replay's `cancel` interrupted a task again, if another step had cancelled it since.
+- [F900](bugs/F900-childs-filter-shows.md): a child process can tell that its system calls are filtered. **Still open, in whole or in part.**
 - [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay.
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
 - [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.
@@ -493,9 +494,15 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S1202](bugs/S1202-first-to-die-is-forgotten.md): a shard was given up although one of its copies came back whole.
 - [N1203](bugs/N1203-stale-view-denies-a-node.md): a node that was cut off denied that a newer one existed.
 - [M1204](bugs/M1204-unbounded-lineage.md): lineage kept dropped inputs, and had no end behind a boxed ref.
+- [N983](bugs/N983-restoring-actor-looks-idle.md): an actor that was loading its checkpoint was called idle. **Still open, in whole or in part.**
 - [N1603](bugs/N1603-drivers-list-of-nodes-goes-stale.md): a driver and its children lost a cluster that was well.
+- [N1605](bugs/N1605-reset-link-expels-a-node.md): one link that resets connections gets a node declared dead, over and over. **Still open, in whole or in part.**
+- [N1606](bugs/N1606-values-take-no-detour.md): a large value waits behind a link that takes no new connections. **Still open, in whole or in part.**
+- [N1607](bugs/N1607-one-shard-holds-up-all.md): a shard that is down holds up programs that never used it. **Still open, in whole or in part.**
+- [N1608](bugs/N1608-member-with-few-links.md): a node with few working links stays a member, and its work stands still. **Still open, in whole or in part.**
 - [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
 - [O1604](bugs/O1604-status-calls-dead-voters-ready.md): `upwell status` passed off an old view as the present.
 - [S1205](bugs/S1205-copies-ignore-room.md): copies were placed with no regard to room.
 - [S1206](bugs/S1206-lone-copy-frees-nothing.md): a shard with one copy could not drop its values.
 - [S1207](bugs/S1207-full-disk-strands-work.md): work waited for a node with a full disk, and nothing said so.
+- [S1609](bugs/S1609-majority-waits-for-a-voter.md): after every node was killed, a majority waits for the last voter. **Still open, in whole or in part.**

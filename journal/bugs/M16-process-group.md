@@ -12,3 +12,5 @@
 **Weighed.** To end the survivors too, so that all are replayed, would break a program that catches the error and builds a new group. A short timeout would end members that were all lost, and are only waiting for machines.
 
 **Tests.** `limits/process_group_hangs_after_a_death.py` and `limits/process_group_is_replayed_together.py`.
+
+**Still open.** An error is not the right answer: the lost member is dead for good, and one whose peers have ended waits. To recover the group as a whole has not been tried. `lost_rank_is_dead_for_good.py` and `last_rank_waits_for_an_ended_peer.py` in `tests/bugs/listed` show both.

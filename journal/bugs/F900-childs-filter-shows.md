@@ -1,0 +1,9 @@
+# F900: a child process can tell that its system calls are filtered
+
+**Found by** review of [the filter](../child-changes.md).
+
+**How it shows.** Without root, `sudo` inside a script fails. Rarely, a signal makes a file operation fail with `EINTR`.
+
+**Cause.** Linux gives an unprivileged process a seccomp filter only with `no_new_privs`. And a call that waits for the filter's listener can be interrupted.
+
+**Still open.** No fix has been tried. `tests/bugs/files/childs_filter_forbids_privileges.py` shows the first.
