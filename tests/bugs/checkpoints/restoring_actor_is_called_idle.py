@@ -1,6 +1,5 @@
 # Bug N983: fixed.
-"""An actor is loading its checkpoint, and a call waits for that. `upwell list actors` called it idle. It should say that
-it is being recovered."""
+"""An actor is loading its checkpoint. `upwell list actors` called it idle or running. It should say so."""
 
 from harness import *
 from _tools import *

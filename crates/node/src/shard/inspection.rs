@@ -219,12 +219,11 @@ impl Inspection<'_> {
             let attempt = running.and_then(|step| self.executor.attempts.get(&step.spec.id));
             instance.vitals.describe(self.now, attempt.map(|attempt| attempt.started_at), &mut vitals);
             report.state = match running {
-                Some(step) if step.progress != Progress::Open => {
+                _ if instance.is_restoring() || running.is_some_and(|step| step.progress != Progress::Open) => {
                     State::Replaying { left: instance.vitals.left_to_replay() }
                 }
                 Some(step) if step.spec.id == id => report.state,
                 Some(step) => State::Serving(step.spec.id),
-                None if instance.is_restoring() => State::Replaying { left: instance.vitals.left_to_replay() },
                 None => State::Idle,
             };
         }
