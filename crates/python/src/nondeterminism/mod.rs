@@ -178,6 +178,7 @@ impl Nondeterminism {
     #[staticmethod]
     fn after_threads(listener: Py<PyAny>) {
         net::AFTER_THREADS.get_or_init(|| listener);
+        net::keep_listeners_from_forks();
     }
 
     #[staticmethod]
@@ -327,7 +328,7 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn save_ahead(py: Python) -> PyResult<()> {
-        TAKE_SAVEPOINT.get().filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(py).map(drop))
+        net::listener_in(&TAKE_SAVEPOINT).filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(py).map(drop))
     }
 
     #[staticmethod]

@@ -5,19 +5,34 @@ use std::io::{self, Write};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::{ffi, prelude::*};
 
 use crate::files::mapped;
 
 pub static AFTER_THREADS: OnceLock<Py<PyAny>> = OnceLock::new();
+static IS_FORK: AtomicBool = AtomicBool::new(false);
+
+/// For a worker. Its listeners save it by its session, which a child that it forks cannot use.
+pub fn keep_listeners_from_forks() {
+    extern "C" fn in_child() {
+        IS_FORK.store(true, Relaxed);
+    }
+    // SAFETY: the handler neither waits nor allocates.
+    unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
+}
+
+pub fn listener_in(cell: &OnceLock<Py<PyAny>>) -> Option<&Py<PyAny>> {
+    cell.get().filter(|_| !IS_FORK.load(Relaxed))
+}
 
 /// Ahead of an output. A native library's thread that has run calls for cuts, since it will most likely run again. So
 /// does a mapped file, which may be read at any time, and a race between Python's threads.
 pub fn look_at_threads(py: Python, is_reply: bool) -> PyResult<()> {
     let has_raced = super::races::Races::take();
     let is_due = upwell_interpose::take_threads() || has_raced || mapped::has_unrecorded(is_reply);
-    let listener = AFTER_THREADS.get().filter(|_| is_due);
+    let listener = listener_in(&AFTER_THREADS).filter(|_| is_due);
     if listener.map_or(Ok(false), |listener| listener.call1(py, (is_reply, has_raced))?.is_truthy(py))? {
         mapped::forget_unrecorded();
     }

@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 
 class _Here(threading.local):
     logical_thread: LogicalThread | None = None
-    is_collecting = False
+    is_collecting = was_pinned = False
 
 
 here = _Here()
@@ -74,7 +74,6 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
     process.begin_turns = starter
     threading.Thread.start = start  # type: ignore[assignment, method-assign]
     when_imported("concurrent.futures.thread", watch_executors)
-    os.register_at_fork(after_in_child=leave_turns)
 
 
 def refuse_strangers() -> None:
@@ -149,3 +148,17 @@ def leave_turns() -> None:
         here.logical_thread.trap.clear()
         here.logical_thread.turns.waiters.clear()
         here.logical_thread = None
+
+
+def _pin_for_fork() -> None:
+    """The standard library's own handlers take locks in the child, ahead of `leave_turns`."""
+    if logical_thread := here.logical_thread:
+        here.was_pinned, logical_thread.is_pinned = logical_thread.is_pinned, True
+
+
+def _unpin_after_fork() -> None:
+    if here.logical_thread:
+        here.logical_thread.is_pinned = here.was_pinned
+
+
+os.register_at_fork(before=_pin_for_fork, after_in_parent=_unpin_after_fork, after_in_child=leave_turns)
