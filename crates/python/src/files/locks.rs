@@ -11,7 +11,7 @@ use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor};
 use super::reservations::{self, Finding, Lock, Scope};
-use super::{cutting, opened};
+use super::{cutting, opened, predecessors};
 
 /// With whether it asks for an exclusive lock.
 fn scope_of((number, [kind, start, length]): Request, descriptor: RawFd) -> (Scope, bool) {
@@ -40,10 +40,23 @@ pub fn is_taking(call: &Syscall) -> bool {
     matches!(calls::by_descriptor(call), ByDescriptor::Lock { .. }) && !is_unlocking(calls::request_of(call))
 }
 
-/// For a call that has been given a lock. Returns its result, once no other work item has that reserved.
+/// For a call that has asked for a lock. Returns what the program is to be told in place of its `result`.
 ///
 /// The `session` is 0 if native code has none, and `None` for a stand-in or the engine.
-pub fn handle_taken(call: &Syscall, session: Option<u64>) -> i64 {
+pub fn handle_result(call: &Syscall, result: i64, session: Option<u64>) -> i64 {
+    let (request, descriptor) = (calls::request_of(call), call.arguments[0] as RawFd);
+    let is_whole = matches!(scope_of(request, descriptor).0, Scope::File | Scope::Bytes { start: 0, end: u64::MAX });
+    let is_followed = is_whole && cutting::gate().is_some();
+    let is_refused = is_followed && [EWOULDBLOCK, EACCES].contains(&(-result as c_int));
+    if result != 0 && !(is_refused && predecessors::outwait(descriptor, || calls::perform(call) == 0)) {
+        return result;
+    }
+    is_followed.then(|| predecessors::note_lock(descriptor));
+    handle_taken(call, session)
+}
+
+/// Returns its result, once no other work item has that lock reserved.
+fn handle_taken(call: &Syscall, session: Option<u64>) -> i64 {
     let (request, descriptor) = (calls::request_of(call), call.arguments[0] as RawFd);
     let (scope, _) = scope_of(request, descriptor);
     let let_go = || _ = calls::try_lock(undoing(request), descriptor);

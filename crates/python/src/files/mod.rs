@@ -30,6 +30,8 @@ pub mod notes;
 #[cfg(target_arch = "x86_64")]
 mod observer;
 mod opened;
+#[cfg(target_arch = "x86_64")]
+mod predecessors;
 #[cfg_attr(not(target_arch = "x86_64"), path = "protected/unsupported.rs")]
 pub mod protected;
 #[cfg(target_arch = "x86_64")]

@@ -56,8 +56,7 @@ impl Observer for Files {
             (result == 0).then(|| former_inodes::correct(call));
             return result;
         }
-        let session = || (!is_stand_ins(call)).then(|| native::token_of(call.arguments[0] as i32));
-        if result == 0 { locks::handle_taken(call, session()) } else { result }
+        locks::handle_result(call, result, (!is_stand_ins(call)).then(|| native::token_of(call.arguments[0] as i32)))
     }
 }
 

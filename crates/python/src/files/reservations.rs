@@ -159,7 +159,7 @@ fn own_actor() -> Option<ObjectId> {
     Worker(crate::inputs::session()?).own_actor()
 }
 
-fn own_work_item() -> Option<ObjectId> {
+pub fn own_work_item() -> Option<ObjectId> {
     own_actor().or_else(|| Some(InputLog::of_running_steps().first()?.step.result(0)))
 }
 

@@ -365,7 +365,9 @@ impl Session {
             }
             _ => {
                 let result = match calls::perform(call) {
-                    0 if matches!(kind, ByDescriptor::Lock { .. }) => locks::handle_taken(call, Some(self.token)),
+                    result if matches!(kind, ByDescriptor::Lock { .. }) => {
+                        locks::handle_result(call, result, Some(self.token))
+                    }
                     result => result,
                 };
                 let length = match kind {
