@@ -77,7 +77,20 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
         (true, true) if name.starts_with("/dev/zero") || name.starts_with("/dev/shm/sem.") => {
             Ok(Treatment::PrivatelyShared)
         }
+        (true, true) if name.starts_with("/SYSV") && attachments_of(mapping.inode).is_some() => {
+            Ok(Treatment::PrivatelyShared)
+        }
         (true, _) => decline("may be written by, or for, other processes"),
+    }
+}
+
+/// Of a segment of System V's, unless it has a key by which another process could find it.
+fn attachments_of(id: u64) -> Option<u64> {
+    // SAFETY: all zeros is a valid status, and the call writes only there.
+    unsafe {
+        let mut status: libc::shmid_ds = std::mem::zeroed();
+        let is_known = libc::shmctl(id as _, libc::IPC_STAT, &mut status) == 0;
+        (is_known && status.shm_perm.__key == libc::IPC_PRIVATE).then_some(status.shm_nattch)
     }
 }
 
@@ -197,6 +210,10 @@ impl PrivatelyShared {
         for mapping in mappings {
             if treatment(mapping, options)? != Treatment::PrivatelyShared {
                 continue;
+            }
+            // The writer could not ask this, since it has the segment too.
+            if mapping.name().starts_with("/SYSV") && attachments_of(mapping.inode) != Some(1) {
+                return Err(Declined::Mapping { path: mapping.name(), why: "is attached by another process".into() });
             }
             let is_plain = mapping.protection == ProtFlags::READ | ProtFlags::WRITE
                 && found.iter().all(|other| (other.device, other.inode) != (mapping.device, mapping.inode));

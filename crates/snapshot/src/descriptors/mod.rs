@@ -4,6 +4,7 @@ mod channels;
 mod inotify;
 mod inventory;
 mod listings;
+mod multicast;
 mod named_pipes;
 mod reopening;
 mod sockets;

@@ -16,6 +16,7 @@ use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, Soc
 use serde::{Deserialize, Serialize};
 
 use super::inventory::MAX_ARRIVING_BYTES;
+use super::multicast;
 use crate::sys::{address_mut, borrow, syscall};
 
 /// The process that had the address may not have quite ended.
@@ -31,6 +32,10 @@ const OPTIONS: &[(c_int, c_int)] = &[
     (libc::SOL_SOCKET, libc::SO_RCVTIMEO),
     (libc::SOL_SOCKET, libc::SO_SNDTIMEO),
     (libc::IPPROTO_IPV6, libc::IPV6_V6ONLY),
+    (libc::IPPROTO_IPV6, libc::IPV6_MULTICAST_IF),
+    (libc::IPPROTO_IPV6, libc::IPV6_MULTICAST_HOPS),
+    (libc::IPPROTO_IP, libc::IP_MULTICAST_IF),
+    (libc::IPPROTO_IP, libc::IP_MULTICAST_TTL),
     (libc::IPPROTO_TCP, libc::TCP_NODELAY),
     (libc::IPPROTO_TCP, libc::TCP_KEEPIDLE),
     (libc::IPPROTO_TCP, libc::TCP_KEEPINTVL),
@@ -109,7 +114,10 @@ impl Socket {
             Role::Connection { queued, has_ended: false }
         };
         let options = OPTIONS.iter().filter_map(|&(level, name)| Some((level, name, option(number, level, name)?)));
-        Some(Socket { family: family.as_raw(), kind: kind.as_raw(), options: options.collect(), role })
+        let groups =
+            (kind == SocketType::DGRAM && family != AddressFamily::UNIX).then(|| multicast::memberships(number));
+        let options = options.chain(groups.unwrap_or_default()).collect();
+        Some(Socket { family: family.as_raw(), kind: kind.as_raw(), options, role })
     }
 
     /// Reads what has arrived, once the process is stopped. It does not allocate.
@@ -141,7 +149,11 @@ impl Socket {
     }
 
     pub fn set_options(&self, socket: &OwnedFd) {
-        self.options.iter().for_each(|(level, name, value)| set_option(socket, *level, *name, value));
+        for (level, name, value) in &self.options {
+            if !set_option(socket, *level, *name, value) {
+                multicast::on_any_interface(*level, *name, value).map(|it| set_option(socket, *level, *name, &it));
+            }
+        }
     }
 
     /// A trial takes no address, since the process itself still has it.
@@ -196,9 +208,9 @@ fn option(number: RawFd, level: c_int, name: c_int) -> Option<Vec<u8>> {
     Some(value[..bytes as usize].to_vec()).filter(|value| value.iter().any(|byte| *byte != 0))
 }
 
-fn set_option(socket: &OwnedFd, level: c_int, name: c_int, value: &[u8]) {
+fn set_option(socket: &OwnedFd, level: c_int, name: c_int, value: &[u8]) -> bool {
     // SAFETY: it reads that many bytes there.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value.as_ptr().cast(), value.len() as u32) };
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value.as_ptr().cast(), value.len() as u32) == 0 }
 }
 
 fn bind(socket: &OwnedFd, kind: SocketType, own: &Address, folder: &Path) -> io::Result<()> {
