@@ -32,3 +32,8 @@ And a replay runs a finished command again if its files are lost, and does not k
 To log the end of an async actor's command for the call that started it was tried, and undone. Such a command then ran once, but [an actor that had read its output piece by piece died](F330-streamed-command.md).
 
 To cut the files that its command names back to their first sizes, before it is started again, was tried. That program was then right, but a line that another process had appended meanwhile was lost.
+
+## A finished command's files, and commands with no retries
+
+The tester of the known issues showed both. A command with no retries now has a filter as any other has (`listed/command_with_no_retries_loses_its_file.py`).
+What a command leaves on a local disk is kept in the store unless cuts have it, and a replay puts that back and does not run it (`listed/finished_command_makes_another_file.py`). That costs a copy of those files. If they exceed a step's room for inputs, it runs again as before.

@@ -1,9 +1,6 @@
 # Bug F11: fixed.
 """An actor with no snapshots has a command write the time to its machine's own disk, and the machine dies. The replay
-ran the command again, which wrote another time, and nothing was said. Right: the driver is told."""
-
-import contextlib
-import io
+ran the command again, which wrote another time, and nothing was said. Right: the first time."""
 
 from _own_disks import *
 
@@ -13,19 +10,17 @@ class Stamper:
     def stamp(self):
         subprocess.run(f"date +%N > {OWN}/stamp", shell=True, check=True)
 
-    def has_stamp(self):
-        return (OWN / "stamp").exists()
+    def read(self):
+        return (OWN / "stamp").read_text()
 
 
 def main():
     start_machines()
-    with contextlib.redirect_stderr(io.StringIO()) as said:
-        stamper = on(4, Stamper).remote()
-        get(stamper.stamp.remote())
-        kill_machine(4)
-        has_stamp = outcome(stamper.has_stamp.remote(), 90)
-        was_told = CONTROL or until(lambda: "They run again" in said.getvalue())
-    return differs((has_stamp, was_told), (True, True))
+    stamper = on(4, Stamper).remote()
+    get(stamper.stamp.remote())
+    stamp = get(stamper.read.remote())
+    kill_machine(4)
+    return differs(outcome(stamper.read.remote(), 90), stamp)
 
 
 run(main)

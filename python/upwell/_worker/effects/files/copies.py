@@ -1,18 +1,19 @@
-"""Copies by `shutil`. What one has read is an input, since a replay that has lost the copy may find another source."""
+"""What a copy or a command has made on a local disk is an input. Done again, it might make something else."""
 
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
 import pickle
 import shutil
 import stat
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder
-from upwell._worker.replay import disks, outside
+from upwell._worker.replay import disks, outside, owned, rebuilding
 
 
 class _Part(NamedTuple):
@@ -62,6 +63,40 @@ def keep(source: str, target: str) -> Copied:
             whole = pickle.dumps([_read(target, name, status) for name, status in found.items()])
         digest = _digest_of(source)
     return Copied(outside.keep(whole, is_file=True) if whole else outside.summarise(b""), digest)
+
+
+def keep_products(paths: list[str], made: Collection[str]) -> bytes | outside.Summary | None:
+    """What a command has left at these paths, with all that is in the folders it `made`. None if that is too much."""
+    room_bytes, found, whole = Recorder.room_bytes(), {}, None
+    with unrecorded(), contextlib.suppress(OSError):
+        for path in (it for it in paths if os.path.dirname(it) not in made):
+            names = _names_within(path) if path in made and disks.is_folder(path) else [""] * disks.exists(path)
+            found[path] = {name: os.lstat(path + name) for name in names}
+        if sum(status.st_size for it in found.values() for status in it.values()) > room_bytes:
+            return None
+        parts = {path: [_read(path, *each) for each in it.items()] for path, it in found.items()}
+        whole = pickle.dumps({path: it and pickle.dumps(it) for path, it in parts.items()})
+    return outside.keep(whole, is_file=True) if whole else None
+
+
+def put_back_products(whole: bytes, lost: Collection[str]) -> None:
+    def put(path: str, parts: bytes) -> None:
+        if not parts:
+            return remove(owned.find(path)) if owned.has(owned.find(path)) else None
+        if disks.is_folder(path) and len(pickle.loads(parts)) == 1:  # It may have the files of others.
+            return None
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        put_back(parts, place := owned.make_room(path), keeps_dates=True)
+        return owned.note_all(place)
+
+    for path, parts in pickle.loads(whole).items():
+        if path in lost:
+            rebuilding.persist(path, functools.partial(put, path, parts))
+
+
+def remove(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(path) if disks.is_folder(path) else os.remove(path)
 
 
 def _read(target: str, name: str, status: os.stat_result) -> _Part:

@@ -24,7 +24,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell._core.recording import excused, recall, record, site_of, unrecorded
 from upwell._native import ChildChanges, Recorder
-from upwell._worker.effects.files import handles
+from upwell._worker.effects.files import copies, handles, maps
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.processes import child_changes, wandb_runs
 from upwell._worker.effects.processes.following import Follower
@@ -123,6 +123,16 @@ class _Trace(NamedTuple):
     """Of the files that it changed, those that had not been there."""
     logs: tuple[str, ...] = ()
     """And those that it only appended to."""
+    products: bytes | Summary | None = None
+    """What it left on local disks, if no cut has that."""
+
+    def put_back(self) -> _Trace:
+        """Makes again what has been lost, if that was kept. Returns the trace of the rest."""
+        lost = [path for path, disk in self.changed if disk and _is_lost(path, disk)] if self.products else []
+        if not (self.products and lost and (whole := outside.fetch(self.products))):
+            return self
+        copies.put_back_products(whole, lost)
+        return self._replace(changed=[it for it in self.changed if it[0] not in lost])
 
     def is_lost(self) -> bool:
         """One that has changed anything that is still there is not run again, since that could destroy later work."""
@@ -171,7 +181,7 @@ class _Watch:
                 paths.append(handle.path)
                 owned.appended.pop(handle.path, None)
         self._before = {path: _state_of(path) for path in paths if not path.startswith("/dev/") or "/shm/" in path}
-        is_followed = not (repeats.has_no_retries() or wandb_runs.is_starting() or child_changes.may_gain_rights(words))
+        is_followed = not (wandb_runs.is_starting() or child_changes.may_gain_rights(words))
         return self._command.starting() if is_followed else contextlib.nullcontext()
 
     def note_made(self) -> None:
@@ -196,7 +206,10 @@ class _Watch:
         for path in made:
             owned.note(path) if path in touched else owned.note_all(path)
         logs = tuple(path for path, it in touched.items() if it.appended_bytes is not None)
-        return _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made, logs=logs)
+        trace = _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made, logs=logs)
+        local = [path for path, disk in trace.changed if disk and (path in made or path not in logs or owned.has(path))]
+        is_kept = touched and local and Recorder.is_durable() and not maps.has_cuts()
+        return trace._replace(products=_keep(local, made)) if is_kept else trace
 
     def imitate(self, trace: _Trace) -> None:
         for path, disk in trace.changed:
@@ -208,6 +221,14 @@ class _Watch:
                 if written and not handles.find(descriptor):
                     os.pwrite(descriptor, written, position - len(written))
                 os.lseek(descriptor, position, os.SEEK_SET)
+
+
+def _keep(paths: list[str], made: tuple[str, ...]) -> bytes | Summary | None:
+    was_paused = Recorder.set_paused(False)
+    try:
+        return copies.keep_products(paths, set(made))
+    finally:
+        Recorder.set_paused(was_paused)
 
 
 def _state_of(path: str) -> object:
@@ -225,7 +246,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         site, watch = _site_for(asker[0], options), _Watch(options)
         act = functools.partial(real, *map(locations.present_command, args[:1]), *args[1:], **keywords)
         if (request := Request(site)).is_logged:
-            if (past := recall(site ^ 1)) and past[0].is_lost():
+            if (past := [it.put_back() for it in recall(site ^ 1) or ()]) and past[0].is_lost():
                 with child_changes.sparing_logs(past[0].logs), child_changes.with_scratch(request.intent):
                     past[0].make_room()
                     with unrecorded():
@@ -314,7 +335,7 @@ class _Child:
                 return start(self, *args, **keywords)  # type: ignore[no-any-return]
             request, watch = Request(_site_for(asker[0], options)), _Watch(options)
             token = request.outcome() if request.is_logged else site_of(excused(entropy.real_urandom)(8))
-            (trace,) = recall(token) or (None,)
+            trace = past[0].put_back() if (past := recall(token)) else None
             child = _Child(token, watch, trace)
             if isinstance(options.get("stdin"), _Pipe):
                 options["stdin"] = options["stdin"].hand_to(child)
