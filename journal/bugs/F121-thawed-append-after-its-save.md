@@ -50,3 +50,7 @@ Only the file server could refuse the request, and POSIX has no way to revoke an
 
 A recovery could give each file a new inode, which would fence a write by descriptor. But the stale call may as well be an `open` with `O_TRUNC`, a `rename` or an `unlink`, which go by the name that the program has chosen.
 And a new inode would lose the lines of every other process that has the file open, after each recovery.
+
+## A fork's stores
+
+A worker's fork that inherits a writable map, or makes one in Python, has a fence of its own: a thread renews its timers, whose signal holds it until the lease is back (`listed/thawed_child_stores_over_a_later_value.py`). A command, or a process that is spawned, still has none.

@@ -56,3 +56,7 @@ Its small maps still refuse cuts. Each turn saves such a map, and so waited for 
 since its threads may have made them between its calls (`tests/net/test_uncut_changes.py`). To fail was weighed, but most stores do no harm twice.
 
 **Still silent** is a store whose place rested on a race. The bytes that stay in doubt would show it, but they show every other process's stores too, so each recovery beside a shared counter would warn.
+
+## A child's stores to a small map
+
+A map whose file was still open had begun no stretch, so a replay's child had no view. A fork now begins one (`record/childs_store_to_a_map_is_made_twice.py`).

@@ -612,6 +612,10 @@ class ProtectedMaps:
         """Each that is made of this file from now on is protected. With no path, none is."""
 
     @staticmethod
+    def fence_fork() -> None:
+        """From now on this child of a worker's stands still whenever its node's write lease has run out."""
+
+    @staticmethod
     def all() -> list[tuple[int, int, int]]:
         """Each one's address and size, and the address of its alias, which is always the file's and writable."""
 

@@ -58,6 +58,11 @@ impl ProtectedMaps {
     }
 
     #[staticmethod]
+    fn fence_fork() {
+        protected::fence_fork()
+    }
+
+    #[staticmethod]
     fn all() -> Vec<(usize, usize, usize)> {
         protected::list()
     }

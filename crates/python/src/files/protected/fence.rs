@@ -4,6 +4,7 @@
 //! off for as long as the process runs. After a freeze its signal is pending, and its handler waits for the lease.
 
 use std::ffi::c_int;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 use std::{fs, mem, ptr, thread};
 
@@ -14,10 +15,17 @@ use upwell_link::write_lease::{UNLIMITED, now_us};
 const MARGIN_US: u64 = 100_000;
 const TICK: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
 pub struct Fence {
+    signal: c_int,
     timers: Vec<c_int>,
     until_us: u64,
+}
+
+impl Default for Fence {
+    /// No thread that stores to a protected map could have this signal blocked.
+    fn default() -> Self {
+        Fence { signal: libc::SIGSEGV, timers: Vec::new(), until_us: 0 }
+    }
 }
 
 impl Fence {
@@ -27,9 +35,12 @@ impl Fence {
         if until_us != self.until_us {
             let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
             let threads = threads.filter_map(|it| it.file_name().to_str()?.parse().ok());
-            let timers = threads.filter(|_| until_us != UNLIMITED).filter_map(|it| start_timer(it, until_us)).collect();
+            let timers = threads
+                .filter(|_| until_us != UNLIMITED)
+                .filter_map(|it| start_timer(it, self.signal, until_us))
+                .collect();
             self.remove();
-            *self = Fence { timers, until_us };
+            (self.timers, self.until_us) = (timers, until_us);
         }
         until_us > now_us() + MARGIN_US
     }
@@ -42,13 +53,44 @@ impl Fence {
     }
 }
 
-fn start_timer(thread: c_int, until_us: u64) -> Option<c_int> {
+/// For a worker's fork that has a writable map. Its blocks are never closed, so its fence stands for as long as it lives.
+pub fn fence_fork() {
+    /// Its program may have a handler of `SIGSEGV`, which nothing keeps aside there.
+    const SIGNAL: c_int = 8;
+    static FENCED: AtomicU32 = AtomicU32::new(0);
+    extern "C" fn wait(_: c_int) {
+        // SAFETY: it is this thread's own `errno`, which the code that was interrupted may be about to read.
+        unsafe {
+            let error = *libc::__errno_location();
+            while write_lease::until_us() < now_us() {
+                thread::sleep(TICK);
+            }
+            *libc::__errno_location() = error;
+        }
+    }
+    if write_lease::until_us() == UNLIMITED || FENCED.swap(std::process::id(), SeqCst) == std::process::id() {
+        return;
+    }
+    let mut fence = Fence { signal: libc::SIGRTMIN() + SIGNAL, ..Fence::default() };
+    // SAFETY: the handler only makes system calls.
+    unsafe { libc::signal(fence.signal, wait as *const () as libc::sighandler_t) };
+    fence.renew();
+    _ = thread::Builder::new().name("upwell-maps".into()).spawn(move || {
+        super::block_signals();
+        loop {
+            thread::sleep(Duration::from_micros(MARGIN_US / 2));
+            fence.renew();
+        }
+    });
+}
+
+fn start_timer(thread: c_int, signal: c_int, until_us: u64) -> Option<c_int> {
     let (mut timer, until): (c_int, _) = (0, Duration::from_micros(until_us));
     // SAFETY: all zeros is a valid event and a valid setting. The kernel reads those, and writes only the timer's number.
     unsafe {
         let (mut event, mut setting): (libc::sigevent, libc::itimerspec) = mem::zeroed();
         (event.sigev_notify, event.sigev_notify_thread_id) = (libc::SIGEV_THREAD_ID, thread);
-        event.sigev_signo = libc::SIGSEGV; // No thread that stores there could have this one blocked.
+        event.sigev_signo = signal;
         (setting.it_value.tv_sec, setting.it_value.tv_nsec) = (until.as_secs() as _, until.subsec_nanos().into());
         (libc::syscall(libc::SYS_timer_create, libc::CLOCK_BOOTTIME, &raw mut event, &raw mut timer) == 0).then(|| {
             let former = ptr::null_mut::<libc::itimerspec>();

@@ -29,6 +29,7 @@ use upwell_snapshot::Declined;
 
 use self::blocks::{Identity, MappedFile, Originals};
 pub use self::calls::{makes_map, note_map};
+pub use self::fence::fence_fork;
 pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
 use super::input_log::{InputLog, fill};
@@ -311,6 +312,10 @@ fn recall(input_log: InputLog, site: Site) -> Vec<(usize, Vec<u8>)> {
 
 fn begin_thread() {
     upwell_interpose::adopt_thread();
+    block_signals();
+}
+
+fn block_signals() {
     // SAFETY: all ones is a valid set. The program's signals are for its own threads.
     unsafe {
         let all = mem::transmute::<[u64; 16], libc::sigset_t>([u64::MAX; 16]);

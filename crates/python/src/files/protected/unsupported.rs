@@ -4,7 +4,7 @@ use std::{ops::Range, path::PathBuf};
 
 use upwell_client::Site;
 
-pub use self::{close as close_for_copy, close as rest, end as catch_up};
+pub use self::{close as close_for_copy, close as fence_fork, close as rest, end as catch_up};
 
 pub fn watch(_: Option<PathBuf>) {}
 pub fn release(_: usize) {}

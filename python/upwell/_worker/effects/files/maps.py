@@ -250,6 +250,16 @@ def begin_call() -> None:
         _begin_stretch(*_end_stretch())
 
 
+def prepare_fork() -> list[str]:
+    """Returns the paths of the maps that the child inherits. A replay's child makes its stores again, and so needs a
+    view. But one whose file is still open has begun no stretch."""
+    regions = _all_mapped()
+    is_new = not {it.address for it in _mapped().values()} <= {it.address for it in (_in_stretch if _call else ())}
+    if is_new and (_is_in_call() or (not _call and threading.current_thread() is threading.main_thread())):
+        begin_call()
+    return [it.path for it in regions]
+
+
 def end_call() -> None:
     global _call, _copies_were_passed, _is_incomplete
     if overlapping.is_in_use:

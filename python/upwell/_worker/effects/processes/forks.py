@@ -24,7 +24,7 @@ from upwell._native import InputLog, Recorder, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import handles, native_files, opening
 from upwell._worker.effects.network import http_clients, responses
-from upwell._worker.effects.processes import child_changes, commands, siblings
+from upwell._worker.effects.processes import child_changes, child_maps, commands, siblings
 from upwell._worker.effects.sqlite import databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -46,6 +46,7 @@ _in_snapshot: weakref.WeakSet[Any] = weakref.WeakSet()
 def install() -> None:
     global _is_installed
     _is_installed = True
+    child_maps.install()
     os.register_at_fork(after_in_child=_forget_parent)
     when_imported("multiprocessing.process", _adapt_processes)
     for method in "fork", "forkserver":

@@ -1,0 +1,49 @@
+"""Writable maps in a worker's forks, where no store is seen."""
+
+from __future__ import annotations
+
+import mmap
+import os
+import sys
+from typing import Any
+
+from upwell._core.process import process
+from upwell._core.recording import unrecorded
+from upwell._native import ProtectedMaps
+from upwell._worker.effects.files import maps
+from upwell._worker.replay import disks
+
+_is_workers = _has_maps = _is_listening = False
+
+
+def install() -> None:
+    os.register_at_fork(before=_before_fork, after_in_child=_in_child)
+
+
+def _before_fork() -> None:
+    global _is_workers, _has_maps
+    if process.is_worker:
+        _is_workers, _has_maps = True, any(map(_may_be_shared, maps.prepare_fork()))
+
+
+def _in_child() -> None:
+    global _is_listening
+    if _has_maps:
+        ProtectedMaps.fence_fork()
+    elif _is_workers and not _is_listening:
+        _is_listening = True
+        sys.addaudithook(_look_for_map)
+
+
+def _may_be_shared(path: str) -> bool:
+    """With other machines, to which any disk may be exported."""
+    return not path.startswith("/dev/") and disks.exists(path)
+
+
+def _look_for_map(event: str, args: tuple[Any, ...]) -> None:
+    global _has_maps
+    if event == "mmap.__new__" and args[2] in (mmap.ACCESS_DEFAULT, mmap.ACCESS_WRITE) and not _has_maps:
+        with unrecorded():
+            _has_maps = _may_be_shared(os.path.realpath(f"/proc/self/fd/{args[0]}"))
+        if _has_maps:
+            ProtectedMaps.fence_fork()
