@@ -194,6 +194,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1513](bugs/F1513-commit-in-doubt.md): a commit in doubt was dropped if another had added a row.
 - [F1514](bugs/F1514-replay-with-other-keys.md): a replay with other native keys took the logged commits for its own.
 - [F1515](bugs/F1515-open-transaction-gets-new-times.md): an open transaction was run again with the time of the recovery.
+- [F1521](bugs/F1521-refused-by-its-predecessor.md): a task was refused a lock by its own earlier attempt.
+- [F1530](bugs/F1530-actor-beside-its-twin.md): an actor that was recovered beside its twin shared that one's files.
+- [F1531](bugs/F1531-missing-file-comes-back-empty.md): a file that a recovery lacked came back empty.
+- [F1532](bugs/F1532-replaced-container.md): a container that replaced another was taken to have its disk.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -418,6 +422,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R987](bugs/R987-call-arrives-as-a-replay-is-abandoned.md): a call that arrived as a replay was abandoned never ran.
 - [K981](bugs/K981-pending-signal-stalls-a-restore.md): a restore waited for ever if a child had a signal pending.
 - [K1602](bugs/K1602-joined-thread-refuses-a-restore.md): a thread that had been joined made a node refuse a sound snapshot.
+- [K1522](bugs/K1522-socket-leaves-its-group.md): a restored socket had left its multicast groups.
+- [K1523](bugs/K1523-system-v-memory.md): a restored process lacked its System V memory.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
 - [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
@@ -441,6 +447,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
 - [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.
 - [K1409](bugs/K1409-pickle-misses-a-registry.md): a pickle missed what its actor had changed in a library's registry.
+- [R1520](bugs/R1520-fork-inherits-hooks.md): a fork used its worker's turns and snapshots.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.

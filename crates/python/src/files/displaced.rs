@@ -66,9 +66,10 @@ pub fn add(path: &Path, work_item: u64) -> Option<()> {
     Some(())
 }
 
-/// None if the path leads where it says.
+/// None if the path leads where it says. An actor keeps a hidden name even while it has no file there.
 pub fn find(path: PathBuf) -> Option<PathBuf> {
-    find_if(&path, |hidden| hidden.symlink_metadata().is_ok())
+    let is_actor = crate::inputs::session().is_some_and(|it| upwell_client::Worker(it).own_actor().is_some());
+    find_if(&path, |hidden| is_actor || hidden.symlink_metadata().is_ok())
 }
 
 /// The same, for a caller who decides whether the hidden name still holds.

@@ -21,7 +21,7 @@ from upwell._core.recording import unrecorded
 from upwell._native import ObjectRef, OwnFiles, adopt
 from upwell._worker.effects.files import handles, maps
 from upwell._worker.effects.processes import child_changes, segments
-from upwell._worker.replay import contents, disks, logs, native_reads, owned, rebuilding
+from upwell._worker.replay import contents, disks, logs, native_reads, owned, rebuilding, twins
 
 if TYPE_CHECKING:
     from upwell._native import FileEntry
@@ -60,6 +60,8 @@ class Saved(NamedTuple):
     folders: tuple[str, ...] = ()
     """See `owned.folders`."""
     logs: dict[str, logs.Saved] | None = None
+    listed: dict[str, bool] | None = None
+    """See `twins.listed`."""
 
 
 class Outcome(NamedTuple):
@@ -180,6 +182,7 @@ def save() -> Saved | None:
             tracker=segments.tracker(),
             folders=folders_at_risk,
             logs=lines,
+            listed={path: it for path, it in twins.listed.copy().items() if path in carried},
         )
 
 
@@ -253,6 +256,7 @@ def put_back(saved: Saved) -> Outcome:
                 OwnFiles.apply(link, restore.drafts)
             outcome = restore.finish()
             logs.load(saved.logs or {})
+            twins.listed.update(saved.listed or {})
             owned.folders.update(dict.fromkeys(saved.folders))
             return outcome
         finally:
@@ -297,11 +301,16 @@ class _Restore:
     def make_places(self) -> None:
         for path, entry in self._listing.items():
             segments.take_back(path, entry.inode, entry.born_ns)
-            found = _stamp_of(path)
+            found = _stamp_of(self._place_for(path))
             if found and found[:2] == (entry.inode, entry.born_ns):
                 self._in_place.add(path)
             elif self._is_lost(path, entry, is_absent=found is None):
                 self._make(path, entry, found)
+
+    def _place_for(self, path: str) -> str:
+        """Its folder may have been displaced."""
+        folder, name = os.path.split(path)
+        return os.path.join(self._made.get(folder, folder), name)
 
     def _is_lost(self, path: str, entry: FileEntry, *, is_absent: bool) -> bool:
         """If not, it has been removed or replaced since, by the work item or by another, and so it stays."""
@@ -329,11 +338,22 @@ class _Restore:
             self._logs.add(path)  # Others may have added to it, even if it was the work item's own.
         elif found and self._is_left_over(path, found, is_folder=is_folder):
             owned.set_aside(path, self._saved.work_item)
+        elif (
+            found
+            and is_folder
+            and (self._saved.listed or {}).get(path)
+            and twins.is_anothers(path, self._saved.work_item)
+        ):
+            os.mkdir(self._displace(path), 0o700)
+            return
         elif found and is_folder and os.path.isdir(path):
             self._in_place.add(path)
             return  # It may have the files of others too.
-        os.makedirs(folder := os.path.dirname(path), exist_ok=True)
-        self._made[path] = path
+        place = self._made[path] = self._place_for(path)
+        os.makedirs(folder := os.path.dirname(place), exist_ok=True)
+        if place != path:  # An image may have it open.
+            self._newly_displaced.append(path)
+            owned.displaced[path] = place
         first = self._first_names.setdefault((disks.disk_among(self._saved.mounts, path), _stamp(entry)), path)
         if stat.S_ISREG(entry.mode) and first != path:
             self._links[path] = first
@@ -342,9 +362,9 @@ class _Restore:
             os.close(os.open(self.drafts[path], os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
         elif is_folder:
             with contextlib.suppress(FileExistsError):
-                os.mkdir(path, 0o700)
+                os.mkdir(place, 0o700)
         else:
-            os.symlink(entry.target or "", self._displace(path) if disks.exists(path) else path)
+            os.symlink(entry.target or "", self._displace(path) if disks.exists(place) else place)
 
     def _is_left_over(self, path: str, found: _Stamp, *, is_folder: bool) -> bool:
         """Whether what has the path here is the work item's own, from another attempt."""
@@ -381,7 +401,7 @@ class _Restore:
             os.link(draft, carried)
             return
         try:
-            os.link(draft, path)
+            os.link(draft, self._made[path])
         except FileExistsError:
             if self._listing[path].is_mapped and not segments.is_segment(path) and _are_equal(draft, path):
                 self._in_place.add(path)  # Each machine has a copy of it.
@@ -467,7 +487,10 @@ def go_on(outcome: Outcome | None) -> None:
         maps.put_back.update(outcome.rebuilt)
         _former[:], owned.starts_over = outcome.former, outcome.starts_over
         for path in outcome.newly_displaced:
-            owned.warn_of_displacement(path)
+            if os.path.dirname(path) not in outcome.displaced:
+                owned.warn_of_displacement(path)
+        for link in filter(os.path.islink, outcome.rebuilt if outcome.newly_displaced else ()):
+            owned.redirect_link(link)
         for path in outcome.rebuilt if _mounts else ():
             if segments.is_segment(path) and disks.is_lost(path, disks.disk_among(_mounts, path)):
                 segments.warn_of_move(path)

@@ -27,7 +27,7 @@ from upwell._worker.replay import native_reads
 
 Disk = tuple[int, ...]
 """Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique.
-A bind mount has a fourth number, for the folder that it shows."""
+A bind mount has a fourth number, for the folder that it shows. An overlay has a fifth, for its upper layer's birth."""
 
 REPLAY_VARIABLE = "UPWELL_REPLAY"
 """Set by `upwell replay`: how to debug, and the ID of the step."""
@@ -67,7 +67,7 @@ def _disk_at(folder: str) -> Disk:
     if disk and any((sources := _sources()).values()):
         place = PurePath(place_of(os.path.join(folder, "*")))
         if source := next((sources[str(it)] for it in place.parents if str(it) in sources), 0):
-            return *(*disk, 0, 0)[:3], source
+            return *(*disk, 0, 0)[:3], source, *disk[4:]
     return disk
 
 
@@ -109,8 +109,17 @@ def _disk(device: int, number: int) -> Disk:
             # Machines that were made from one image have the same root, by its ID.
             if kind in _UNIQUE and device != stat(os.sep).st_dev:
                 return (number,)
-            return number or device, boot, zlib.crc32(os.uname().nodename.encode())
+            seen = number or device, boot, zlib.crc32(os.uname().nodename.encode())
+            # A container that replaces another may have its name, and show the ID of the disk beneath.
+            points = (it for _, it, other in _mount_table() if other == kind == "overlay" and _device_of(it) == device)
+            return (*seen, 0, born_ns) if (born_ns := birth_of(next(points, ""))) else seen
     return (number,)
+
+
+def _device_of(path: str) -> int | None:
+    with contextlib.suppress(OSError):
+        return stat(path).st_dev
+    return None
 
 
 def mounts() -> dict[str, Disk]:
@@ -180,7 +189,7 @@ def is_another(path: str, disk: Disk) -> bool:
     """Whether this path, which was on that disk, is now on another."""
     present = disk_of(path)
     is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
-    is_elsewhere |= len(disk) > 3 and len(present) > 3 and disk[3] != present[3]
+    is_elsewhere |= any(then != now for then, now in zip(disk[3:], present[3:], strict=False))
     # `upwell replay` shows what the failed run saw, whatever disks it has.
     return not is_debugging() and (disk[:1] != present[:1] or is_elsewhere)
 

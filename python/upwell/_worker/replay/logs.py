@@ -5,7 +5,8 @@ there, if that is its own or one that it has written to before. A replay also ad
 begun. An attribute of the file says how much of the stream it has been given, so a second recovery adds nothing twice.
 
 Any other log is that machine's own, and is given only new lines. The work item is then *apart* from it, and reads a
-hidden file that has its earlier lines and then that log's.
+hidden file that has its earlier lines and then that log's. But a log that an actor has had to itself, and reads, is
+displaced as any other file of its own is.
 """
 
 from __future__ import annotations
@@ -19,8 +20,10 @@ import pickle
 import shutil
 import struct
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import NamedTuple
 
+from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._native import ObjectRef, OwnFiles, adopt
 from upwell._worker.replay import contents, disks, owned, rebuilding
@@ -50,6 +53,7 @@ class Saved(NamedTuple):
     is_apart: bool
     batches: list[tuple[bytes, int]]
     pieces: list[Piece]
+    is_read: bool = False
 
 
 @dataclasses.dataclass
@@ -59,6 +63,8 @@ class _Log:
     disk: disks.Disk = ()
     """As of the last checkpoint."""
     is_apart: bool = False
+    is_read: bool = False
+    """By the work item itself."""
     batches: list[tuple[ObjectRef[bytes], int]] = dataclasses.field(default_factory=list)
     """The earliest pieces, in the store, each batch with its size."""
     pieces: list[Piece] = dataclasses.field(default_factory=list)
@@ -206,6 +212,27 @@ def _found_bytes(file: io.FileIO, piece: Piece) -> int:
     return there.rfind(b"\n", 0, first_unlike) + 1
 
 
+def note_reading(path: str) -> None:
+    if _logs and (log := _logs.get(path := os.path.normpath(path))) and not log.is_read:
+        log.is_read = True
+        _displace_if_private(path, log)
+
+
+def _displace_if_private(path: str, log: _Log) -> None:
+    if not (process.actor and log.is_apart and log.is_read and log.pieces) or log.batches or log.unread:
+        return
+    if any(piece.position != piece.start - log.pieces[0].start for piece in log.pieces):
+        return
+    with unrecorded():
+        hidden = owned.displace(path, owned.work_item_name())
+        rebuilding.persist(path, lambda: Path(hidden).write_bytes(b"".join(piece.data for piece in log.pieces)))
+    log.forget()
+    owned.appended.pop(path, None)
+    owned.note_rebuilt(hidden)
+    owned.note_relocation(path, hidden)
+    owned.warn_of_displacement(path)
+
+
 def is_apart(path: str) -> bool:
     return bool(_logs) and (log := _logs.get(os.path.normpath(path))) is not None and log.is_apart
 
@@ -243,7 +270,9 @@ def save(is_at_risk: Callable[[str], bool]) -> dict[str, Saved]:
             log.inode = status.st_ino
             log.unread.extend((log.total_bytes - status.st_size, 0, status.st_size))
     return {
-        path: Saved(it.total_bytes, it.inode, it.disk, it.is_apart, [(r._id, n) for r, n in it.batches], it.pieces)
+        path: Saved(
+            it.total_bytes, it.inode, it.disk, it.is_apart, [(r._id, n) for r, n in it.batches], it.pieces, it.is_read
+        )
         for path, it in _logs.copy().items()
         if it.batches or it.pieces or (it.unread and is_at_risk(path))
     }
@@ -257,7 +286,7 @@ def load(saved: dict[str, Saved]) -> None:
     _logs.clear()
     for path, it in saved.items():
         batches = [(adopt(name), size_bytes) for name, size_bytes in it.batches]
-        _logs[path] = _Log(it.total_bytes, it.inode, it.disk, it.is_apart, batches, it.pieces)
+        _logs[path] = _Log(it.total_bytes, it.inode, it.disk, it.is_apart, it.is_read, batches, it.pieces)
 
 
 def carried_name(path: str, work_item: str) -> str:
@@ -294,3 +323,4 @@ def _merge(path: str, carried: str) -> None:
         OwnFiles.add(path)
     else:
         owned.appended.pop(path, None)
+        _displace_if_private(path, log)

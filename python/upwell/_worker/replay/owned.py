@@ -42,6 +42,10 @@ item."""
 folders: dict[str, None] = {}
 """Those on local disks in which it has ever made anything, but for its own. An earlier attempt may have left files
 there."""
+found_folders: set[str] = set()
+"""Those that it had made on a disk which is lost, and that were here already."""
+links: set[str] = set()
+"""Its symbolic ones that a recovery has made again."""
 first_names: dict[str, str] = {}
 """Of those that are named by a PID."""
 _removed: set[str] = set()
@@ -57,6 +61,8 @@ _forked_ns: int | None = None
 """When a replay first started a child."""
 after_task: list[Callable[[], None]] = []
 """Each is called as a task ends that has had any of those in use."""
+after_relocation: list[Callable[[str, str], None]] = []
+"""Each is told where a file or a folder was, and where a recovery has since put the work item's own."""
 
 
 def install() -> None:
@@ -75,7 +81,7 @@ def end_task() -> None:
     OwnFiles.end_task()
     if _is_in_use:
         _is_in_use, _forked_ns, starts_over = False, None, False
-        for noted in rebuilt, displaced, appended, unique, folders, first_names, _removed:
+        for noted in rebuilt, displaced, appended, unique, folders, found_folders, links, first_names, _removed:
             noted.clear()
         for listener in after_task:
             listener()
@@ -106,7 +112,22 @@ def note_folder_of(path: str) -> None:
 def note_found_folder(path: str) -> None:
     """A replay would have made it, but it is another's here. The work item counts on it all the same."""
     folders[os.path.normpath(path)] = None
+    found_folders.add(disks.place_of(path))
     note_use()
+
+
+def note_relocation(source: str, target: str) -> None:
+    for listener in after_relocation:
+        listener(source, target)
+
+
+def redirect_link(link: str) -> None:
+    """A symbolic one of the work item's leads to its own file, though that is displaced."""
+    with unrecorded(), contextlib.suppress(OSError):
+        target = os.path.normpath(os.path.join(os.path.dirname(link), os.readlink(link)))
+        if (place := find(target)) != target:
+            os.symlink(place, draft := hidden_name(link, os.urandom(8).hex()))
+            os.replace(draft, link)
 
 
 def note_link(path: str) -> None:
@@ -289,8 +310,10 @@ def follow_in_command(command: Any) -> Any:
 
 
 def find(path: str) -> str:
-    """Where the work item's file of this name is."""
-    if not has_displaced() or not (top := _nearest(path, displaced)) or not disks.exists(displaced[top]):
+    """Where the work item's file of this name is. An actor keeps a hidden name even while it has no file there."""
+    if not has_displaced() or not (top := _nearest(path, displaced)):
+        return path
+    if not process.actor and not disks.exists(displaced[top]):
         return path
     return displaced[top] + disks.place_of(path)[len(top) :]
 
@@ -300,6 +323,18 @@ def follow(argument: Any, path: str | None) -> Any:
     if not path or (place := find(path)) == path:
         return argument
     return as_kind_of(argument, place)
+
+
+def unfollow(entry: Any, argument: Any) -> Any:
+    """For an entry of a listing that was made by what `follow` gave for that argument."""
+    if not isinstance(entry, str | bytes | PurePath):
+        return entry
+    place = os.fsdecode(entry)
+    for path, hidden in displaced.copy().items():
+        if place.startswith(hidden + os.sep):
+            whole = path + place[len(hidden) :]
+            return as_kind_of(entry, whole if os.path.isabs(argument) else os.path.relpath(whole))
+    return entry
 
 
 def as_kind_of(argument: Any, path: str) -> Any:
@@ -331,6 +366,8 @@ def make_room(path: str, *, keeps_contents: bool = False) -> str:
             elif keeps_contents:
                 shutil.copy2(found, place)
             warn_of_displacement(found)
+            for link in links.copy():
+                redirect_link(link)
     note_rebuilt(place)
     return place
 

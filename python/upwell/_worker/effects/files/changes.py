@@ -311,6 +311,9 @@ class _Change:
             return
         for folder in intent.missing_folders:
             owned.note(folder)
+        if self._name in _SYMLINKERS and owned.rebuilt:
+            owned.links.update([target] if owned.is_rebuilt(target) else [])
+            owned.redirect_link(target)
         if self._removed and self._is_move:
             owned.note_move(self._removed, target)
         elif self._name in _LINKERS:
@@ -405,7 +408,7 @@ class _Change:
             return target if intent.is_into_folder else self._subject
         if self._removed and intent.is_possible and self._has_taken(self._removed, intent):
             if disks.is_remade(self._removed):
-                _remove(self._removed)
+                copies.remove(self._removed)
             is_method = self._is_move and self._act.func.__module__.startswith("pathlib")
             return type(self._first)(self._subject) if is_method else None
         if not (self._is_exclusive and intent.is_possible and disks.exists(self._path)):
@@ -455,7 +458,7 @@ class _Change:
                 elif is_local and target and disks.is_remade(self._path):
                     _copy_to_scratch(source, target)
             else:
-                _remove(source)
+                copies.remove(source)
 
         if is_lost or (self._removed and (is_source_scratch or owned.is_rebuilt(source))):
             with contextlib.suppress(OSError):  # It rests on a file of another's, which this machine lacks.
@@ -489,11 +492,6 @@ class _Change:
         else:
             self._act()
         self._note_products(intent, target)
-
-
-def _remove(path: str) -> None:
-    with contextlib.suppress(FileNotFoundError):
-        shutil.rmtree(path) if disks.is_folder(path) else os.remove(path)
 
 
 def _copy_to_scratch(source: str, target: str) -> None:

@@ -121,6 +121,13 @@ def note_move(source: str, target: str | None) -> None:
             handle.path = target and os.path.normpath(target) + handle.path[len(source) :]
 
 
+def note_relocation(source: str, target: str) -> None:
+    note_move(source, target)
+    for handle in list(by_descriptor.values()):
+        if handle.path == target and owned.is_log(handle._flags):
+            handle._is_real = False
+
+
 @with_excused_methods
 class Handle:
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
@@ -222,6 +229,10 @@ class Handle:
         self.path = self.path and owned.find(self.path)
         self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
         self._may_have_tail, self._disk = not self.is_lost, None
+
+    def forbid_creation(self) -> None:
+        """It had another's contents, on a disk that is lost. An empty file must not pass for that."""
+        self._flags &= ~os.O_CREAT
 
     def has_only_recorded_reads(self) -> bool:
         return self._is_real and not self._is_writable and not self._is_exposed and self._kept is None

@@ -82,6 +82,7 @@ def install() -> None:
         sites.replace(os, name, _with_real_files(getattr(os, name)))
     owned.install()
     owned.after_task.append(logs.end_task)
+    owned.after_relocation.append(handles.note_relocation)
     questions.install()
     changes.install()
     when_imported("tempfile", _record_temporary_files)
@@ -239,6 +240,8 @@ def open_descriptor(
         changes=is_change,
         appends=bool(flags & os.O_APPEND) and not asks,
     )
+    if not is_change:
+        logs.note_reading(path)
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
     if flags & os.O_ACCMODE:
@@ -305,6 +308,8 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
         _require_ownership(fstat(descriptor), path)
     handle = Handle(descriptor, path, flags, first.token, is_real=is_lost)
     handle.is_lost, handle.first_inode = is_lost, first.inode
+    if first.token and first.size_bytes and flags & os.O_RDWR and not is_lost and disks.is_another(path, first.disk):
+        handle.forbid_creation()
     handle.begin(first.size_bytes, is_logged=True)
     return descriptor
 
@@ -324,7 +329,7 @@ def _open_lost(first: _Opened, path: str, flags: int, mode: int, is_temporary: b
         if owned.is_log(flags) and (is_taken or not is_afresh):  # Its lines are left to `logs`.
             return None
         if flags & os.O_APPEND and not is_afresh:
-            return _private_copy(place, flags)
+            return _private_copy(place, flags) if is_taken else None
         if not (is_taken or is_afresh):
             return None
         if disks.is_another(path, first.disk):

@@ -18,7 +18,7 @@ from upwell._worker.effects.identity import locations
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, outside, owned
+from upwell._worker.replay import disks, outside, owned, twins
 
 _QUESTIONS = {
     "os": "listdir stat lstat access readlink scandir",
@@ -91,13 +91,13 @@ def _asking(real: Any, name: str) -> Any:
         ask = functools.partial(real, *args, **keywords)
         if name in _LISTINGS:
             path = (os.path.dirname(path) if real.__module__ == "glob" else path) + os.sep
-            ask = functools.partial(_list_visible, ask)
+            ask = functools.partial(_list_visible, ask, subject, args[0] if args else subject)
         if name == "scandir":
-            return _Entries(outside.observe(site, lambda: list(map(_Entry.describe, ask())), path), descriptor)
+            return _Entries(_listing(site, lambda: list(map(_Entry.describe, ask())), path), descriptor)
         if name == "iterdir" and sys.version_info >= (3, 13):  # It raises at once.
-            return iter(outside.observe(site, lambda: list(ask()), path))
-        if is_lazy:
-            return _each(site, ask, path)
+            return iter(_listing(site, ask, path))
+        if name in _LISTINGS:
+            return _each(site, ask, path) if is_lazy else _listing(site, ask, path)
         if name not in _OF_PRESENCE:
             return outside.observe(site, ask, path)
         was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)), path)
@@ -110,13 +110,21 @@ def _asking(real: Any, name: str) -> Any:
     return call
 
 
-def _list_visible(ask: Callable[[], Any]) -> list[Any]:
-    return [entry for entry in ask() if not owned.is_hidden(entry)]
+def _list_visible(ask: Callable[[], Any], given: Any, followed: Any) -> list[Any]:
+    """Paths begin as they were `given`, though the folder may be displaced."""
+    entries = [entry for entry in ask() if not owned.is_hidden(entry)]
+    return entries if given is followed else [owned.unfollow(entry, given) for entry in entries]
+
+
+def _listing(site: int, ask: Callable[[], list[Any]], folder: str) -> list[Any]:
+    entries = outside.observe(site, ask, folder)
+    twins.note_listing(folder, (os.path.basename(os.fsdecode(it[0] if type(it) is tuple else it)) for it in entries))
+    return entries
 
 
 def _each(site: int, ask: Callable[[], Any], path: str) -> Iterator[Any]:
     """The items are listed at once, since what the step does with one may change the rest."""
-    yield from outside.observe(site, lambda: list(ask()), path)
+    yield from _listing(site, ask, path)
 
 
 class _Entry:

@@ -14,7 +14,7 @@ from types import FrameType
 from typing import Any
 from urllib.parse import parse_qs, quote, unquote, urlsplit
 
-from upwell._core.recording import Excuse, excused, recall, record, site_of
+from upwell._core.recording import Excuse, excused, recall, record, site_of, unrecorded
 from upwell._native import Borrowing, Recorder
 from upwell._worker.effects.sqlite import connections, open_databases, own_queries
 from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
@@ -171,7 +171,7 @@ def _open_file(connection: Connection, asker: Any, database: Any, path: str, opt
     was_there, request = disks.exists(path), outside.Request(sites.at(asker[0], "database", path))
     if not request.is_logged:
         request.carry_out(lambda: connect(database))
-        if not was_there:
+        if not was_there or _is_empty(path):
             record(site_of("new database", path), None)
             owned.note_birth(path, site_of(path), is_logged=False)
             _note_journals(path)
@@ -180,11 +180,20 @@ def _open_file(connection: Connection, asker: Any, database: Any, path: str, opt
     if (is_new := recall(site_of("new database", path))) and not disks.is_lost(path, request.outcome()):
         owned.note_birth(path, site_of(path), is_logged=True)
         _note_journals(path)
-    if owned.is_lost(path, request.outcome()):
+    if not (is_new or was_there) and disks.is_another(path, request.outcome()):
+        connect(":memory:")
+        connection._upwell_session.is_missing = True
+    elif owned.is_lost(path, request.outcome()):
         connect(database, place := owned.make_room(path, keeps_contents=not is_new))
         _note_journals(place)
     else:
         connect(database if was_there else ":memory:")
+
+
+@unrecorded()
+def _is_empty(path: str) -> bool:
+    """An attempt that died at once may have made it."""
+    return os.path.isfile(path) and not os.path.getsize(path) and owned.maker_of(path) in (None, owned.work_item_name())
 
 
 def _note_journals(path: str) -> None:

@@ -136,6 +136,8 @@ class Session:
         """The code has asked for a `lastrowid` in the open transaction."""
         self.held: list[tuple[Statement, Outcome]] = []
         self.skipped_changes = 0
+        self.is_missing = False
+        """Another had made the file, on a disk that is lost."""
         self._is_gone = is_gone
         """The file has been removed since, and the connection has a database in memory in its place."""
         self._has_written = self._has_defined = False
@@ -552,6 +554,8 @@ class Session:
 
     def go_live(self, connection: Any, *, may_differ: bool = False) -> bool:
         """Returns whether the open transaction has come out otherwise. If it `may_differ`, it is then rolled back."""
+        if self.is_missing:
+            raise _sqlite3.OperationalError(f"unable to open database file: {self.path} was on a disk that is lost")
         if not self.held and not self._last_skipped:
             return False
         held, self.held, last, self._last_skipped = self.held, [], self._last_skipped, None
