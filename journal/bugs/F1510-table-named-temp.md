@@ -6,6 +6,7 @@
 
 **Fix.** SQLite's authorizer says what a statement writes, and in which database (`effects/sqlite/accesses.py`).
 
-**Test.** `assumptions/table_named_temp_is_filled_twice.py`.
+**Tests.** `table_named_temp_is_filled_twice.py` and `connections_private_state_comes_back.py`, in `assumptions`.
 
 **Tried.** The authorizer alone. It is not asked about the source of `insert into a select * from b`, so the statement's program is searched for that too.
+And a text that had been explained before was not prepared again, so a replay left out the second of two like transactions. Each now has a number.

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import _sqlite3
 import contextlib
+import itertools
 from collections.abc import Iterator
 from typing import Any
 
@@ -13,6 +14,8 @@ _WRITES = _sqlite3.SQLITE_INSERT, _sqlite3.SQLITE_UPDATE, _sqlite3.SQLITE_DELETE
 _DEFINITIONS = {code for name, code in vars(_sqlite3).items() if name.startswith(("SQLITE_CREATE_", "SQLITE_DROP_"))}
 _SCHEMAS = "sqlite_master", "sqlite_temp_master"
 """A temporary trigger is said to write to that of its table's database."""
+_serials = itertools.count()
+"""A text that Python has cached would not be prepared again until it had its parameters."""
 
 Table = tuple[str | None, str]
 """With its database first. A table of which no column is read may have none."""
@@ -73,7 +76,7 @@ def of(connection: Any, text: str) -> Accesses:
         watched(connection, is_users=False) as accesses,
         contextlib.suppress(_sqlite3.Error, _sqlite3.Warning, ValueError),
     ):
-        program = query(connection, f"explain {text}")  # It has been prepared by the time that parameters are missed.
+        program = query(connection, f"/* {next(_serials)} */ explain {text}")
         if any(text_of(operation) in ("RowData", "RowCell") for _, operation, *_ in program):
             accesses.note_unseen_read()
     return accesses
