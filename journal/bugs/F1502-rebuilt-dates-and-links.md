@@ -13,3 +13,4 @@
 **Cost.** Up to 4 ms for each file that is made again. A restore waits so only for the thousand oldest and the thousand newest, and neighbours among the rest may tie.
 
 **Tried.** To wait only if the clock had not ticked since the last opening. The file's writes could then tie with the next file.
+The test then still failed now and then. A checkpoint marked every file as the job's, in the order of a set, and so shuffled their dates with no fault at all. It now marks only those that lack the mark, in order.

@@ -6,7 +6,7 @@
 
 **Cause.** The old worker lived on with the lock, and no log had that.
 
-**Fix.** An attribute names the last worker to lock a whole file. One that is refused waits if that is an attempt of its own job: for as long as it lives on the same machine, and otherwise for five minutes (`files/predecessors.rs`). Python's `flock` and DuckDB go the same way.
+**Fix.** An attribute names the last worker to lock a whole file exclusively. One that is refused waits if that is an attempt of its own job: for as long as it lives on the same machine, and otherwise for five minutes (`files/predecessors.rs`). Python's `flock` and DuckDB go the same way.
 
 **Test.** `record/paused_nodes_worker_keeps_a_lock.py`.
 

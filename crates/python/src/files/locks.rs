@@ -45,13 +45,15 @@ pub fn is_taking(call: &Syscall) -> bool {
 /// The `session` is 0 if native code has none, and `None` for a stand-in or the engine.
 pub fn handle_result(call: &Syscall, result: i64, session: Option<u64>) -> i64 {
     let (request, descriptor) = (calls::request_of(call), call.arguments[0] as RawFd);
-    let is_whole = matches!(scope_of(request, descriptor).0, Scope::File | Scope::Bytes { start: 0, end: u64::MAX });
+    let (scope, is_exclusive) = scope_of(request, descriptor);
+    let is_whole = matches!(scope, Scope::File | Scope::Bytes { start: 0, end: u64::MAX });
     let is_followed = is_whole && cutting::gate().is_some();
     let is_refused = is_followed && [EWOULDBLOCK, EACCES].contains(&(-result as c_int));
     if result != 0 && !(is_refused && predecessors::outwait(descriptor, || calls::perform(call) == 0)) {
         return result;
     }
-    is_followed.then(|| predecessors::note_lock(descriptor));
+    // A reader must leave the file's dates as they are.
+    (is_followed && is_exclusive).then(|| predecessors::note_lock(descriptor));
     handle_taken(call, session)
 }
 

@@ -1,5 +1,5 @@
 //! An attempt whose node is paused or cut off lives on for a while, and may hold a lock that no log has. Its successor
-//! must not take that for another's, and give up. So a file's attribute names the last worker to lock all of it.
+//! must not take that for another's, and give up. So a file's attribute names the last worker to have it to itself.
 
 use std::fs;
 use std::os::fd::RawFd;

@@ -35,8 +35,7 @@ _WASTE_RATIO = 3
 _MEMBERS_TRUSTED_S = 10.0
 _NO_ROOM_REST_S = 600.0
 _MAX_FORMER_FILES = 4096
-_DISTINCT_DATES = 1000
-"""So many of the oldest, and of the newest, each wait for a tick of the clock. Neighbours among the rest may tie."""
+_DISTINCT_DATES, _DISTINCT_MARKS = 1000, 16
 
 _Stamp = tuple[int, int, int, int]
 """A file's inode, birth, size and date."""
@@ -157,10 +156,7 @@ def save() -> Saved | None:
         OwnFiles.look({point: bool(disk) for point, disk in private.items()}, temporary)
         _extend(chain)
         lines = logs.save(lambda path: bool(disks.disk_among(private, disks.place_of(path))))
-        for path in (carried := set(OwnFiles.carried())) - chain.marked - appended.keys():
-            owned.note_folder_of(path)
-            if not owned.is_adopted(path) and not disks.is_folder(path):  # Native code's have had no mark so far.
-                owned.mark(path, chain.work_item)
+        _mark(chain.work_item, (carried := set(OwnFiles.carried())) - chain.marked - appended.keys())
         folders = (os.path.realpath(it) for it in list(owned.folders))
         folders_at_risk = tuple(it for it in folders if disks.disk_among(private, os.path.join(it, "*")))
         if not (carried or lines or folders_at_risk):
@@ -186,6 +182,29 @@ def save() -> Saved | None:
         )
 
 
+def _mark(work_item: str, paths: set[str]) -> None:
+    """Native code's files have had no mark so far. That changes their dates, which must keep their order."""
+    unmarked = []
+    for path in paths:
+        owned.note_folder_of(path)
+        with contextlib.suppress(OSError):
+            if stat.S_ISREG((status := os.lstat(path)).st_mode) and not (
+                owned.is_adopted(path) or owned.is_marked(path, work_item)
+            ):
+                unmarked.append((status.st_ctime_ns, path))
+    for path in _a_tick_apart(unmarked, _DISTINCT_MARKS):
+        owned.mark(path, work_item)
+
+
+def _a_tick_apart(dated: list[tuple[int, str]], count: int) -> Iterator[str]:
+    """In order. The `count` oldest and newest each wait for the clock, and neighbours among the rest may tie."""
+    alike = [[path for _, path in it] for _, it in itertools.groupby(sorted(dated), lambda it: it[0])]
+    for rank, paths in enumerate(alike):
+        if rank and min(rank, len(alike) - rank) <= count:
+            rebuilding.await_later_date()
+        yield from paths
+
+
 def _extend(chain: _Chain) -> None:
     """What did not fit is not soon tried again, since it would fill the disks each time."""
     global _refused
@@ -203,7 +222,7 @@ def _extend(chain: _Chain) -> None:
 
 def not_carried(saved: Saved | None, paths: list[str]) -> list[str]:
     """Of these, for the checkpoint that has just been saved."""
-    carried = set(OwnFiles.carried()) if saved else ()
+    carried = {*OwnFiles.carried(), *saved.displaced, *map(disks.place_of, saved.logs or ())} if saved else ()
     return [path for path in paths if not carried or disks.place_of(path) not in carried]
 
 
@@ -410,17 +429,14 @@ class _Restore:
 
     def _set_dates(self) -> None:
         """That of a last change cannot be set. So they are changed in the order that they had, a tick apart."""
-        made = sorted(self._made.keys() - self._in_place, key=lambda it: self._listing[it].changed_ns)
-        alike = [list(it) for _, it in itertools.groupby(made, lambda it: self._listing[it].changed_ns)]
-        for rank, paths in enumerate(alike):
-            if rank and min(rank, len(alike) - rank) <= _DISTINCT_DATES:
-                rebuilding.await_later_date()
-            for place, entry in ((self._made[path], self._listing[path]) for path in paths):
-                if stat.S_ISDIR(entry.mode):
-                    owned.mark(place, self._saved.work_item)
-                os.utime(place, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
-                if not stat.S_ISLNK(entry.mode):
-                    os.chmod(place, stat.S_IMODE(entry.mode))
+        dated = [(self._listing[path].changed_ns, path) for path in self._made.keys() - self._in_place]
+        for path in _a_tick_apart(dated, _DISTINCT_DATES):
+            place, entry = self._made[path], self._listing[path]
+            if stat.S_ISDIR(entry.mode):
+                owned.mark(place, self._saved.work_item)
+            os.utime(place, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
+            if not stat.S_ISLNK(entry.mode):
+                os.chmod(place, stat.S_IMODE(entry.mode))
 
 
 def _names_in(folder: str) -> list[str]:
