@@ -51,6 +51,11 @@ pub enum Error {
     DrainCutShort(NodeId),
     #[error("node {0} has no shard that is waiting for its copies; `upwell status` shows those that are")]
     NotWaiting(NodeId),
+    #[error(
+        "the shard of node {shard} is not given up, since a living node may have a copy. `upwell forget {absent}` goes \
+         on from that"
+    )]
+    HasCopy { shard: NodeId, absent: NodeId },
     #[error("the cluster has never had a node {0}; `upwell status` lists its nodes")]
     UnknownNode(NodeId),
     #[error("node {0} is alive; `upwell drain {0}` first")]

@@ -90,6 +90,15 @@ impl Console {
         answers.into_iter().find_map(|(_, answer)| answer.ok()?.status.awaited)
     }
 
+    /// A node that has been running all along has a view even while nothing can be decided.
+    fn has_leader(&mut self) -> bool {
+        let Ok(view) = self.view() else { return false };
+        let voters = view.voters.iter().filter_map(|voter| Some(view.living(*voter)?.peer.address));
+        let answers = upwell_client::survey(voters, &self.tls, Viewing::Never, ANSWER_TIMEOUT);
+        let led = answers.into_iter().filter_map(|(_, answer)| answer.ok()?.status.leader).count();
+        2 * led > view.voters.len()
+    }
+
     /// If this voter does not answer, the next round asks another.
     fn ask_voter(&self, view: &View, round: usize, commands: impl IntoIterator<Item = Command>) {
         if let Some(voter) = view.voters.iter().cycle().nth(round).and_then(|voter| view.living(*voter)) {
@@ -106,8 +115,12 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
     let mut console = Console::open(target)?;
     let view = console.view()?;
     let peer = view.living(*node).ok_or(Error::NoSuchNode(*node))?.peer;
+    let refusal = |view: &View| match view.shard_waiting_with(*node) {
+        Some(shard) => Error::StillNeeded(*node, Outage::observed(view, shard)),
+        None => Error::NoSuccessor(*node),
+    };
     if !view.can_spare(*node) {
-        return Err(Error::NoSuccessor(*node));
+        return Err(refusal(&view));
     }
     upwell_client::command(peer.address, &console.tls, Command::Drain, ANSWER_TIMEOUT)?;
     let (began, mut was_relieved, mut was_needed) = (Instant::now(), false, false);
@@ -124,7 +137,7 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
         }
         let is_needed = !view.can_spare(*node);
         match view.duty(*node) {
-            Duty::Working if is_needed => return Err(Error::NoSuccessor(*node)),
+            Duty::Working if is_needed => return Err(refusal(&view)),
             Duty::Working if began.elapsed() > AGREEMENT_TIMEOUT => return Err(Error::NoAgreement),
             _ if is_needed && !was_needed => eprintln!(
                 "upwell: too few other machines are left to take over from node {node}, so it stays, with its vote and \
@@ -151,7 +164,10 @@ pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
         } else if !view.shards.contains_key(&shard) || view.primary(shard).is_some() {
             return Err(Error::NotWaiting(*node));
         } else if began.elapsed() > AGREEMENT_TIMEOUT {
-            return Err(Error::NoAgreement);
+            let (living, absent): (Vec<NodeId>, Vec<_>) =
+                view.shards[&shard].last_in_sync.keys().partition(|holder| view.living(**holder).is_some());
+            let absent = absent.into_iter().find(|holder| !living.is_empty() && view.duty(*holder) != Duty::Forgotten);
+            return Err(absent.map_or(Error::NoAgreement, |absent| Error::HasCopy { shard: *node, absent }));
         }
         console.ask_voter(&view, round, [Command::DeclareLost(shard)]);
     }
@@ -161,7 +177,11 @@ pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
 pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
     let mut console = Console::open(target)?;
     let mut nodes = BTreeSet::from_iter(*node);
-    let view = match *node {
+    if let (None, Some(Awaited::Voters { absent, .. })) = (node, console.awaited()) {
+        absent.iter().for_each(|voter| _ = console.tell_all(Command::Forget(*voter)));
+        nodes.extend(absent);
+    }
+    let view = match nodes.last().copied() {
         Some(node) => match console.view_without(node, &mut nodes)? {
             Ok(view) => view,
             Err(awaited) => {
@@ -204,7 +224,7 @@ pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
     Ok(())
 }
 
-/// Returns once the cluster has a view.
+/// Returns once the cluster has a leader.
 pub fn resume(target: &Target) -> Result<(), Error> {
     let (mut console, mut doubts) = (Console::open(target)?, Vec::new());
     let began = Instant::now();
@@ -218,7 +238,8 @@ pub fn resume(target: &Target) -> Result<(), Error> {
                 }
                 console.tell_all(Command::Resume);
             }
-            None if console.view().is_ok() => break,
+            None if doubts.is_empty() && console.view().is_ok() => break,
+            None if console.has_leader() => break,
             None => {}
         }
         if began.elapsed() > AGREEMENT_TIMEOUT {

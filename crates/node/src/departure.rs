@@ -17,7 +17,9 @@ const HANDOVER_LIMIT: Duration = Duration::from_secs(300);
 pub(crate) struct Departure {
     /// Or when an operator's drain was last held up.
     began: Time,
+    /// When most voters were last known to be there, and the view's version then.
     last_led: Time,
+    version: u64,
     /// If a signal has come, the view at that time.
     signalled_in: Option<Option<Arc<View>>>,
     /// The last thing that was asked for, and when to ask again.
@@ -36,7 +38,7 @@ pub(crate) enum Step {
 
 impl Departure {
     pub fn new(now: Time) -> Self {
-        Departure { began: now, last_led: now, signalled_in: None, asked: (Duty::Draining, now) }
+        Departure { began: now, last_led: now, version: 0, signalled_in: None, asked: (Duty::Draining, now) }
     }
 
     pub fn handle_signal(&mut self, view: Option<Arc<View>>) {
@@ -52,24 +54,39 @@ impl Departure {
         lingers
     }
 
-    /// `is_drained` says that the node's own shard has nothing more to do here.
-    pub fn poll(&mut self, now: Time, me: NodeId, view: Option<&View>, has_leader: bool, is_drained: bool) -> Step {
+    /// `is_drained` says that the node's own shard has nothing more to do here, and `latest_at` when most voters last
+    /// vouched for the view.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        view: Option<&View>,
+        latest_at: Option<Time>,
+        is_drained: bool,
+    ) -> Step {
         let Some(view) = view else { return Step::Exit("it had not joined, so it had nothing to hand over") };
-        let (duty, can_spare, must_end) = (view.duty(me), view.can_spare(me), self.signalled_in.is_some());
-        if has_leader {
-            self.last_led = now;
-        }
+        let (duty, must_end) = (view.duty(me), self.signalled_in.is_some());
+        // One that must end hands over its data, even if nobody can take its vote.
+        let can_spare = if must_end { view.can_spare_copies_of(me) } else { view.can_spare(me) };
+        let has_news = std::mem::replace(&mut self.version, view.version) != view.version;
+        self.last_led = if has_news { now } else { self.last_led.max(latest_at.unwrap_or_default()) };
         if !can_spare && !must_end {
             self.began = now;
         }
         let waited = now - self.began;
         let wanted = match duty {
             Duty::Leaving if !view.relies_on(me) => return Step::Exit("it has handed everything over"),
+            Duty::Leaving if must_end && !view.can_spare(me) && !view.relies_on_copies_of(me) => {
+                return Step::Exit("it has handed over all but its vote, which no other node can take");
+            }
             Duty::Working if !must_end && (!can_spare || waited >= AGREEMENT_LIMIT) => return Step::Stay,
-            _ if must_end && !can_spare && !self.stands_in_for_the_dead(now, me, view) => {
+            _ if must_end && !can_spare && !self.stands_in_for_the_dead(me, view) => {
                 return Step::Exit("too few other machines are left to take over from it");
             }
             Duty::Working if waited >= AGREEMENT_LIMIT => return Step::Exit("the cluster did not agree to its drain"),
+            _ if must_end && now - self.last_led >= AGREEMENT_LIMIT => {
+                return Step::Exit("most voters are out of reach, so nobody can take over from it");
+            }
             _ if waited >= HANDOVER_LIMIT => return Step::Exit("its handover took too long"),
             Duty::Draining if is_drained && can_spare => Duty::Leaving,
             _ => duty.max(Duty::Draining),
@@ -85,16 +102,21 @@ impl Departure {
         }
     }
 
+    /// Whether to ask the voters if they are still there.
+    pub fn doubts_voters(&self, now: Time) -> bool {
+        now - self.last_led >= AGREEMENT_LIMIT / 2
+    }
+
     pub fn deadline(&self) -> Time {
         self.asked.1
     }
 
     /// Whether a node that was to take over has died since the signal, and others go on that need this one.
-    fn stands_in_for_the_dead(&self, now: Time, me: NodeId, view: &View) -> bool {
+    fn stands_in_for_the_dead(&self, me: NodeId, view: &View) -> bool {
         let Some(Some(then)) = &self.signalled_in else { return false };
         let means_to_stay = |node: &NodeId| *node != me && view.duty(*node) == Duty::Working;
         let successors = then.living_nodes().map(|info| info.peer.node).filter(means_to_stay);
         let (living, dead): (Vec<_>, Vec<_>) = successors.partition(|node| view.living(*node).is_some());
-        !living.is_empty() && !dead.is_empty() && now - self.last_led < AGREEMENT_LIMIT
+        !living.is_empty() && !dead.is_empty()
     }
 }

@@ -13,6 +13,8 @@ const REPORT_REFRESH: Duration = Duration::from_secs(5);
 const FULL_REPORT_REFRESH: Duration = Duration::from_millis(500);
 /// Nodes that share a disk find it full together, and each must hear of the others before it asks them to take over.
 const RELIEF_DELAY: Duration = Duration::from_secs(1);
+/// From the last news of a rewrite until the room that it has freed shows.
+const REMOVAL_TIME: Duration = Duration::from_secs(3);
 /// No shard has more copies than this on one disk.
 const MOST_SHARERS: i128 = 16;
 
@@ -27,6 +29,8 @@ pub(crate) struct Disks {
     swapped_bytes: u64,
     /// Since when the view has said that this node's disk is full.
     full_since: Option<Time>,
+    /// When each node last said that it was writing a log again.
+    rewriting_at: BTreeMap<NodeId, Time>,
 }
 
 impl Disks {
@@ -35,10 +39,14 @@ impl Disks {
     }
 
     /// Its `rewrite_bytes` are only those of the swap file.
-    pub fn handle_measured(&mut self, now: Time, me: Peer, space: DiskSpace) {
+    pub fn handle_measured(&mut self, now: Time, me: Peer, space: DiskSpace, copies: &Copies) {
         self.swapped_bytes = space.rewrite_bytes;
-        self.handle_report(me, space);
+        self.handle_report(me, self.with_logs(space, copies));
         self.report_at = Some(now);
+    }
+
+    fn with_logs(&self, space: DiskSpace, copies: &Copies) -> DiskSpace {
+        DiskSpace { rewrite_bytes: copies.rewrite_bytes() + self.swapped_bytes, ..space }
     }
 
     pub fn handle_report(&mut self, from: Peer, space: DiskSpace) {
@@ -46,6 +54,15 @@ impl Disks {
         let spaces = self.known.values().map(|(_, space)| *space);
         let rewrite_bytes = spaces.clone().map(|space| space.rewrite_bytes).fold(0, u64::saturating_add);
         self.least_room_bytes = spaces.map(|space| DiskSpace { rewrite_bytes, ..space }.room_bytes(Need::Log)).min();
+    }
+
+    pub fn handle_rewriting(&mut self, now: Time, node: NodeId) {
+        self.rewriting_at.insert(node, now);
+    }
+
+    /// Whether the node is about to remove old files of its log.
+    pub fn is_making_room(&self, now: Time, node: NodeId) -> bool {
+        self.rewriting_at.get(&node).is_some_and(|at| now - *at < REMOVAL_TIME)
     }
 
     /// Whether any disk may lack room for this much. It is quick to ask.
@@ -81,17 +98,26 @@ impl Disks {
 
     /// Returns what the view should say of this node's disk, if it says something else.
     pub fn poll(&mut self, now: Time, view: &View, copies: &Copies, out: &mut Outbox) -> Option<Room> {
+        if copies.is_making_room() && !self.is_making_room(now, out.me.node) {
+            self.handle_rewriting(now, out.me.node);
+            self.report_at = self.report_at.map(|_| now);
+        }
         let space = self.report_at.filter(|at| *at <= now).and_then(|_| self.of(out.me.node))?;
-        let space = DiskSpace { rewrite_bytes: copies.rewrite_bytes() + self.swapped_bytes, ..space };
+        let space = self.with_logs(space, copies);
         let said = view.members.get(&out.me.node).map(|member| member.health.room).unwrap_or_default();
-        let matters = space.room_bytes(Need::Log) <= 0 || said != Room::Enough;
+        let is_rewriting = copies.is_making_room();
+        let matters = is_rewriting || space.room_bytes(Need::Log) <= 0 || said != Room::Enough;
         self.report_at = Some(now + if matters { FULL_REPORT_REFRESH } else { REPORT_REFRESH });
         self.known.retain(|node, (peer, _)| *peer == out.me || view.living(*node).is_some_and(|it| it.peer == *peer));
+        self.rewriting_at.retain(|_, at| now - *at < REMOVAL_TIME);
         self.handle_report(out.me, space);
         let primaries: BTreeSet<_> = copies.shards().filter_map(|shard| view.primary(shard)).collect();
         for primary in primaries {
             if primary != out.me {
                 out.send(primary.address, Message::DiskSpace(space));
+            }
+            if is_rewriting {
+                out.send(primary.address, Message::RewritingLog);
             }
         }
         Some(self.room(now, view, space, said)).filter(|room| *room != said)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use upwell_coordinator::{self as coordinator, Coordinator};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
-    BlobId, BlobMessage, Command, Counts, DiskImage, DiskSpace, Durability, Duty, Message, MessageBatch, NodeId, Peer,
+    BlobId, BlobMessage, Command, Counts, DiskImage, Durability, Duty, Message, MessageBatch, NodeId, Peer,
     PlacementMessage, Relayable, ShardChange, ShardId, Status, Time, View, Volume, earliest,
 };
 use upwell_scheduler::{Global, SilenceDetector};
@@ -116,7 +116,7 @@ impl Node {
             Input::DiskSpace(space) => {
                 let Commons { copies, disks, outbox, .. } = &mut self.commons;
                 copies.handle_space(now, space);
-                disks.handle_measured(now, outbox.me, DiskSpace { rewrite_bytes: copies.rewrite_bytes(), ..space });
+                disks.handle_measured(now, outbox.me, space, copies);
             }
             Input::MemoryPressure(pressure) => self.commons.memory_pressure = pressure,
             Input::LogDamaged => self.commons.copies.handle_log_damaged(now),
@@ -325,6 +325,7 @@ impl Node {
             }
             Message::RootKeys(_) => {}
             Message::DiskSpace(space) => self.commons.disks.handle_report(from, space),
+            Message::RewritingLog => self.commons.disks.handle_rewriting(now, from.node),
             Message::Probe => self.commons.outbox.send(from.address, Message::Echo),
             Message::Echo => self.commons.outbox.bypasses.handle_direct_echo(from),
             Message::Relayed(relayed) => {
@@ -564,14 +565,16 @@ impl Node {
         let me = self.id();
         let Some(departure) = &mut self.departure else { return };
         let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);
-        let has_leader = self.coordinator.leader().is_some();
+        if departure.doubts_voters(now) {
+            self.coordinator.check_view(now);
+        }
         let is_embedded =
             self.commons.view.as_ref().is_some_and(|view| view.cluster_config.durability == Durability::None);
         if is_embedded && self.shards.get(me.shard()).is_some_and(|it| departure.lingers(now, it.max_wait_for_hooks()))
         {
             return;
         }
-        match departure.poll(now, me, self.commons.view.as_deref(), has_leader, is_drained) {
+        match departure.poll(now, me, self.commons.view.as_deref(), self.coordinator.view_latest_at(), is_drained) {
             Step::Wait => {}
             Step::Stay => self.departure = None,
             Step::AskToDrain => self.coordinator.ask_to_drain(now),

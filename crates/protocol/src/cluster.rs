@@ -320,16 +320,30 @@ impl View {
         self.members.get(&node).map(|member| member.duty).unwrap_or_default()
     }
 
-    /// Whether the nodes that mean to stay could take over from this one, and still save.
+    /// Whether the nodes that mean to stay could take over this one's copies and its vote.
     pub fn can_spare(&self, node: NodeId) -> bool {
-        let Some(leaver) = self.living(node) else { return false };
-        let staying = self.members.values().filter(|member| member.alive && member.duty == Duty::Working);
-        let others: Vec<_> = staying.filter(|member| member.info.peer.node != node).collect();
-        let machines: Set<_> = others.iter().map(|member| &member.info.machine).collect();
         // The coordinator never gives up its last two voter slots.
-        others.len() >= 2
-            && machines.len() >= self.copies_to_save()
+        self.successors_of(node).count() >= 2 && self.can_spare_copies_of(node)
+    }
+
+    /// Whether they could take over its copies, and still save.
+    pub fn can_spare_copies_of(&self, node: NodeId) -> bool {
+        let Some(leaver) = self.living(node) else { return false };
+        let machines: Set<_> = self.successors_of(node).map(|info| &info.machine).collect();
+        machines.len() >= self.copies_to_save()
             && machines.iter().any(|machine| **machine != leaver.machine)
+            && self.shard_waiting_with(node).is_none()
+    }
+
+    fn successors_of(&self, node: NodeId) -> impl Iterator<Item = &NodeInfo> {
+        let staying = self.members.values().filter(|member| member.alive && member.duty == Duty::Working);
+        staying.map(|member| &member.info).filter(move |info| info.peer.node != node)
+    }
+
+    /// A shard without a primary, of which the node has one of the last copies. Nobody can be given that.
+    pub fn shard_waiting_with(&self, node: NodeId) -> Option<ShardId> {
+        let mut waiting = self.shards.iter().filter(|(_, config)| config.primary.is_none());
+        waiting.find(|(_, config)| config.last_in_sync.contains_key(&node)).map(|(shard, _)| *shard)
     }
 
     /// Whether the machines that have room are enough for a shard to save. If not for all its copies, it does with
@@ -354,10 +368,14 @@ impl View {
         usize::from(self.cluster_config.copies).clamp(1, 2)
     }
 
-    /// Whether the node has a voter slot, or an in-sync copy of any shard.
+    /// Whether the node has a voter slot, or a copy that any shard relies on.
     pub fn relies_on(&self, node: NodeId) -> bool {
+        self.relies_on_copies_of(node) || self.voters.contains(&node)
+    }
+
+    pub fn relies_on_copies_of(&self, node: NodeId) -> bool {
         let mut in_sync = self.shards.values().flat_map(|config| config.in_sync());
-        in_sync.any(|copy| copy.node == node) || self.voters.contains(&node)
+        in_sync.any(|copy| copy.node == node) || self.shard_waiting_with(node).is_some()
     }
 }
 

@@ -36,6 +36,8 @@ pub enum Message {
     Forwarded(Box<Forwarded>),
     /// From one runtime to another. No core is given it, so no recording has it.
     RootKeys(Vec<RootKey>),
+    /// To the same as [`Message::DiskSpace`], and repeated: the sender is writing a log again, which will free room.
+    RewritingLog,
 }
 
 /// Cuts that may hold a secret are encrypted by keys that are derived from one. It is never stored.

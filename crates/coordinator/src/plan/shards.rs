@@ -131,7 +131,7 @@ impl Reviser<'_> {
         if is_shaken && !config.in_sync().all(|copy| self.doubts.present.contains(copy)) {
             config.backups.clear();
         }
-        if old.primary.is_none() && config.primary.is_none() {
+        if old.primary.is_none() && config.primary.is_none() && !self.may_have_a_good_copy(shard, &config) {
             config.lost |= requests.iter().any(|request| matches!(request, ShardChange::Abandon { .. }));
         }
         match config.primary {
@@ -225,6 +225,14 @@ impl Reviser<'_> {
         furthest
             .filter(|_| all_offered || self.can_do_without_the_rest(shard, config))
             .map(|replica_report| replica_report.from)
+    }
+
+    /// Whether a living node may have a copy from which the shard would go on, if the absent ones were forgotten.
+    fn may_have_a_good_copy(&self, shard: ShardId, config: &ShardConfig) -> bool {
+        let living = config.last_in_sync.keys().filter(|node| self.view.living(**node).is_some()).count();
+        let reports = || self.replica_reports.of(shard);
+        reports().count() < living
+            || reports().filter_map(|it| it.reach).any(|reach| reports().all(|it| it.damaged <= Some(reach)))
     }
 
     /// Each of `last_in_sync` had all that is saved or replicated, so one that is sure to have lost nothing is enough.

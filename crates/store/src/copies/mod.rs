@@ -381,6 +381,17 @@ impl Copies {
         }
     }
 
+    /// Whether some backup has yet to be given the latest snapshot.
+    pub fn is_spreading_snapshot(&mut self, shard: ShardId) -> bool {
+        let leading = self.copies.get_mut(&shard).and_then(ShardCopy::leading);
+        leading.is_some_and(|(primary, ..)| primary.is_spreading_snapshot())
+    }
+
+    /// Whether a log is being written again, after which its old files go.
+    pub fn is_making_room(&self) -> bool {
+        self.copies.values().any(|copy| copy.segment_writer.is_rewriting(&self.wal))
+    }
+
     /// Has every copy of the blob's shard keep it. Answered by [`Event::BlobCopied`], even if it is copied already.
     pub fn keep_blob(&mut self, now: Time, blob: BlobId) {
         if let Some((primary, _, holdings)) = self.copies.get_mut(&blob.owner()).and_then(ShardCopy::leading) {

@@ -32,6 +32,9 @@ pub(crate) struct Snapshots {
     worth_bytes: usize,
     /// A request has had to wait for room since the tables were last looked at.
     is_room_wanted: bool,
+    /// When the last snapshot was begun, and the last that has been made.
+    begun_at: Time,
+    made_from: Time,
 }
 
 impl Snapshots {
@@ -44,6 +47,8 @@ impl Snapshots {
             is_replaying: false,
             worth_bytes: usize::MAX,
             is_room_wanted: false,
+            begun_at: Time(0),
+            made_from: Time(0),
         }
     }
 
@@ -55,6 +60,12 @@ impl Snapshots {
     pub fn want_room(&mut self, now: Time) {
         self.is_room_wanted = true;
         self.tidy_at = self.tidy_at.map(|_| now);
+    }
+
+    /// Whether what had been dropped by then may have room in the log that is yet to be freed.
+    pub fn is_making_room(&self, cx: &mut Context, shard: ShardId, since: Time) -> bool {
+        let is_under_way = self.is_replaying || (self.is_room_wanted && self.tidy_at.is_some());
+        (is_under_way && self.made_from < since) || cx.copies.is_spreading_snapshot(shard)
     }
 
     pub fn handle_flushed(&mut self, cx: &mut Context, shard: ShardId, tables: &Tables) {
@@ -80,7 +91,10 @@ impl Snapshots {
 
     pub fn handle_made(&mut self, cx: &mut Context, shard: ShardId, epoch: Epoch, at: Position, tables: Bytes) {
         if epoch == self.epoch {
-            self.is_replaying = false;
+            (self.is_replaying, self.made_from) = (false, self.begun_at);
+            if self.is_room_wanted {
+                self.want_room(cx.now);
+            }
             if tables.len() <= self.worth_bytes {
                 self.handle_change(cx.now);
                 cx.copies.snapshot(cx.now, shard, Some(at), tables);

@@ -19,6 +19,8 @@ use crate::shard::upkeep::price_rerun;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// The same, where a refusal costs an actor its process.
 const LONG_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same while a log is being compacted, which others may keep it doing for ever.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Anything larger is data, and not just the cost of asking.
 const TRIFLE_BYTES: u64 = 1 << 10;
@@ -181,7 +183,8 @@ pub(super) fn rule(
     handler.executor.give_up_retained_logs(cx, handler.shard_log);
     // Such a checkpoint is tried again later, and holds up its actor's replies meanwhile.
     let is_routine = matches!(request.op, Op::Checkpoint { .. });
-    let is_passing = refusal.as_ref().or(skip.as_ref()).is_some_and(|failure| is_passing(cx, failure));
+    let since = caller.short_since.unwrap_or(cx.now);
+    let is_passing = refusal.as_ref().or(skip.as_ref()).is_some_and(|it| is_passing(cx, handler.shard_log, it, since));
     if !is_routine && (cx.now < *caller.short_since.get_or_insert(cx.now) + TIMEOUT || is_passing) {
         return Ruling::Wait;
     }
@@ -244,16 +247,25 @@ fn wait_or_abort(
     warning: Warning,
     failure: Failure,
 ) -> Ruling {
-    let waited = cx.now - *caller.short_since.get_or_insert(cx.now);
+    let since = *caller.short_since.get_or_insert(cx.now);
+    let waited = cx.now - since;
     if let Some(driver) = driver.filter(|_| waited >= TIMEOUT && !std::mem::replace(&mut caller.has_told_of_wait, true))
     {
         handler.shard_log.commit(cx, Record::Warn(driver, warning));
     }
-    if waited < LONG_TIMEOUT || is_passing(cx, &failure) { Ruling::Wait } else { Ruling::Abort(failure) }
+    if waited < LONG_TIMEOUT || is_passing(cx, handler.shard_log, &failure, since) {
+        Ruling::Wait
+    } else {
+        Ruling::Abort(failure)
+    }
 }
 
-fn is_passing(cx: &Context, shortage: &Failure) -> bool {
-    matches!(shortage, Failure::OutOfDisk { node, .. } if cx.disks.expects_relief(cx.view, *node))
+/// Nothing is refused while room is being made for it.
+fn is_passing(cx: &mut Context, shard_log: &ShardLog, shortage: &Failure, since: Time) -> bool {
+    let Failure::OutOfDisk { node, .. } = *shortage else { return false };
+    let is_compacting =
+        cx.disks.is_making_room(cx.now, node) || shard_log.snapshots.is_making_room(cx, shard_log.shard, since);
+    cx.disks.expects_relief(cx.view, node) || (is_compacting && cx.now - since < COMPACTION_TIMEOUT)
 }
 
 /// Of what a step has read, if that is more than a trifle.

@@ -91,6 +91,11 @@ impl SegmentWriter {
         self.rewrite.as_ref().map_or(0, |rewrite| rewrite.written_bytes)
     }
 
+    /// Not while a rewrite waits for room.
+    pub fn is_rewriting(&self, wal: &Wal) -> bool {
+        self.anchor.is_some() || self.rewrite.as_ref().is_some_and(|rewrite| !rewrite.lacks_room(wal))
+    }
+
     pub fn needs_from(&self) -> Option<Address> {
         self.needs_from
     }
@@ -121,15 +126,14 @@ impl SegmentWriter {
             None => (self.joined, self.rewrite, self.wants_rewrite) = (false, None, true),
         }
         let has_new_base = self.base != log.base().at;
-        let is_short = |rewrite: &Rewrite| !wal.has_room(rewrite.total_bytes.saturating_sub(rewrite.written_bytes));
-        let is_paused = self.rewrite.as_ref().is_some_and(is_short);
+        let is_paused = self.rewrite.as_ref().is_some_and(|rewrite| rewrite.lacks_room(wal));
         // A later snapshot may fit where the one that is being written does not.
         let is_due =
             if self.rewrite.is_none() { self.wants_rewrite || has_new_base } else { is_paused && has_new_base };
         if is_due && wal.has_room(log.bytes()) {
             self.begin_rewrite(log, wal.end());
         }
-        if let Some(rewrite) = self.rewrite.as_mut().filter(|rewrite| is_short(rewrite)) {
+        if let Some(rewrite) = self.rewrite.as_mut().filter(|rewrite| rewrite.lacks_room(wal)) {
             rewrite.credit_bytes = 0;
         } else if let Some(rewrite) = &mut self.rewrite
             && rewrite.last_frame.is_none_or(|frame| wal.is_durable(frame))
@@ -173,6 +177,10 @@ impl SegmentWriter {
 }
 
 impl Rewrite {
+    fn lacks_room(&self, wal: &Wal) -> bool {
+        !wal.has_room(self.total_bytes.saturating_sub(self.written_bytes))
+    }
+
     /// Writes the next part, and says whether it was the last.
     fn step(&mut self, shard: ShardId, step_bytes: usize, wal: &mut Wal) -> bool {
         let mut budget = step_bytes + std::mem::take(&mut self.credit_bytes);

@@ -42,6 +42,10 @@ impl Feed {
         self.entries.received
     }
 
+    pub fn is_sending_snapshot(&self) -> bool {
+        self.transfer.is_some()
+    }
+
     /// How long the follower has owed progress.
     pub fn waited(&self) -> Duration {
         self.entries.timer.waited()

@@ -99,6 +99,10 @@ impl Link {
         self.standing != Standing::Learning && self.streams.as_ref().is_none_or(|streams| streams.orders.lacks(blob))
     }
 
+    pub fn is_sending_snapshot(&self) -> bool {
+        self.streams.as_ref().is_some_and(|streams| streams.feed.is_sending_snapshot())
+    }
+
     pub fn has_yet_to_read(&self, index: u64) -> bool {
         self.streams.as_ref().is_some_and(|streams| streams.feed.received() < index)
     }

@@ -198,6 +198,10 @@ impl Primary {
             && log.bytes_after(0) > self.usual_log_bytes(log)
     }
 
+    pub fn is_spreading_snapshot(&self) -> bool {
+        self.snapshot.is_some() || self.links.iter().any(|link| link.is_in_sync() && link.is_sending_snapshot())
+    }
+
     /// Without `at`, the tables are as of the last record.
     pub fn snapshot(&mut self, log: &mut Log, at: Option<Position>, tables: Bytes) {
         self.flush(log);
