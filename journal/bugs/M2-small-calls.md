@@ -11,7 +11,8 @@ do not shorten that.
 **Fix.** The heap has [a budget](../memory-budget.md). That alone kept the nodes alive, but the program had not ended after two minutes, since the history was still a gigabyte long.
 So the arguments now count: from 64 MB of them, a checkpoint is due as soon as it costs less than keeping them does.
 
-**Still open.** No node has died in `tests/bugs/limits/small_calls_kill_the_cluster.py` since, but it often does not end within its two minutes. On a quiet machine it once took 50 s, and on a shared disk it got through 32,000 to 54,000 calls of 60,000.
-A trace showed why the history is still hundreds of megabytes. The node's pacer rests for about 9 s after each copy, however heavy the history. By then too much has changed for a delta, so each checkpoint is a whole image.
-Letting a heavy history skip that rest, by calling it overdue in `Schedule::due_at`, showed no gain and was not kept. Two runs took 79 and 109 s, at loads of 20 and 50, and one at a load of 150 got through 22,000 calls.
-Other work on the disk matters more than that change, so it needs a machine to itself.
+Such a checkpoint skips the pacer's rest. And an actor that has gathered 64 MB more while one is under way is given no further call until it ends, so its history is bounded.
+
+**Still open.** No node dies in `tests/bugs/limits/small_calls_kill_the_cluster.py`, but on a busy machine it often does not end within its two minutes. Without the bound one run got through 59,400 calls of 60,000, at a load of 30.
+With it one got through 54,200 at an even pace, at a load of up to 100. That run's primary wrote 16 GB for 1.5 GB of calls, and each backup 7 GB: the log, its snapshots, the actor's images and the swap file.
+To end sooner it must write less, as by keeping such arguments out of the log. That has not been tried.

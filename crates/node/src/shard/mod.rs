@@ -19,7 +19,7 @@ use upwell_protocol::{
     BlobId, CallerId, Counts, Displaced, Duration, Duty, Epoch, Failure, Forwarded, GroupId, Lsn, MessageBatch, Need,
     NodeId, Prospect, Resources, SessionId, ShardId, TaskId, Time, earliest,
 };
-use upwell_store::tables::{Effect, Record};
+use upwell_store::tables::{Displacement, Effect, MoveReason, Record};
 
 pub use self::execution::recording::{Cue, Player, Recording};
 use self::execution::{Executor, FAREWELL_TIMEOUT, Interruptions, captures};
@@ -261,6 +261,7 @@ impl Shard {
                 }
             }
             Effect::RoomDeclined(group) => self.suspension.handle_declined(group),
+            Effect::Displacement(group, step) => self.handle_displacement(cx, group, step),
             Effect::AbsencesChanged => self.suspension.hurry(cx.now),
             Effect::Departed(driver) => self.termination_check.begin(cx.now, driver),
             Effect::Polled(driver, poll) => TerminationCheck::answer(cx, shard_log, driver, poll),
@@ -297,10 +298,23 @@ impl Shard {
         self.place(cx, work_item);
     }
 
+    fn handle_displacement(&mut self, cx: &mut Context, group: GroupId, step: Displacement) {
+        match step {
+            Displacement::Lost(shard) => self.planner.handle_lost_bundle(group, shard),
+            Displacement::KeepFor(shard) => self.bundle_slots.keep_for(group, shard),
+            Displacement::SendTo(shard) => self.placer.send_displaced(cx, &mut self.shard_log, group, shard),
+            Displacement::SentBy(shard) => {
+                self.bundle_slots.handle_sent(group, shard);
+                self.settle_bundle_slots(cx, group);
+            }
+        }
+    }
+
     fn settle_bundle_slots(&mut self, cx: &mut Context, group: GroupId) {
         let unseated =
             if self.bundle_slots.are_closing(&self.shard_log, group) { self.unseat(cx, group) } else { Vec::new() };
-        let is_welcome = !self.suspension.is_recalled(group.task);
+        // Inherited work may be about to take back its resources.
+        let is_welcome = self.intake.is_empty() && !self.suspension.is_recalled(group.task);
         self.bundle_slots.settle(cx, &mut self.shard_log, &mut self.executor.worker_pool.local, group, is_welcome);
         self.suspension.handle_bundle_slots(&self.shard_log, &mut self.executor, group);
         self.placer.handle_group(cx, &mut self.shard_log, &mut self.executor, group);
@@ -332,6 +346,7 @@ impl Shard {
     pub fn poll(&mut self, cx: &mut Context) {
         self.collect(cx);
         self.poll_suspension(cx);
+        self.move_outgrown_work(cx);
         if cx.disks.shortage(cx.view, self.shard_log.shard, 0, Need::Upkeep).is_some() {
             self.executor.give_up_retained_logs(cx, &mut self.shard_log);
             self.executor.give_up_a_checkpoint(cx, &mut self.shard_log, &mut self.blob_replicator);
@@ -343,6 +358,9 @@ impl Shard {
         self.follow_up(cx);
         if self.shard_monitor.poll(cx, &mut self.shard_log, &self.callers, &self.reads) {
             self.session_router().probe_reads(cx);
+        }
+        if std::mem::take(&mut self.shard_monitor.has_logged_loss) {
+            self.executor.handle_loss(cx.now);
         }
         self.reads.poll(cx, &mut self.shard_log, &mut self.executor);
         while let Some(work_item) = self.intake.poll(cx.now, &self.shard_log) {
@@ -384,6 +402,17 @@ impl Shard {
         self.shard_monitor.arm(cx.now, &self.shard_log);
         self.quota_timer.arm(cx, &self.callers);
         self.sweeper.arm(cx, &self.shard_log);
+    }
+
+    fn move_outgrown_work(&mut self, cx: &mut Context) {
+        for (id, node) in std::mem::take(&mut self.executor.memory_kills.leaving) {
+            let is_alive = self.shard_log.tables().work_item(id).is_some_and(|work_item| !work_item.is_dead());
+            if is_alive && self.executor.worker_of(id).is_none() {
+                self.executor.worker_pool.withdraw(id);
+                let record = Record::Move { work_item: id, to: node.shard(), reason: MoveReason::Spillback };
+                self.shard_log.commit(cx, record);
+            }
+        }
     }
 
     fn poll_suspension(&mut self, cx: &mut Context) {
@@ -467,6 +496,7 @@ impl Shard {
         }
         self.planner.hurry(cx.now);
         self.placer.handle_view(cx, &mut self.shard_log, &mut self.executor);
+        self.bundle_slots.kept_groups().into_iter().for_each(|group| self.settle_bundle_slots(cx, group));
     }
 
     pub fn handle_saved(&mut self, through: Reached) {

@@ -71,6 +71,20 @@ pub enum Decision {
     Need,
     /// This node has lent the group's room, and will take that back unless the group has no use for it.
     OfferRoom,
+    Tell(ShardId, Displacement),
+}
+
+/// The steps by which work that has lost its bundle gets the one that is reserved in its place. No table holds them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Displacement {
+    /// At the owner: this shard has lost a bundle that was open.
+    Lost(ShardId),
+    /// To a node that is asked for bundles: they may take the place of this shard's.
+    KeepFor(ShardId),
+    /// To that shard: send what had begun to this one.
+    SendTo(ShardId),
+    /// The answer, which comes behind that work.
+    SentBy(ShardId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +101,7 @@ pub(super) enum Note {
     Ended,
     RoomOffered,
     RoomDeclined,
+    Displacement(Displacement),
 }
 
 impl Groups {
@@ -156,6 +171,7 @@ pub(super) fn decide(d: &mut Delivery, group: GroupId, decision: Decision) {
             reservations.remove(&(group, round));
             Note::GivenBack(round)
         }
+        Decision::Tell(shard, step) => return tell(d, [shard], group, Note::Displacement(step)),
         Decision::Watch => Note::Watch,
         Decision::Need => Note::Needed,
         Decision::OfferRoom => Note::RoomOffered,
@@ -204,6 +220,7 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, group: GroupId, note: Note) 
         Note::Watch => return tell(d, [from], group, Note::Ended),
         Note::Needed => return d.effects.push(Effect::GroupNeeded(group)),
         Note::RoomOffered => return,
+        Note::Displacement(step) => return d.effects.push(Effect::Displacement(group, step)),
         Note::RoomDeclined => return d.effects.push(Effect::RoomDeclined(group)),
         Note::Ended => return ended(d, group),
         Note::Reserve(round, bundles) => {
@@ -232,6 +249,9 @@ fn granted(d: &mut Delivery, group: GroupId, by: ShardId, round: Round) {
 /// Bundles that are open elsewhere stay, with their work items. A round that is still under way is called off.
 fn vacate(d: &mut Delivery, group: GroupId, shard: ShardId, round: Round) {
     let Some(plan) = d.tables.groups.plans.get_mut(&group) else { return };
+    if plan.sites.values().any(|site| (site.round, site.node.shard(), site.stage) == (round, shard, Stage::Open)) {
+        d.effects.push(Effect::Displacement(group, Displacement::Lost(shard)));
+    }
     let is_affected = |site: &Site| site.round == round && (site.node.shard() == shard || site.stage != Stage::Open);
     let affected = plan.sites.extract_if(.., |_, site| is_affected(site)).map(|(_, site)| site.node.shard());
     let others: BTreeSet<_> = affected.filter(|other| *other != shard).collect();

@@ -57,7 +57,7 @@ pub use background::{Background, Extent};
 pub use crashes::{Crash, During};
 pub use cuts::{Begun, Chain, Link};
 pub use extension::Extension;
-pub use groups::{Decision, Groups, Reservation, Round, Stage};
+pub use groups::{Decision, Displacement, Groups, Reservation, Round, Stage};
 pub use leases::{Lease, Leases, RETENTION_TICKS};
 pub use objects::{Marks, Objects, RecoverySource};
 pub use record::{By, Envelope, MoveReason, Record, Slot};
@@ -152,6 +152,7 @@ pub enum Effect {
     GroupNeeded(GroupId),
     /// The group is whole or has ended, and so has no use for the room that it once had here.
     RoomDeclined(GroupId),
+    Displacement(GroupId, Displacement),
     AbsencesChanged,
     /// A driver that made actors has gone.
     Departed(CallerId),

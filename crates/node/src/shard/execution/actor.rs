@@ -133,12 +133,15 @@ pub(crate) fn end_if_replay_is_lost(
     step: StepId,
     values: &[Value],
 ) -> bool {
-    let is_lost = values.iter().any(|value| matches!(value.body, Body::Failure(Failure::Lost)))
-        && shard_log.tables().step(step).is_some_and(|step| step.progress != Progress::Open);
+    let is_lost = has_loss(values) && shard_log.tables().step(step).is_some_and(|step| step.progress != Progress::Open);
     if is_lost {
         shard_log.commit(cx, Record::Fail { work_item: step.work_item, failure: Failure::Lost });
     }
     is_lost
+}
+
+pub(crate) fn has_loss(values: &[Value]) -> bool {
+    values.iter().any(|value| matches!(value.body, Body::Failure(Failure::Lost)))
 }
 
 fn cost_of(state: Option<&Value>, pause: Duration) -> Cost {
@@ -267,6 +270,10 @@ impl ActorInstance {
         if self.stalled || self.is_leaving() || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
             return None;
         }
+        // Calls that come faster than checkpoints can cut them would fill every copy's memory.
+        if self.schedule.has_heavy_arguments() && (self.is_imaging || self.is_copying_checkpoint()) {
+            return None;
+        }
         let next = self.next.or_else(|| self.restore(cx, shard_log))?;
         let work_item = shard_log.tables().work_item(self.work_item)?;
         let mut index = next.max(work_item.indices().start);
@@ -302,6 +309,9 @@ impl ActorInstance {
             return None;
         }
         self.next = Some(index + 1);
+        if has_loss(&values) {
+            self.handle_loss();
+        }
         self.in_flight.push_back(id);
         Some((id, values))
     }
@@ -424,6 +434,11 @@ impl ActorInstance {
         }
     }
 
+    /// No replay can tell whether the first run had a lost value, so the actor is saved while it still has its state.
+    pub fn handle_loss(&mut self) {
+        (self.schedule.spoilt_before, self.reminders) = (self.next, MAX_REMINDERS);
+    }
+
     pub fn set_leaving(&mut self, shard_log: &ShardLog, is_leaving: bool) {
         if is_leaving != self.is_leaving() {
             // Its worker may have passed over the last order, as not yet worth an image.
@@ -522,7 +537,8 @@ impl ActorInstance {
             if self.schedule.may_take_image {
                 backlog = shard_log.tables().backlog(self.work_item, index, HEAVY_BYTES);
                 let works_unasked = self.has_new_turns && index == self.covered;
-                backlog.is_heavy |= works_unasked || self.vitals.uncovered() >= HEAVY_TIME;
+                backlog.is_heavy |=
+                    works_unasked || self.schedule.spoilt_before.is_some() || self.vitals.uncovered() >= HEAVY_TIME;
                 if self.is_leaving() {
                     (backlog.is_leaving, backlog.is_heavy) = (true, self.is_tied(shard_log));
                 }
@@ -562,6 +578,7 @@ impl ActorInstance {
         (self.schedule.may_take_image, self.is_imaging) = (state.is_none(), state.is_none() && has_pending_checkpoint);
         if state.is_some() {
             (self.schedule.takes_images, self.reminders) = (false, 0);
+            self.schedule.note_cut(index);
             self.vitals.note_checkpoint(now);
         }
         if state.is_some() || self.is_imaging {

@@ -76,7 +76,8 @@ pub(crate) fn advance(
     }
     if let Some(instance) = executor.host_on(worker) {
         instance.vitals.note_capture(at);
-        if covered.is_none() {
+        instance.schedule.note_cut(step.index);
+        if covered.is_none() && instance.schedule.spoilt_before.is_none() {
             (instance.schedule.takes_images, instance.reminders) = (true, 0);
         }
     }

@@ -702,6 +702,14 @@ impl Executor {
         attempt
     }
 
+    /// Another shard is gone for good.
+    pub fn handle_loss(&mut self, now: Time) {
+        for (actor, instance) in &mut self.instances {
+            instance.handle_loss();
+            self.alarms.insert((now, *actor));
+        }
+    }
+
     /// The worker of a work item, if it has one yet.
     pub fn worker_of(&self, work_item: TaskId) -> Option<SessionId> {
         let running = self

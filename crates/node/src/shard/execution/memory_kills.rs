@@ -1,10 +1,11 @@
 //! What follows when a worker is killed for the memory that it takes.
 //!
 //! If other tasks took much beside it, their functions are *hungry*, and fewer such tasks run at once. That death is
-//! free. A step that keeps being killed with nobody else to blame fails, however many retries it has.
+//! free. A step that keeps being killed with nobody else to blame tries other machines, and then fails, however many
+//! retries it has.
 
 use upwell_protocol::session::Warning;
-use upwell_protocol::{Duration, Failure, Map, ObjectId, SessionId, Set, TaskId, Time};
+use upwell_protocol::{Demand, Duration, Failure, Map, NodeId, ObjectId, Placement, SessionId, Set, TaskId, Time};
 use upwell_store::tables::{Record, StepId, WorkItem};
 
 use super::{Attempt, Executor};
@@ -14,6 +15,9 @@ use crate::shard::log::ShardLog;
 
 /// At one point of one step.
 const MAX_KILLS: u32 = 8;
+/// An actor tries another machine after so many, and a task after one, unless it has been passed on this often.
+const KILLS_BEFORE_MOVING: u32 = 2;
+const MAX_MOVES: usize = 16;
 const MAX_FREE_KILLS: u32 = 16;
 /// Something other than the kernel may keep a limit. Its kills come at sizes that differ by less than one part in this
 /// many.
@@ -29,6 +33,8 @@ pub(crate) struct MemoryKills {
     pub reports: Map<SessionId, MemoryKill>,
     series: Map<TaskId, Series>,
     limit: Option<Limit>,
+    /// The work items that are to try other nodes.
+    pub leaving: Vec<(TaskId, NodeId)>,
 }
 
 /// The kills of one job since it last got any further.
@@ -143,11 +149,27 @@ pub(super) fn handle(
         false => work_item.is_last_attempt(index, outputs) && series.kills > 1 && !work_item.has_state_to_lose(),
     };
     if series.kills < MAX_KILLS && !(kill.is_certain && is_out_of_retries) {
+        if (is_task || series.kills >= KILLS_BEFORE_MOVING) && kill.is_certain {
+            executor.memory_kills.leaving.extend(next_machine(cx, work_item).map(|node| (id, node)));
+        }
         return false;
     }
     let record = failure_of(StepId { work_item: id, index }, &step.spec.label, series.kills, &kill);
     shard_log.commit(cx, record);
     true
+}
+
+/// Nothing says how much memory another machine has free, so those that could take the work item are tried in turn.
+fn next_machine(cx: &Context, work_item: &WorkItem) -> Option<NodeId> {
+    let (Demand { resources, constraints, placement, .. }, here) = (work_item.demand(), cx.view.living(cx.me())?);
+    let is_bound = constraints.bundle_slot.is_some() || matches!(placement, Placement::Node { soft: false, .. });
+    let suits = constraints.filter(cx.view, resources);
+    let others = cx.view.working_nodes().filter(|info| info.machine != here.machine && info.takes_work());
+    let others = Vec::from_iter(
+        others.filter(|info| info.resources.covers(resources) && suits(info)).map(|info| info.peer.node),
+    );
+    let next = others.iter().find(|node| **node > cx.me()).or(others.first());
+    next.copied().filter(|_| !is_bound && usize::from(work_item.moves) <= (2 * others.len()).min(MAX_MOVES))
 }
 
 /// Ends the rivals that are idle, and limits those that run tasks. Returns whether there were any of either.

@@ -24,7 +24,9 @@ pub(crate) mod unwinding;
 mod vitals;
 mod worker_pool;
 
-pub(crate) use self::actor::{ActorInstance, end_if_replay_is_lost};
+pub(crate) use self::actor::{
+    ActorInstance, {end_if_replay_is_lost, has_loss},
+};
 pub(crate) use self::attempt::{Attempt, Verdict, Waking};
 pub(crate) use self::checkpoints::retained_logs;
 pub(crate) use self::divergence::{Asks, Question, judge_background};

@@ -15,6 +15,7 @@ const LOOK_GAP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct ShardMonitor {
+    pub has_logged_loss: bool,
     view: Option<View>,
     /// Of other shards, as the view shows them.
     outages: Vec<Outage>,
@@ -43,6 +44,7 @@ impl ShardMonitor {
             for Outage { shard, .. } in self.outages.extract_if(.., |outage| outage.cause == Cause::Lost) {
                 if !shard_log.tables().shard_outbox().is_closed(shard) {
                     shard_log.commit(cx, Record::Lost(shard));
+                    self.has_logged_loss = true;
                 }
             }
             name_route::replace_lost_registry(cx, shard_log);

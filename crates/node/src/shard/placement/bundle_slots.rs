@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::{BundleSlot, Failure, GroupId, Resources};
+use upwell_protocol::{BundleSlot, Failure, GroupId, Resources, ShardId};
 use upwell_scheduler::Local;
-use upwell_store::tables::{Decision, Record, Reservation, Round, Stage, WorkItem};
+use upwell_store::tables::{Decision, Displacement, Record, Reservation, Round, Stage, WorkItem};
 
 use crate::context::Context;
 use crate::shard::log::ShardLog;
@@ -15,6 +15,8 @@ pub(crate) struct BundleSlots {
     held: BTreeMap<GroupId, BTreeMap<Round, Reservation>>,
     /// The groups whose owners will say when they end.
     watched: BTreeSet<GroupId>,
+    /// The shards whose displaced work must be here before a group's bundles open, and whether each has been asked.
+    kept_for: BTreeMap<GroupId, BTreeMap<ShardId, bool>>,
 }
 
 fn bundle_slots(group: GroupId, reservation: &Reservation) -> impl Iterator<Item = (BundleSlot, &Resources)> + Clone {
@@ -38,6 +40,30 @@ impl BundleSlots {
 
     pub fn forget(&mut self, group: GroupId) {
         self.watched.remove(&group);
+        self.kept_for.remove(&group);
+    }
+
+    pub fn keep_for(&mut self, group: GroupId, shard: ShardId) {
+        self.kept_for.entry(group).or_default().insert(shard, false);
+    }
+
+    pub fn handle_sent(&mut self, group: GroupId, shard: ShardId) {
+        self.kept_for.entry(group).and_modify(|shards| shards.retain(|it, is_asked| *it != shard || !*is_asked));
+    }
+
+    pub fn kept_groups(&self) -> Vec<GroupId> {
+        self.kept_for.keys().copied().collect()
+    }
+
+    /// Asks for the displaced work, if that is yet to be done. A shard that nobody runs is not waited for.
+    fn awaits_displaced_work(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId) -> bool {
+        let mut shards = self.kept_for.remove(&group).unwrap_or_default();
+        shards.retain(|shard, _| cx.view.primary(*shard).is_some());
+        for (shard, is_asked) in shards.iter_mut().filter(|(_, is_asked)| !**is_asked) {
+            *is_asked = true;
+            shard_log.commit(cx, Record::Group(group, Decision::Tell(*shard, Displacement::SendTo(shard_log.shard))));
+        }
+        !shards.is_empty() && self.kept_for.insert(group, shards).is_none()
     }
 
     /// Whether bundles that are open to work items here have been given up.
@@ -74,6 +100,11 @@ impl BundleSlots {
                 }
                 (None, _) => {
                     shard_log.commit(cx, Record::Group(group, Decision::Refuse(round)));
+                    continue;
+                }
+                (Some(Stage::Asked | Stage::Granted), Stage::Open)
+                    if self.awaits_displaced_work(cx, shard_log, group) =>
+                {
                     continue;
                 }
                 (Some(Stage::Asked | Stage::Granted), Stage::Open) => local.open(bundle_slots(group, &due)),

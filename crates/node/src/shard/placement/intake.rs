@@ -40,6 +40,10 @@ impl Intake {
         work_item
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn deadline(&self, shard_log: &ShardLog) -> Option<Time> {
         (!self.waiting.is_empty() && shard_log.is_saved(Lsn(0))).then_some(self.turn.0 + PAUSE)
     }

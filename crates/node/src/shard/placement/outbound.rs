@@ -58,6 +58,16 @@ impl Outbound {
         lines.into_values().flatten().map(|(_, work_item)| work_item).collect()
     }
 
+    pub fn in_group(&self, group: GroupId) -> impl Iterator<Item = TaskId> {
+        self.by_group.get(&Some(group)).into_iter().flat_map(Lines::values).flatten().map(|(_, work_item)| *work_item)
+    }
+
+    pub fn retain_in_group(&mut self, group: GroupId, stays: impl Fn(TaskId) -> bool) {
+        let lines = self.by_group.get_mut(&Some(group)).into_iter().flat_map(Lines::values_mut);
+        lines.for_each(|work_items| work_items.retain(|(_, work_item)| stays(*work_item)));
+        self.tidy(Some(group), |_| false);
+    }
+
     pub fn take_where(&mut self, which: impl Fn(&Shape) -> bool) -> Vec<TaskId> {
         let taken = self.by_group.values_mut().flat_map(|lines| lines.extract_if(.., |(shape, _), _| which(shape)));
         let work_items = taken.flat_map(|(_, work_items)| work_items).map(|(_, work_item)| work_item).collect();

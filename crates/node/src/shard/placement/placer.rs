@@ -8,7 +8,7 @@ use upwell_protocol::{
     Placement, PlacementMessage, Resources, ShardId, Spec, TaskId, Time, WhenBusy, earliest,
 };
 use upwell_scheduler::{Asker, Local, Mobility, OVERDUE, Reach, Reporter, Schedulers, Surplus};
-use upwell_store::tables::{MoveReason, Record, Tables, WorkItem};
+use upwell_store::tables::{Decision, Displacement, MoveReason, Record, Tables, WorkItem};
 
 use super::demand::{MAX_MOVES, mobility_of, shape_of};
 use super::outbound::Outbound;
@@ -28,12 +28,14 @@ const STRANGER_GRACE: Duration = Duration::from_secs(1);
 const LARGE_ARGUMENT_BYTES: u64 = 1 << 20;
 /// A work item that could run here goes round a broken link only once it has found no other room for this long.
 const BYPASS_RELUCTANCE: Duration = Duration::from_secs(1);
+/// By then the executor has started all that it could.
+const NEXT_TURN: Duration = Duration::from_millis(1);
 const RECENT_ARGUMENTS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Placer {
     outbound: Outbound,
-    /// Work items that wait for one particular node: until when, and since when.
+    /// Work items that wait for one particular node, or for displaced work to start: until when, and since when.
     stranded: BTreeSet<(Time, Time, TaskId)>,
     /// Those that wait for it without a limit, in the order in which they came.
     patient: Vec<TaskId>,
@@ -73,6 +75,10 @@ fn is_bound_here(cx: &Context, work_item: &WorkItem) -> bool {
 
 fn has_run(task: &WorkItem) -> bool {
     task.step(0).is_some_and(|step| step.has_run())
+}
+
+fn has_begun(tables: &Tables, id: TaskId) -> bool {
+    tables.work_item(id).is_some_and(|it| has_run(it) || (it.actor.is_some() && it.has_state()))
 }
 
 fn first_actor(work_item: &WorkItem) -> Option<ActorId> {
@@ -270,6 +276,10 @@ impl Placer {
                 self.last_spread = round.map(|(node, _)| *node).find(fits);
                 return self.last_spread.map_or(Destination::Outbound, Destination::Node);
             }
+            // Its node has come back. Others would take its resources while it asked where to go.
+            _ if at_home && !needs.other.is_empty() && work_item.has_state() && fits(&cx.me()) => {
+                return Destination::Node(cx.me());
+            }
             // An actor is placed for life, which is worth a look at the whole cluster.
             _ if is_fresh && work_item.actor.is_some() && view.members.len() > 1 => return Destination::Outbound,
             // These would never spill back, so all of a dead node's would be replayed on the one that has its shard.
@@ -378,10 +388,25 @@ impl Placer {
         executor: &mut Executor,
         group: GroupId,
     ) {
-        self.outbound
-            .take_group(group)
-            .into_iter()
-            .for_each(|work_item| self.place(cx, shard_log, executor, work_item));
+        let waiting = self.outbound.take_group(group).into_iter();
+        let (displaced, new): (Vec<_>, Vec<_>) = waiting.partition(|id| has_begun(shard_log.tables(), *id));
+        if displaced.is_empty() {
+            new.into_iter().for_each(|id| self.place(cx, shard_log, executor, id));
+        } else {
+            displaced.into_iter().for_each(|id| self.place(cx, shard_log, executor, id));
+            self.stranded.extend(new.into_iter().map(|id| (cx.now + NEXT_TURN, cx.now, id)));
+        }
+    }
+
+    /// That shard is about to open the bundles that take the place of this one's.
+    pub fn send_displaced(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId, to: ShardId) {
+        for work_item in self.outbound.in_group(group) {
+            if to != shard_log.shard && has_begun(shard_log.tables(), work_item) {
+                shard_log.commit(cx, Record::Move { work_item, to, reason: MoveReason::Spillback });
+            }
+        }
+        self.outbound.retain_in_group(group, |id| shard_log.tables().work_item(id).is_some());
+        shard_log.commit(cx, Record::Group(group, Decision::Tell(to, Displacement::SentBy(shard_log.shard))));
     }
 
     pub fn report_all(&mut self) {

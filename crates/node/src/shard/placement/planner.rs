@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{
-    CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, Time, earliest,
+    CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, ShardId, Time,
+    earliest,
 };
 use upwell_scheduler::{MAX_DISPLACED, Room, Searches, arrange};
-use upwell_store::tables::{Decision, Record};
+use upwell_store::tables::{Decision, Displacement, Record};
 
 use super::prospects::Prospects;
 use super::surveys::Surveys;
@@ -32,6 +33,8 @@ pub(crate) struct Planner {
     waiting: BTreeSet<GroupId>,
     /// Those of them that hold bundles and would fit an empty cluster, and since when.
     broken: BTreeMap<GroupId, Time>,
+    /// The shards that have lost bundles of each group, since it was last whole.
+    bereft: BTreeMap<GroupId, BTreeSet<ShardId>>,
     /// The first stuck group of the whole cluster, by the survey that is under way.
     first_stuck: Option<GroupId>,
     /// Those of the whole cluster, by the same survey.
@@ -78,7 +81,12 @@ impl Planner {
             if tables.groups().has_tried(group) { self.look_later(now) } else { self.hurry(now) }
         } else if !lacks_room(shard_log, group) {
             self.prospects.handle_whole(group);
+            self.bereft.remove(&group);
         }
+    }
+
+    pub fn handle_lost_bundle(&mut self, group: GroupId, shard: ShardId) {
+        self.bereft.entry(group).or_default().insert(shard);
     }
 
     /// These need no room until they are considered again.
@@ -158,6 +166,11 @@ impl Planner {
             if let Some(nodes) =
                 in_free_room.or_else(|| self.prospects.arrange(cx, group, spec, &layout, &mut self.searches))
             {
+                for host in BTreeSet::from_iter(nodes.iter().map(|(_, node)| node.shard())) {
+                    for shard in self.bereft.get(&group).into_iter().flatten() {
+                        shard_log.commit(cx, Record::Group(group, Decision::Tell(host, Displacement::KeepFor(*shard))));
+                    }
+                }
                 shard_log.commit(cx, Record::Group(group, Decision::Try(nodes)));
                 continue;
             }
@@ -200,6 +213,7 @@ impl Planner {
         }
         (self.broken, self.undecided) = (broken, undecided);
         self.searches.forget_unasked();
+        self.bereft.retain(|group, _| lacks_room(shard_log, *group));
     }
 
     fn warn_of(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId, verdict: &'static str) {

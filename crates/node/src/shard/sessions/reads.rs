@@ -15,7 +15,7 @@ use super::long_history::warn_if_long;
 use super::prefetch::Prefetch;
 use super::read_ahead::ReadAhead;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Question, Verdict, end_if_replay_is_lost};
+use crate::shard::execution::{Asks, Executor, Question, Verdict, end_if_replay_is_lost, has_loss};
 use crate::shard::log::{Deferred, Lack, ShardLog, Visibility, Waiter};
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
@@ -246,6 +246,9 @@ impl Reads {
                     Ok(values) => {
                         if read.reader.visibility.is_deterministic() {
                             shown.iter().for_each(|object| shard_log.private.note_read(object.task));
+                        }
+                        if let Some(instance) = executor.host_on(id.session).filter(|_| has_loss(&values)) {
+                            instance.handle_loss();
                         }
                         let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
                         if !step.is_some_and(|step| end_if_replay_is_lost(cx, shard_log, step, &values)) {

@@ -80,6 +80,8 @@ pub(crate) struct Schedule {
     pub takes_images: bool,
     /// Its last checkpoint, if it has had any, was no pickle.
     pub may_take_image: bool,
+    /// The steps before this may name values that are lost, so that they could not be replayed.
+    pub spoilt_before: Option<u64>,
     uncovered: Effort,
     /// Of the last checkpoint, if there has been one in this worker.
     cost: Option<Cost>,
@@ -97,6 +99,7 @@ impl Schedule {
             interval: INTERVAL - SCATTER_STEP * scatter as u32,
             takes_images: false,
             may_take_image: true,
+            spoilt_before: None,
             uncovered: Effort::default(),
             cost: None,
             last_pause: Duration::ZERO,
@@ -132,6 +135,11 @@ impl Schedule {
         (self.uncovered, self.overdue_since) = (Effort::default(), None);
     }
 
+    /// The history has been cut before this step.
+    pub fn note_cut(&mut self, index: u64) {
+        self.spoilt_before.take_if(|before| *before <= index);
+    }
+
     pub fn work(&self) -> Duration {
         self.uncovered.work
     }
@@ -155,6 +163,10 @@ impl Schedule {
         if self.takes_images { self.interval / IMAGE_CHANCES } else { self.interval }
     }
 
+    pub fn has_heavy_arguments(&self) -> bool {
+        self.uncovered.args_bytes >= MAX_ARGS_BYTES.max(self.cost.unwrap_or_default().blob_bytes)
+    }
+
     pub fn is_far_behind(&self, now: Time) -> bool {
         self.overdue_since.is_some_and(|since| now - since >= WARN_AFTER)
     }
@@ -165,12 +177,13 @@ impl Schedule {
         let copying = Duration::from_nanos(blob_bytes * COPY_COST_NS_PER_BYTE);
         let max_steps = (MAX_STEPS_IN_SHARD / self.crowding.actors.max(1) as u64).clamp(MIN_STEPS, MAX_STEPS);
         let rest = match urgency {
+            _ if self.has_heavy_arguments() => Duration::ZERO,
+            _ if self.spoilt_before.is_some() => self.interval / IMAGE_CHANCES,
             // Images are large, and keep to their share of the link however long a replay would be.
             Urgency::Overdue if self.may_take_image => return None,
             Urgency::Overdue if self.overdue_since.is_some() => (pause + copying) * OVERDUE_RATIO,
             Urgency::Overdue if steps >= max_steps => (pause + copying) * WORTHWHILE_RATIO,
             Urgency::Overdue => return None,
-            Urgency::Wanted if self.uncovered.args_bytes >= MAX_ARGS_BYTES.max(blob_bytes) => Duration::ZERO,
             Urgency::Wanted => {
                 let unearned = (copying * WORTHWHILE_RATIO).saturating_sub(self.uncovered.work);
                 let idling = if self.uncovered.holds_objects { Duration::ZERO } else { unearned * IDLE_DISCOUNT };
