@@ -235,6 +235,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G452](bugs/G452-kept-source-hides-a-generated-module.md): a kept source hid a module that the program had generated.
 - [G1105](bugs/G1105-tasks-run-other-code.md): tasks ran other code than their caller.
 - [G1110](bugs/G1110-info-of-the-next-episode.md): `ActorVectorEnv` reported the next episode's info.
+- [G1119](bugs/G1119-train-dies-of-a-drain.md): a run of Train died with its driver's node.
+- [G1120](bugs/G1120-runner-has-untrained-weights.md): a restarted runner evaluated untrained weights.
+- [G1121](bugs/G1121-train-under-tune.md): Train could not report to Tune.
+- [G1122](bugs/G1122-joblib-keeps-an-old-array.md): joblib's calls got the first value of a large array.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
@@ -444,6 +448,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1405](bugs/C1405-replay-repeats-an-older-cancel.md): a replay's `cancel` interrupted a task again, if another step had cancelled it since.
 - [F900](bugs/F900-childs-filter-shows.md): a child process can tell that its system calls are filtered. **Still open, in whole or in part.**
 - [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay.
+- [R1115](bugs/R1115-stand-ins-differ.md): two stand-ins differed from their originals.
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
 - [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.
 - [K1409](bugs/K1409-pickle-misses-a-registry.md): a pickle missed what its actor had changed in a library's registry.
@@ -509,6 +514,15 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [N1608](bugs/N1608-member-with-few-links.md): a node with few working links stays a member, and its work stands still. **Still open, in whole or in part.**
 - [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
 - [O1604](bugs/O1604-status-calls-dead-voters-ready.md): `upwell status` passed off an old view as the present.
+- [M1116](bugs/M1116-ended-programs-workers-stay.md): an ended program's workers kept their memory.
+- [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
+- [O1117](bugs/O1117-finished-search-changes.md): a submitted script's search came back with other results.
+- [O1118](bugs/O1118-run-outlives-its-driver.md): a run of Tune or Train outlived its driver.
+- [O1123](bugs/O1123-stop-misses-childrens-tasks.md): `stop` missed the tasks of a job's child processes.
+- [O1124](bugs/O1124-job-depends-on-its-submitter.md): a job's groups and GPUs depended on the command that had submitted it.
+- [O1125](bugs/O1125-pod-of-a-lost-shard.md): the pod of a lost shard was never ready again.
+- [O1126](bugs/O1126-two-signals-under-slurm.md): a preempted script got two signals.
+- [O1127](bugs/O1127-half-kept-first-release.md): half a copy of the first release passed for whole.
 - [S1205](bugs/S1205-copies-ignore-room.md): copies were placed with no regard to room.
 - [S1206](bugs/S1206-lone-copy-frees-nothing.md): a shard with one copy could not drop its values.
 - [S1207](bugs/S1207-full-disk-strands-work.md): work waited for a node with a full disk, and nothing said so.

@@ -27,7 +27,7 @@ from upwell._core.ray_libraries import has_own_recovery, is_library_calling
 from upwell._core.sources.storing import attached_for_new_job
 from upwell._core.submission import Remote, pack
 from upwell._core.weak import WeakRef, strong
-from upwell._native import ObjectRef
+from upwell._native import ObjectRef, Recorder
 from upwell._remote import extras, option_parsing, placement
 from upwell._remote.interface import METHOD_OPTIONS, ActorExit, ActorSettings, Interface, decode
 from upwell._remote.method import ActorMethod as ActorMethod
@@ -96,6 +96,11 @@ class ActorClass(Remote, Generic[_Instance]):
         attachment, options = attached_for_new_job(), self._options
         if "recovery" not in options and has_own_recovery(self._code.target) and is_library_calling():
             options = options | {"recovery": "restart"}
+            is_of_run = process.script and process.script.live_runs and not Recorder.is_recording()
+            if watch := names.before_librarys_actor:
+                watch()
+            if (is_of_run or watch) and not (options.get("name") or options.get("lifetime")):
+                options["name"] = names.for_library()
         is_detached = options.get("lifetime") == "detached"
         if is_detached and attachment.program.mark:
             attachment = attachment._replace(program=attachment.program.changed(mark=0))

@@ -22,7 +22,7 @@ class _Absent(type):
     def _refuse(cls, *_args: Any, **_keywords: Any) -> NoReturn:
         raise NotImplementedError(lacking(f"{cls.__module__}.{cls.__qualname__}"))
 
-    __call__ = __bool__ = __iter__ = __index__ = __float__ = _refuse
+    __call__ = __bool__ = __iter__ = __index__ = __float__ = __mul__ = __rmul__ = __add__ = __radd__ = _refuse
 
     def __getattr__(cls, name: str) -> Any:
         if name.startswith("_"):  # `typing` and `inspect` ask any class for such names.

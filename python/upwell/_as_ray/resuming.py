@@ -10,16 +10,23 @@ import functools
 import hashlib
 import importlib
 import json
+import os
+import random
 import re
 import sys
+from collections.abc import Callable
 from typing import Any
 
-from upwell._core.process import process
+from upwell._as_ray import absent, orphans
+from upwell._core.objects import put
+from upwell._core.process import attached, process
 from upwell._native import Nondeterminism, Recorder
+from upwell.exceptions import RayActorError
 
 _PASSING = re.compile(r"0x[0-9a-f]+|\d{4}-\d\d-\d\d_\d\d-\d\d-\d\d")
 """Addresses, and the times that Tune puts in names."""
 _STATE_PREFIX = "experiment_state-"
+_SEED_BYTES = 16
 
 _begun: collections.Counter[str] = collections.Counter()
 
@@ -48,11 +55,16 @@ def adapt_tuner(tuner_class: Any) -> None:
             name := _find_or_list(settings.name, tuner.trainable, tuner.param_space, *place)
         ):
             settings.name, tuner._resume_config, tuner._is_restored = name, tune.ResumeConfig(), True
+            _draw_afresh()
         return fit_for_real(tuner)
 
     @functools.wraps(fit_for_real)
     def fit(tuner: Any) -> Any:
-        return process.script.outside_history(lambda: resume(tuner)) if process.script else fit_for_real(tuner)
+        if not process.script:
+            return fit_for_real(tuner)
+        grid = _as_run_of_script(lambda: resume(tuner))
+        tuner._experiment_analysis = grid._experiment_analysis  # It may have come from the log.
+        return grid
 
     tuner_class.fit = unrepeatable(fit)
 
@@ -66,27 +78,59 @@ def adapted_run(run_for_real: Any) -> Any:
             path = options.get("storage_path") or importlib.import_module("ray.train.constants").DEFAULT_STORAGE_PATH
             begun = _find_or_list(name, trainable, options.get("config"), path, options.get("storage_filesystem"))
             options.update(name=begun or name, resume_config=tune.ResumeConfig() if begun else None)
+            if begun:
+                _draw_afresh()
         return run_for_real(trainable, **options)
 
     @functools.wraps(run_for_real)
     def run(run_or_experiment: Any, **options: Any) -> Any:
         if not process.script or sys._getframe(1).f_globals.get("__name__") == "ray.tune.impl.tuner_internal":
-            return unrepeatable(run_for_real)(run_or_experiment, **options)
-        return process.script.outside_history(lambda: resume(run_or_experiment, options))
+            return unrepeatable(orphans.ended_with_driver()(run_for_real))(run_or_experiment, **options)
+        return _as_run_of_script(lambda: resume(run_or_experiment, options))
 
     return run
 
 
 def adapt_trainer(trainer_class: Any) -> None:
-    """A run goes on from the checkpoints under its name. One that has ended would train again, so it is logged."""
+    """A run goes on from the checkpoints under its name."""
     fit_for_real = trainer_class.fit
 
     @functools.wraps(fit_for_real)
     def fit(trainer: Any) -> Any:
-        work = functools.partial(fit_for_real, trainer)
-        return process.script.outside_history(work, logs_result=True) if process.script else work()
+        if getattr(trainer.scaling_config, "elasticity_enabled", False):  # It needs Ray's head node and autoscaler.
+            raise NotImplementedError(absent.lacking("Train's elastic scaling"))
+        work = functools.partial(_fit_beside_driver, fit_for_real, trainer)
+        return _as_run_of_script(work) if process.script else work()
 
-    trainer_class.fit = unrepeatable(fit)
+    trainer_class.fit = unrepeatable(orphans.ended_with_driver()(fit))
+
+
+def _fit_beside_driver(fit: Any, trainer: Any) -> Any:
+    """Train ties its controller to the driver's node, since on Ray the two can only die together."""
+    while True:
+        node = attached().session.node_id
+        try:
+            return fit(trainer)
+        except RayActorError:
+            if attached().session.node_id == node:
+                raise
+
+
+def _as_run_of_script(work: Callable[[], Any]) -> Any:
+    """Its result is logged, and the script is saved as it ends, since no replay would call its callbacks again."""
+    assert process.script
+    result = process.script.outside_history(work, logs_result=True)
+    if Recorder.is_recording():
+        Nondeterminism.note()
+        Nondeterminism.save_ahead()
+        put(None)  # It waits for the save.
+    return result
+
+
+def _draw_afresh() -> None:
+    """A replay has the generators as the search began with them, so its later trials would repeat the first."""
+    random.seed(os.urandom(_SEED_BYTES))
+    importlib.import_module("numpy.random").seed(list(os.urandom(_SEED_BYTES)))
 
 
 def _find_or_list(name: str, trainable: Any, space: Any, storage_path: Any, filesystem: Any) -> str | None:

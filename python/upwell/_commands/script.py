@@ -24,13 +24,13 @@ from typing import IO, TYPE_CHECKING, Any, NoReturn
 import upwell
 from upwell._commands import submitted_folders
 from upwell._commands.script_output import Output
+from upwell._core import names
 from upwell._core.errors import user_traceback
 from upwell._core.high_descriptors import FIRST_OF_ENGINE
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._decorator import remote
 from upwell._native import Leftovers, Recorder, Spooler, TaskContext
-from upwell.util.placement_group import _libraries_groups, _remove_groups
 
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
@@ -154,7 +154,7 @@ class Script:
                 with self._live_run() as older_groups:
                     if past:
                         self._session.warn_once(self.driver, "resumed", _RESUMED)
-                        _remove_groups(older_groups)
+                        names.end_all(older_groups)
                     return work()
             finally:
                 task_context.act_for(run.id if run else None)
@@ -174,7 +174,7 @@ class Script:
         """Gives the placement groups that belong to none of the runs that this process is making."""
         with self._counting:
             if not self.live_runs:
-                self._older_groups = _libraries_groups()
+                self._older_groups = names.of_libraries()
             self.live_runs += 1
         try:
             yield self._older_groups
@@ -197,7 +197,7 @@ class Script:
             has_crashed = any(node["Alive"] and node["NodeID"] == self._began_on for node in upwell.nodes())
         brief_lives = self._brief_lives + has_crashed if is_brief else 0
         if brief_lives < _MAX_BRIEF_LIVES:
-            _remove_groups(_libraries_groups())
+            names.end_all(names.of_libraries())
             thread.attachment = self._attachment
             self.end(0, is_orderly=False, successor=submit(*self._call, brief_lives))
 

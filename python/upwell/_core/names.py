@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import os
 import pickle
+from collections.abc import Callable
 from typing import Any
 
 from upwell._core.errors import exception_of
@@ -11,6 +13,10 @@ from upwell._native import Failure, ObjectRef
 
 ACTOR = "actor"
 GROUP = "group"
+_LIBRARIES_PREFIX = "upwell-library-"
+
+before_librarys_actor: Callable[[], None] | None = None
+"""Set while a driver is in a run of Tune or Train."""
 
 
 def key(kind: str, name: str, namespace: str | None = None) -> str:
@@ -43,6 +49,23 @@ def listed(kind: str, all_namespaces: bool) -> list[tuple[str, str]]:
         raise exception_of(keys)
     parts = (found.split(":", 2) for found in keys)
     return [(rest[: int(length)], rest[int(length) + 1 :]) for _, length, rest in parts]
+
+
+def for_library() -> str:
+    """A new name for a group or an actor of one of Ray's libraries, by which it is ended if its run is lost."""
+    return f"{_LIBRARIES_PREFIX}{attached().program.job}-{os.urandom(8).hex()}"
+
+
+def of_libraries(job: str | None = None) -> list[str]:
+    """The keys of those of a program, in any namespace. Actors are first, since one may make more groups."""
+    keys, own = attached().session.list_names(""), f"/{_LIBRARIES_PREFIX}{job or attached().program.job}-"
+    return [] if isinstance(keys, Failure) else sorted(key for key in keys if own in key)
+
+
+def end_all(keys: list[str]) -> None:
+    session = attached().session
+    for ref, _ in filter(None, map(look_up, keys)):
+        session.get([session.kill(ref, False)], None)
 
 
 def list_named_actors(all_namespaces: bool = False) -> list[Any]:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import functools
 import numbers
-import os
 import pickle
 import sys
 import time
@@ -26,7 +25,6 @@ from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 VALID_PLACEMENT_GROUP_STRATEGIES = {"PACK", "SPREAD", "STRICT_PACK", "STRICT_SPREAD"}
 
 _REBUILD_POLL_S = 0.05
-_LIBRARIES_PREFIX = "upwell-library-"
 """Groups that Ray's libraries make in a worker are named, so that they can be found once that has died."""
 _INFEASIBLE = site_of("infeasible")
 _IS_LATE = site_of("late for a group")
@@ -146,7 +144,7 @@ def placement_group(
         and process.is_worker
         and sys._getframe(1).f_globals.get("__name__", "").startswith("ray.")
     ):
-        name = f"{_LIBRARIES_PREFIX}{attached().program.job}-{os.urandom(8).hex()}"
+        name = names.for_library()
     listing = amounts, strategy, name or "", parts
     claimed = (names.key(names.GROUP, name), pickle.dumps(listing)) if name else None
     recipe = Recipe.group(strategy, parts, claimed, lifetime == "detached")
@@ -169,18 +167,6 @@ def remove_placement_group(placement_group: PlacementGroup) -> None:
     if placement_group._ref:
         session = attached().session
         session.get([session.kill(placement_group._ref, False)], None)
-
-
-def _libraries_groups() -> list[str]:
-    """Those of this program, in any namespace. They would keep their bundles until it ends."""
-    keys, own = attached().session.list_names(f"{names.GROUP}:"), f"/{_LIBRARIES_PREFIX}{attached().program.job}-"
-    return [] if isinstance(keys, Failure) else [key for key in keys if own in key]
-
-
-def _remove_groups(keys: list[str]) -> None:
-    for key in keys:
-        if found := names.look_up(key):
-            remove_placement_group(_handle(*found))
 
 
 def get_placement_group(placement_group_name: str) -> PlacementGroup:

@@ -35,7 +35,7 @@ class Full(queue.Full):
 
 
 class Queue:
-    """First in, first out, with the methods of `queue.Queue`. Pass it to tasks and actors like any value.
+    """First in, first out, like `queue.Queue` without `join`. Pass it to tasks and actors like any value.
 
     Its items are kept by an actor, made with `actor_options`, so each is given out once through any failure. With a
     `maxsize` of 0 there is always room. An item that is a ref is replaced by its value.
@@ -200,6 +200,16 @@ class _QueueActor:
 
     async def take(self) -> list[Any]:
         return await self.get_nowait_batch(1 if self._items else 0)
+
+    async def get(self) -> Any:
+        """Ray's libraries call this and the next directly."""
+        while not self._items:
+            await self._has_item.wait()
+        return (await self.take())[0]
+
+    async def put(self, item: Any) -> None:
+        while not await self.offer(item):
+            await self._has_room.wait()
 
     async def give_back(self, taken: list[Any]) -> None:
         self._items.extendleft(taken)

@@ -31,8 +31,8 @@ from upwell._worker.replay import finalizers, made, queues, unwinding
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
 from upwell._worker.run import identities
 from upwell._worker.run.exits import has_users_handler
+from upwell._worker.run.restarts import RestartReport
 from upwell._worker.steps.task_context import complete
-from upwell.exceptions import ActorUnavailableError
 
 if TYPE_CHECKING:
     from upwell._core.likeness import Likeness
@@ -80,7 +80,8 @@ class ActorInstance:
         """One has made a call while the collector ran."""
         self._held_calls = finalizers.HeldCalls()
         self.uses_gpu = gpus.is_in_use()
-        self._must_report_restart = self._has_paused_collector = False
+        self._has_paused_collector = False
+        self._restart: RestartReport | None = None
         self.midway: Midway | None = None
         """The rest of the call in which its savepoint was taken, until that is run."""
         self.id = order.actor_id
@@ -118,7 +119,7 @@ class ActorInstance:
         self.settings = settings._replace(description=self.describe())
         if self.recovered and settings.keeps_no_history and has_own_recovery(cls):
             # RLlib gives a runner its weights back only once a call has failed, and none may have been in flight.
-            self._must_report_restart = not decode(settings.interface).options.get("max_task_retries")
+            self._restart = None if decode(settings.interface).options.get("max_task_retries") else RestartReport(cls)
 
     @excused
     def settle_in(self, settings: ActorSettings) -> None:
@@ -197,9 +198,8 @@ class ActorInstance:
             self._resume_collector()
         if name == _HOOKS:
             return self._run_hooks
-        if self._must_report_restart and name != "__ray_terminate__":
-            self._must_report_restart = False
-            raise ActorUnavailableError(f"The actor {self.cls.__name__} has started again from its constructor.")
+        if self._restart and self._restart.is_due and name != "__ray_terminate__":
+            return self._restart.guard(method_of(self._instance, self.cls, name))
         return method_of(self._instance, self.cls, name)  # type: ignore[no-any-return]
 
     def is_being_rebuilt(self) -> bool:

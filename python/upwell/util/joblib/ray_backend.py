@@ -13,6 +13,8 @@ from joblib.parallel import TASK_PENDING, AutoBatchingMixin, ParallelBackendBase
 from upwell._core.cluster import whole_cpus
 from upwell._core.objects import get, put, wait
 from upwell._core.process import process
+from upwell._core.serialization import dumps
+from upwell._native import digest
 from upwell._remote import option_parsing
 from upwell.util.executor import Executor
 
@@ -24,9 +26,9 @@ _TIMEOUT_CHECK_S = 0.1
 
 
 class _Stored(NamedTuple):
-    """Unpickles as the value. That is kept here too, so that no other object can take its `id`."""
+    """Unpickles as the value."""
 
-    value: Any
+    digest: bytes
     ref: ObjectRef[Any]
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -123,7 +125,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
             unsent.get()
 
     def stop_call(self) -> None:
-        self._stored.clear()  # The caller may change its arrays before the next.
+        self._stored.clear()
 
     def terminate(self) -> None:
         if self._executor:
@@ -141,9 +143,10 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         size_bytes = getattr(value, "nbytes", None)
         if not isinstance(size_bytes, int) or size_bytes < _SHARED_ARGUMENT_BYTES:
             return value
-        if id(value) not in self._stored:
-            self._stored[id(value)] = _Stored(value, put(value))
-        return self._stored[id(value)]
+        stored, contents = self._stored.get(id(value)), digest(dumps(value))  # The caller may have changed it.
+        if stored is None or stored.digest != contents:
+            stored = self._stored[id(value)] = _Stored(contents, put(value))
+        return stored
 
 
 def _complete(callback: Any, has_ended: threading.Event, future: Future[Any]) -> None:
