@@ -74,19 +74,25 @@ pub fn stop(target: &Target, work: &[(&str, ObjectId)], python: &Python) -> Resu
 
 /// Ends the programs that the job of this driver has left running. Returns whether there were any.
 pub fn sweep(target: &Target, job: CallerId, python: &Python) -> Result<bool, Error> {
-    ask(driver(python, "sweep", target)?.arg(job.to_string()), python)
+    ask(driver(python, "sweep", target)?.arg(job.to_string()), python).map(|answer| !answer.is_empty())
+}
+
+/// The drivers that the processes of this one's job have started.
+pub fn children(target: &Target, job: CallerId, python: &Python) -> Result<Vec<CallerId>, Error> {
+    let answer = ask(driver(python, "children", target)?.arg(job.to_string()), python)?;
+    Ok(answer.split_whitespace().filter_map(|child| child.parse().ok()).collect())
 }
 
 /// By what the cluster has saved, since nodes forget at a restart what they have run.
 pub fn is_job(target: &Target, id: ObjectId, python: &Python) -> Result<bool, Error> {
-    ask(driver(python, "is-job", target)?.arg(id.to_string()), python)
+    ask(driver(python, "is-job", target)?.arg(id.to_string()), python).map(|answer| !answer.is_empty())
 }
 
-/// A driver says yes by printing anything.
-fn ask(command: &mut Command, python: &Python) -> Result<bool, Error> {
+/// What a driver prints.
+fn ask(command: &mut Command, python: &Python) -> Result<String, Error> {
     let output = command.stderr(Stdio::inherit()).output().at(&python.executable)?;
     if output.status.success() {
-        Ok(!output.stdout.is_empty())
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
     } else {
         process::exit(output.status.code().unwrap_or(1))
     }

@@ -29,7 +29,7 @@ _NODE_TIMEOUT_S = 15.0
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
 _IS_JOB = "<job>"
-"""A note among that driver's sources."""
+"""A note among that driver's sources, which its shard looks for too."""
 
 
 def submit(argv: list[str]) -> str:
@@ -171,6 +171,9 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
                 return stop(sys.stdin.readlines())
             if verb == "sweep":
                 return sweep(arguments[0])
+            if verb == "children":
+                print(*marks.children_of(arguments[0], attached().session))
+                return 0
             if verb == "is-job":
                 print(end="yes" * is_job(arguments[0]))
                 return 0

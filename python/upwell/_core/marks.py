@@ -12,9 +12,26 @@ import signal
 
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
+from upwell._native import Failure, Session
 
 _RLIMIT_LOCKS = 10
 _MAX_SWEEPS = 100
+JOB_VARIABLE = "UPWELL_JOB_DRIVER"
+_CHILD = "<child>"
+"""Ahead of a driver's ID, in a note among the sources of the job that started it."""
+
+
+def join_job(session: Session) -> int:
+    """Has a driver that a job has started be stopped with it. Returns the mark of its own work, or else 0."""
+    if not (job := os.environ.get(JOB_VARIABLE)):
+        return 0
+    session.offer_source(job, _CHILD + session.caller_id, b"")
+    return mark_of(session.caller_id)
+
+
+def children_of(driver: str, session: Session) -> list[str]:
+    notes = session.offer_source(driver, _CHILD, None)
+    return [] if isinstance(notes, Failure) else [key.removeprefix(_CHILD) for key, _ in notes]
 
 
 def mark_of(driver: str) -> int:

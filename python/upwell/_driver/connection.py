@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell._core import base, environments, heritage, node_labels, upcalls
+from upwell._core import base, environments, heritage, marks, node_labels, upcalls
 from upwell._core.code import planters
 from upwell._core.process import Attachment, Environment, Program, attached, process
 from upwell._core.sources import importer, storing
@@ -242,10 +242,11 @@ def init(
                 driver._run_everything_here()
             session, program = driver.attachment
             environment = environments.extend(program.environment, runtime_env, driver.attachment)._replace(key=0)
+            mark = marks.join_job(session) if found == f"unix:{os.environ.get('UPWELL_SOCKET')}" else 0
         except BaseException:
             driver._close()
             raise
-        program = program.changed(environment=environment, on_divergence=on_divergence)
+        program = program.changed(environment=environment, on_divergence=on_divergence, mark=mark)
         _driver, process.attachment = driver, Attachment(session, program)
         process.address = driver["address"]
         heritage.pass_on(importlib.import_module("multiprocessing.process"))

@@ -245,5 +245,9 @@ fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Pyt
         }
         thread::sleep(STOP_ROUND_GAP);
     }
-    Ok(jobs::sweep(target, driver, python)? || has_found)
+    has_found |= jobs::sweep(target, driver, python)?;
+    for child in jobs::children(target, driver, python)? {
+        has_found |= stop_program(line, child, target, python)?;
+    }
+    Ok(has_found)
 }

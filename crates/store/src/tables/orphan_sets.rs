@@ -15,6 +15,8 @@ use super::record::{ActorMessage, By, Envelope, ShardMessage};
 use super::work_item::WorkItem;
 use super::{Effect, Tables, actor_messages};
 
+const KEEPS_LATE_GROUPS_SINCE: u32 = 37;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct OrphanSets {
     /// What ends with each of this shard's drivers. Some of it may have ended.
@@ -153,6 +155,12 @@ pub fn has_survivors(tables: &Tables, driver: CallerId) -> bool {
         || actors(tables, driver).any(|it| tables.objects.contains(it.object()))
 }
 
+/// Whether the driver is an `upwell submit` whose script, the only actor that it makes, has yet to end.
+pub fn has_running_script(tables: &Tables, driver: CallerId) -> bool {
+    tables.sources.is_submitter(driver)
+        && actors(tables, driver).any(|it| it.task.caller == driver && tables.objects.contains(it.object()))
+}
+
 /// Whether something that the driver itself submitted is still under way in another shard.
 pub fn is_awaiting(tables: &Tables, driver: CallerId) -> bool {
     let calls = tables.call_queues.sent().map(|(call, _)| call);
@@ -213,7 +221,9 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word
             d.effects.push(Effect::Answered(Answer { driver, from, poll, quiet_since }))
         }
         Word::Keep(group) => {
-            if d.tables.leases.get(driver).is_some_and(|lease| lease.driver) {
+            // A submitted script's driver leaves at once, and its program goes on.
+            let is_open = d.tables.format >= KEEPS_LATE_GROUPS_SINCE && d.tables.orphan_sets.made.contains_key(&driver);
+            if is_open || d.tables.leases.get(driver).is_some_and(|lease| lease.driver) {
                 d.tables.objects.hold(group.object());
                 d.tables.orphan_sets.kept.entry(driver).or_default().push(group);
                 note_actor(d.tables, driver, group.actor());

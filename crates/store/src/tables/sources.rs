@@ -11,6 +11,8 @@ use super::delivery::Delivery;
 use super::leases::Leases;
 
 const MAX_BYTES_PER_PROGRAM: usize = 16 << 20;
+/// `upwell submit` leaves this among its sources.
+const JOB_NOTE: &str = "<job>";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sources(BTreeMap<CallerId, ProgramSources>);
@@ -26,6 +28,10 @@ struct ProgramSources {
 impl Sources {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(super) fn is_submitter(&self, driver: CallerId) -> bool {
+        self.0.get(&driver).is_some_and(|sources| sources.by_key.contains_key(JOB_NOTE))
     }
 
     pub(super) fn age(&mut self, leases: &Leases) {

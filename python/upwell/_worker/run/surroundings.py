@@ -11,7 +11,7 @@ from pathlib import Path
 
 from upwell._core import ray_libraries
 from upwell._core.code import planters
-from upwell._core.marks import Mark
+from upwell._core.marks import JOB_VARIABLE, Mark
 from upwell._core.process import Attachment, Package, process
 from upwell._core.recording import unrecorded
 from upwell._core.sources import outline
@@ -106,6 +106,8 @@ class Surroundings:
         leading = self._set_variables(environment.env_vars, folders, directory)
         if program.mark:
             Mark(program.mark)
+            if program.sources:
+                os.environ[JOB_VARIABLE] = program.sources.driver
             if "UPWELL_ADDRESS" not in environment.env_vars:
                 os.environ["UPWELL_ADDRESS"] = "auto"  # So the programs that a job starts use its cluster too.
         importlib.invalidate_caches()

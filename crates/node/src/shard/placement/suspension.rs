@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{CallerId, Duration, GroupId, Resources, SessionId, TaskId, Time, earliest};
-use upwell_store::tables::{Decision, Record, WorkItem};
+use upwell_store::tables::{Decision, Record, WorkItem, orphan_sets};
 
 use super::lent_room::can_be_stopped;
 use crate::context::Context;
@@ -299,7 +299,9 @@ impl Suspension {
     fn announce(&mut self, cx: &mut Context, shard_log: &mut ShardLog, callers: &Callers) {
         let (tables, now) = (shard_log.tables(), cx.now);
         let announced = || tables.absences().drivers().filter(|driver| driver.shard == shard_log.shard);
-        let unannounced = || callers.away().filter(|(driver, _)| announced().all(|it| it != *driver));
+        // A job is driven by its script, whatever has become of the command that submitted it.
+        let away = || callers.away().filter(|(driver, _)| !orphan_sets::has_running_script(tables, *driver));
+        let unannounced = || away().filter(|(driver, _)| announced().all(|it| it != *driver));
         let over = announced().filter(|driver| callers.away().all(|(it, _)| it != *driver)).map(|it| (it, false));
         let new = unannounced().filter(|(_, since)| now - *since >= ABSENT_AFTER).map(|(it, _)| (it, true));
         // A shard that has joined since must hear of them too.
