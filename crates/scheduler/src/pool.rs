@@ -139,13 +139,12 @@ impl Pool {
     }
 
     /// The next worker to stop if it stays idle. The spare ones are never stopped, since they would be started again.
+    /// One that has been used always is, since its program may have ended and it keeps whatever that has loaded.
     fn surplus(&self) -> Option<SessionId> {
-        if self.idle.len() <= self.warm.max(SPARE_PROCESSES) {
-            return None;
-        }
+        let has_too_many = self.idle.len() > self.warm.max(SPARE_PROCESSES);
         let unused = self.idle.iter().take_while(|session| self.workers[session].tenant.is_none()).count();
         let is_spare = |place: &usize| self.unused(Variables::default()).take(SPARE_PROCESSES).any(|it| it == *place);
-        let oldest_unused = (0..unused).rfind(|place| !is_spare(place));
+        let oldest_unused = (0..unused).rfind(|place| has_too_many && !is_spare(place));
         let candidates = oldest_unused.into_iter().chain([unused]).filter_map(|place| self.idle.get(place));
         candidates.copied().min_by_key(|session| self.workers[session].idle_since)
     }
@@ -249,5 +248,14 @@ mod tests {
         assert!(pool.workers.len() <= 2 + MAX_EXTRA_IDLE + SPARE_PROCESSES + 1, "{}", pool.workers.len());
         while pool.poll_retirement(Time(0) + IDLE_LIFETIME).is_some() {}
         assert_eq!((pool.workers.len(), pool.poll_starts(Time(0)), pool.deadline()), (2, vec![], None));
+    }
+
+    #[test]
+    fn no_worker_of_a_program_that_has_ended_stays() {
+        let (mut pool, mut forked) = (Pool::new(6), 0);
+        let used: Vec<_> = (0..6).map(|_| claim(&mut pool, &mut forked, tenant(0))).collect();
+        used.iter().for_each(|session| pool.finish(Time(0), *session));
+        while pool.poll_retirement(Time(0) + IDLE_LIFETIME).is_some() {}
+        assert!(used.iter().all(|session| !pool.workers.contains_key(session)));
     }
 }
