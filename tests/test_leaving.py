@@ -44,3 +44,13 @@ def test_shutdown_waits_until_an_executors_calls_are_saved(shared_cluster, tmp_p
     """
     run_script(source, shared_cluster.address, tmp_path)
     until(lambda: len(list(tmp_path.iterdir())) == 10)
+
+
+def test_a_private_node_does_not_inherit_blocked_signals():
+    source = """
+        import signal, upwell
+        signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTERM, signal.SIGINT, signal.SIGCHLD})
+        upwell.init(num_cpus=1)
+        print(upwell.get(upwell.remote(lambda: signal.pthread_sigmask(signal.SIG_BLOCK, ())).remote()))
+    """
+    assert run_script(source).stdout == "set()\n"

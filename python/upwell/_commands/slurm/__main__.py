@@ -23,6 +23,7 @@ _ADDRESS_ENDPOINTS = 8
 _START_LIMIT_S = 300
 _START_POLL_S = 0.2
 # Every machine asks the file server this often.
+_BROADCAST_S = 1.0
 _WATCH_POLL_S = 2
 # A machine that is lent asks Slurm too, more seldom.
 _POLLS_PER_QUESTION = 30
@@ -89,9 +90,27 @@ def _serve(node: Node, notice: Notice, has_ended: Callable[[], bool] = lambda: F
         time.sleep(_WATCH_POLL_S)
 
 
+class _Forwarder:
+    """Slurm signals either this process or all, and the script must hear once. An idle child tells which it was."""
+
+    def __init__(self, driver: subprocess.Popen[bytes]) -> None:
+        self._driver, self._witness = driver, self._start_witness()
+
+    def _start_witness(self) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+
+    def handle(self, number: int) -> None:
+        try:
+            self._witness.wait(_BROADCAST_S)
+        except subprocess.TimeoutExpired:
+            self._driver.send_signal(number)
+        else:
+            self._witness = self._start_witness()
+
+
 def _run(script: list[str], address: str, node: Node) -> int:
     driver = subprocess.Popen([*UPWELL, "run", "--address", address, "--", *script])
-    _on_stop(driver.send_signal)
+    _on_stop(_Forwarder(driver).handle)
     while driver.poll() is None:
         node.keep_running(address)
         with contextlib.suppress(subprocess.TimeoutExpired):

@@ -67,12 +67,16 @@ def engine_for(requirements: bytes) -> Engine:
 def _find(requirements: bytes, library: Path) -> Engine:
     kept = Path(_KEPT_IN, "upwell", library.name)
     for copy in kept, library:  # The new release may have been installed elsewhere.
-        if _native.is_library_of_image(requirements, library, copy):
-            return Engine([(str(library), _in_memory(copy))], str(library.parent), own_source.read(str(copy.parent)))
-    sources = own_source.read(str(kept.parent))
+        if _native.is_library_of_image(requirements, library, copy) and (sources := _sources_beside(copy)):
+            return Engine([(str(library), _in_memory(copy))], str(library.parent), sources)
     # It may have been built again, and then a spare of the library will do.
-    is_released = hashlib.sha256(repr(sorted(sources.items())).encode()).hexdigest() == _SOURCES_SHA256
-    return Engine([], str(library.parent), sources if is_released else None)
+    return Engine([], str(library.parent), _sources_beside(kept))
+
+
+def _sources_beside(library: Path) -> dict[str, bytes] | None:
+    """Only if they are all that release's. Copying them may have been cut short."""
+    sources = own_source.read(str(library.parent))
+    return sources if hashlib.sha256(repr(sorted(sources.items())).encode()).hexdigest() == _SOURCES_SHA256 else None
 
 
 @functools.cache
