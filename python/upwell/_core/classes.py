@@ -9,7 +9,7 @@ from __future__ import annotations
 import functools
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -25,8 +25,8 @@ class _Reader(threading.local):
 
 
 reader = _Reader()
-of_code: Sequence[Any] = ()
-"""The definitions that came with the task or the actor that this worker is running."""
+of_code: set[int] = set()
+"""The definitions that came with the running task or actor. By `id`, since a reference would pass for a leak."""
 _blank: weakref.WeakSet[type] = weakref.WeakSet()
 _copies: weakref.WeakKeyDictionary[type, object] = weakref.WeakKeyDictionary()
 """The classes that were defined in another process, each with the step in which it was last filled."""
@@ -35,7 +35,7 @@ _copies: weakref.WeakKeyDictionary[type, object] = weakref.WeakKeyDictionary()
 def _is_readers(cls: type) -> bool:
     if not process.is_worker or process.is_script or cls not in _copies:
         return True
-    return any(cls is it for it in of_code) or bool(thread.run and _copies[cls] == thread.run.id)
+    return id(cls) in of_code or bool(thread.run and _copies[cls] == thread.run.id)
 
 
 def _made_once(make: Callable[..., type]) -> Callable[..., type]:

@@ -66,7 +66,7 @@ class Library:
             _remember(self._by_id, run.code_id, loaded)
         if loaded.attachment.program.token != self._surroundings.token or loaded.path not in self._surroundings.paths:
             self._enter(loaded.attachment, loaded.path)
-        classes.of_code = loaded.definitions
+        classes.of_code = set(map(id, loaded.definitions))
         self._surroundings.check_files()
         return loaded
 
@@ -95,7 +95,7 @@ class Library:
             _remember(self._by_content, content, loaded)
         else:
             self._enter(loaded.attachment, loaded.path)
-        classes.of_code = loaded.definitions
+        classes.of_code = set(map(id, loaded.definitions))
         return loaded
 
     def _make_room(self, parcel: Parcel) -> bytes:
