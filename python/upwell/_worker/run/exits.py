@@ -74,6 +74,7 @@ def install() -> None:
 
     # A function is pickled by the name of the module that defines it.
     execv, execve = replacing(os.execv), replacing(os.execve)
+    os.supports_fd.add(execve)
     for module in os, posix:
         vars(module).update(_exit=exit_now, kill=kill, killpg=kill_group, execv=execv, execve=execve)
     raise_signal.__module__ = kill_thread.__module__ = signal.__name__
