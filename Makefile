@@ -16,7 +16,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build check test test-tools lint lint-imports test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary
-.PHONY: first-release second-release python-tools test-pythons demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
+.PHONY: first-release second-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
@@ -101,6 +101,10 @@ first-release second-release: %-release: .venv/build-tools
 TEST_PROCESSES ?= $(shell echo $$(( ($(CORES) * 3 + 3) / 4 )))
 test-together: test-tools
 	$(PYTEST) --numprocesses $(TEST_PROCESSES) --durations 10 -m "not alone and not heavy"
+
+# Every kind of work, input and output together, each through a death. It takes hours.
+test-matrix: test-tools
+	WHOLE_MATRIX=1 $(PYTEST) --numprocesses $(TEST_PROCESSES) tests/net/test_matrix.py
 
 test-heavy: test-tools
 	$(PYTEST) --numprocesses $(shell echo $$(( ($(CORES) + 3) / 4 ))) --durations 10 -m heavy

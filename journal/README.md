@@ -29,7 +29,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [no output without one](no-output-without-a-cut.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no output without one](no-output-without-a-cut.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
@@ -198,6 +198,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1530](bugs/F1530-actor-beside-its-twin.md): an actor that was recovered beside its twin shared that one's files.
 - [F1531](bugs/F1531-missing-file-comes-back-empty.md): a file that a recovery lacked came back empty.
 - [F1532](bugs/F1532-replaced-container.md): a container that replaced another was taken to have its disk.
+- [F1306](bugs/F1306-native-send-showed-a-draw.md): a native send showed a draw that was then lost.
+- [F1307](bugs/F1307-change-beside-the-gil.md): a thread's change had no cut while an extension computed with the GIL.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
 - [G2](bugs/G2-queue-loses-items.md): `Queue` gave items to readers that had gone.
 - [G3](bugs/G3-name-splits-in-a-pause.md): `get_if_exists` made a second actor while the first one's maker was paused.
@@ -428,6 +430,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K1602](bugs/K1602-joined-thread-refuses-a-restore.md): a thread that had been joined made a node refuse a sound snapshot.
 - [K1522](bugs/K1522-socket-leaves-its-group.md): a restored socket had left its multicast groups.
 - [K1523](bugs/K1523-system-v-memory.md): a restored process lacked its System V memory.
+- [K1309](bugs/K1309-odd-file-name.md): a file whose name is not UTF-8 failed every snapshot.
+- [K1310](bugs/K1310-many-open-files.md): a snapshot ran into the program's limit of descriptors.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
 - [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
@@ -447,6 +451,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1404](bugs/R1404-sets-follow-addresses.md): a replay walked a set of built-in objects in another order.
 - [C1405](bugs/C1405-replay-repeats-an-older-cancel.md): a replay's `cancel` interrupted a task again, if another step had cancelled it since.
 - [F900](bugs/F900-childs-filter-shows.md): a child process can tell that its system calls are filtered. **Still open, in whole or in part.**
+- [F1311](bugs/F1311-handler-amid-a-savepoint.md): a native signal handler's change had no cut during a savepoint.
 - [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay.
 - [R1115](bugs/R1115-stand-ins-differ.md): two stand-ins differed from their originals.
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
@@ -523,6 +528,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O1125](bugs/O1125-pod-of-a-lost-shard.md): the pod of a lost shard was never ready again.
 - [O1126](bugs/O1126-two-signals-under-slurm.md): a preempted script got two signals.
 - [O1127](bugs/O1127-half-kept-first-release.md): half a copy of the first release passed for whole.
+- [O1303](bugs/O1303-scripts-had-no-cuts.md): a submitted script repeated its side effects, or contradicted them.
+- [R1304](bugs/R1304-no-retries-no-cuts.md): a task with no retries had no cuts ahead of its changes.
+- [R1305](bugs/R1305-threads-reports-were-dropped.md): what a task's thread said of its replay was dropped.
+- [R1308](bugs/R1308-reply-in-short-memory.md): a reply left with no cut while memory was short.
 - [S1205](bugs/S1205-copies-ignore-room.md): copies were placed with no regard to room.
 - [S1206](bugs/S1206-lone-copy-frees-nothing.md): a shard with one copy could not drop its values.
 - [S1207](bugs/S1207-full-disk-strands-work.md): work waited for a node with a full disk, and nothing said so.

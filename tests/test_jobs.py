@@ -291,13 +291,13 @@ def test_a_job_that_passes_on_a_sigterm_from_outside_is_recovered(shared_cluster
 
         signal.signal(signal.SIGTERM, pass_on)
         libc = ctypes.CDLL(None)
-        if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
-            libc.mkdir(b"%s/%d" % ({bytes(tmp_path / "ran")!r}, libc.getpid()), 0o700)
+        if libc.symlink(b"%d" % libc.getpid(), {bytes(tmp_path / "ran")!r}) == 0:
             time.sleep(600)
         print("done")
     """
     job = shared_cluster.command("submit", write(tmp_path / "job.py", source)).strip()
-    os.kill(int(until(lambda: next(tmp_path.glob("ran/*"), None)).name), signal.SIGTERM)
+    until((tmp_path / "ran").is_symlink)
+    os.kill(int(os.readlink(tmp_path / "ran")), signal.SIGTERM)
     assert shared_cluster.command("wait", job) == "done\n"
 
 

@@ -806,6 +806,9 @@ class Nondeterminism:
         """Native ones then wait until they could pass the output gate. The handler of `signal` must admit them."""
 
     @staticmethod
+    def hold_handlers(are_held: bool) -> bool:
+        """Postpones libraries' handlers of signals. Returns whether they were held before."""
+    @staticmethod
     def admit_signals() -> None: ...
     @staticmethod
     def trace(descriptor: int, signal: int, /) -> None:
@@ -1164,6 +1167,8 @@ class Gate:
     def open(self) -> None:
         """Lets all outputs out without a cut until `arm`."""
 
+    def pass_inexact(self, reason: str) -> None:
+        """Lets out all that is held with no cut. If that has an output, its node saves the reason and warns."""
     def give_up(self) -> None:
         """On the cut that has been taken, if any. Its outputs go on waiting."""
 
@@ -1489,6 +1494,11 @@ class Spooler:
     def stop(self) -> None:
         """Returns once all that was in the pipes is in the files."""
 
+    @staticmethod
+    def keep_tails(streams: list[tuple[int, int, int]]) -> None:
+        """Each is a pipe, its file and an offset. Cuts hold all that follows that, until `take_tails`."""
+    @staticmethod
+    def take_tails() -> list[bytes]: ...
     @staticmethod
     def listen_for_faults() -> None:
         """If this process comes to run a script, and crashes, the end of its output is sent to its follower."""

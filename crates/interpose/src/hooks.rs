@@ -47,6 +47,9 @@ pub trait Observer: Sync {
     }
 
     fn before_wait(&self) {}
+
+    /// On a thread that has been [prompted](crate::prompt).
+    fn handle_prompt(&self) {}
 }
 
 /// A process has one, for life.

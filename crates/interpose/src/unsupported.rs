@@ -72,6 +72,12 @@ pub fn is_exempt() -> bool {
     false
 }
 
+pub fn prompt(_thread: i32) {}
+
+pub fn hold_handlers(_are_held: bool) -> bool {
+    false
+}
+
 pub fn resume_wait(_: &mut libc::ucontext_t) {}
 
 pub const POSTPONED_SIGNAL: usize = usize::MAX;

@@ -250,6 +250,8 @@ pub enum Op {
     ListMembers,
     /// As [`Op::ListMembers`], but answered only once the node is sure to have heard of all that have joined by now.
     ListLatestMembers,
+    /// What follows needed a cut, and has none for this reason. So no recovery is sure to agree with it.
+    Inexact(String),
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -390,6 +392,7 @@ impl Op {
             | Op::LetGo(_)
             | Op::Decline
             | Op::Uncover
+            | Op::Inexact(_)
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
             | Op::Warn { .. }

@@ -63,7 +63,7 @@ pub fn capture<T>(
         options.copy_ranges.push(start..start + size_bytes);
         options.unchanged_ranges.extend(gate.pins.lock().contains(pin).then_some(start..start + size_bytes));
     }
-    let mut outcome = exempt(|| take(&options));
+    let mut outcome = exempt(|| crate::script::with_output_at_rest(|| take(&options)));
     let Some(resumed) = outcome.as_mut().ok().and_then(resumed) else {
         *gate.sealed.lock() = Some(frozen.thaw());
         return Ok(outcome);
@@ -91,6 +91,10 @@ impl Gate {
 
     fn open(&self) -> PyResult<()> {
         self.client().open().or_raise()
+    }
+
+    fn pass_inexact(&self, reason: &str) -> PyResult<()> {
+        self.client().pass_inexact(reason, false).or_raise()
     }
 
     fn give_up(&self) -> PyResult<()> {

@@ -1,8 +1,8 @@
 //! Holds a worker's outputs back until a cut of its process can go with them.
 //!
 //! The cut is taken with those requests still in memory, and the node logs it and them together. So a process that is
-//! restored from it has nothing to send again but its questions. Where there can be no cut, the gate is opened: the
-//! node is told that the chain is behind, and the outputs rest on the work item's history as they do with no gate.
+//! restored from it has nothing to send again but its questions. Where there can be no cut, the node is told
+//! that the chain is behind, and that the work item's history is *inexact*.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
@@ -47,7 +47,9 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Release(_) | Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => Class::Output,
         Op::Checkpoint { state: Some(_), .. } => Class::Output,
         _ if op.is_output() => Class::Output,
-        Op::Begin | Op::Dying | Op::Notify { .. } | Op::Cut(_) | Op::Uncover => Class::Free,
+        Op::Begin | Op::Dying | Op::Notify { .. } | Op::Warn { .. } | Op::Cut(_) | Op::Uncover | Op::Inexact(_) => {
+            Class::Free
+        }
         _ => Class::Follower,
     }
 }
@@ -268,7 +270,17 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.open(Position::Open);
     }
 
-    /// The same for good. A cut that is under way is never sent.
+    /// The one way out for an output that needs a cut and can have none: the node is told why, ahead of all that is
+    /// held. Unless it `is_change`, which a thread makes by itself, nothing is said if no output is held.
+    pub fn pass_inexact(&mut self, reason: &str, is_change: bool) {
+        self.sort_outputs();
+        if is_change || self.gate.holds_any_output() {
+            self.gate.release(Some((Op::Inexact(reason.into()), Vec::new())), 0);
+        }
+        self.uncover();
+    }
+
+    /// Opens it for good. A cut that is under way is never sent.
     pub fn abandon_gate(&mut self) {
         (self.gate.sealed, self.gate.is_abandoned) = (None, true);
         self.open_gate();
@@ -297,7 +309,7 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.reserves_next = self.gate.position != Position::Open;
     }
 
-    /// The outside is about to be changed by a thread that can have no cut.
+    /// The outside is about to be changed in a way that the last cut would not agree with.
     pub fn uncover(&mut self) {
         self.gate.changes += 1;
         if self.gate.position != Position::Open && self.gate.opens_to.is_none() {

@@ -187,6 +187,11 @@ impl<I: RecordedInputs> Session<I> {
         self.work.recorded_step(context.step).map(|step| step.id)
     }
 
+    /// The step of whose replay the thread may report, which may be the one that started it.
+    pub fn reports_on(&self, context: Context) -> Option<TaskId> {
+        self.work.speaker(context).map(|(step, _)| step).or(self.work.background()).map(|step| step.id)
+    }
+
     /// The same for a submission or a choice, which has a place in that history. The node is told which input stream
     /// speaks.
     pub(crate) fn speak_for(&mut self, context: Context) -> Option<Step> {

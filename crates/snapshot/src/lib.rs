@@ -28,6 +28,7 @@ mod maps;
 mod pause;
 mod process;
 mod restore;
+mod stored_path;
 mod sys;
 mod threads;
 mod tree;

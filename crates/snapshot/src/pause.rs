@@ -5,6 +5,8 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use std::{ptr, thread};
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 use crate::arch::Context;
 use crate::process::Settings;
 use crate::restore::Handover;
@@ -43,7 +45,13 @@ pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: im
     let mask = sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     let (settings, me, paused_ns) = (Settings::read(), Parked::this_thread(ptr::null_mut()), sys::monotonic_ns());
     let first = others.choose_first(&me);
-    let restored = me.suspend(|| during(&Moment { first_thread: first.context(), has_threads: others.carries_any() }));
+    let restored = me.suspend(|| {
+        // Each file is opened a second time, here or by a fork, and that must not count against the program's limit.
+        let limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        during(&Moment { first_thread: first.context(), has_threads: others.carries_any() });
+        _ = setrlimit(Resource::Nofile, limit);
+    });
     let mut jump_ns = 0;
     if let Some(handover) = restored {
         RESTORES.fetch_add(1, SeqCst);

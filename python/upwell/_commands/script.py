@@ -104,6 +104,9 @@ class Script:
         _stand_in_for_exits()
         process.snapshot_hooks.append(_EngineDescriptors(self._output))
 
+    def own_descriptors(self) -> list[int]:
+        return self._output.own_descriptors()
+
     def may_have_cuts(self) -> bool:
         return not self.live_runs and not self._ending.locked()
 

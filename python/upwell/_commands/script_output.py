@@ -147,12 +147,17 @@ class _Stream:
         os.close(self.file)
         self.divert(rest)
 
-    def descriptors(self) -> list[int]:
+    def descriptors(self, *, may_be_written: bool = False) -> list[int]:
         """Those that a snapshot is to leave out."""
         from upwell._worker.replay.children import has_children
 
-        self._is_pipe_carried = has_children()
+        self._is_pipe_carried = has_children() or (may_be_written and self._is_diverted())
         return [self.file] if self._is_pipe_carried else [self.descriptor, self.pipe, self.file]
+
+    def _is_diverted(self) -> bool:
+        with contextlib.suppress(OSError):
+            return os.path.sameopenfile(self.descriptor, self.pipe)
+        return False
 
     def list_pieces(self) -> None:
         """Once the file is to lack some of them."""
@@ -181,11 +186,16 @@ class _InCuts:
         for index, stream in enumerate(self._streams):
             rest = self._unsaved(index)
             rest += stream.read(self._starts[index] + len(rest), stream.size_bytes())
-        return [*self._spoolers_descriptors(), *(each for stream in self._streams for each in stream.descriptors())]
+        places = zip(self._streams, self._starts, self._rests, strict=True)
+        Spooler.keep_tails([(stream.pipe, stream.file, start + len(rest)) for stream, start, rest in places])
+        left = (each for stream in self._streams for each in stream.descriptors(may_be_written=True))
+        return [*self._spoolers_descriptors(), *left]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
+        tails = Spooler.take_tails()
         if is_restored:
             for index, stream in enumerate(self._streams):
+                self._rests[index] += tails[index]
                 stream.divert_again(bytes(self._unsaved(index)))
             self._start()
 
@@ -210,6 +220,9 @@ class Output:
     @property
     def spoolers_descriptors(self) -> list[int]:
         return self._spooler.own_descriptors
+
+    def own_descriptors(self) -> list[int]:
+        return [*self.spoolers_descriptors, *(stream.file for stream in self._streams)]
 
     def end(self, status: int, is_orderly: bool, successor: ObjectRef[Ending] | None) -> NoReturn:
         self._stop_relaying()

@@ -129,7 +129,12 @@ impl<'a> Gate<'a> {
         Ok(false)
     }
 
-    /// For such a change that has had no cut. It does not wait.
+    /// As [`session::Session::pass_inexact`]. It does not wait.
+    pub fn pass_inexact(self, reason: &str, is_change: bool) -> Result<(), Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.pass_inexact(reason, is_change))
+    }
+
+    /// For a change that only a replay knows how to settle. It does not wait.
     pub fn leave_behind(self) {
         if let Ok(mut state) = self.0.submitter.exchange.open() {
             state.session.uncover();

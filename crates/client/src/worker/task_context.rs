@@ -161,7 +161,7 @@ impl TaskContext<'_> {
 
     fn say_within_step(self, op: Op) -> Result<(), Error> {
         let mut state = self.0.submitter.exchange.open()?;
-        if let Some(step) = state.session.within(self.0.submitter.contexts.get()) {
+        if let Some(step) = state.session.reports_on(self.0.submitter.contexts.get()) {
             state.speak().tell(Some(step), op);
         }
         Ok(())
@@ -169,12 +169,7 @@ impl TaskContext<'_> {
 
     /// Says that the replay of the thread's step is not faithful. Does nothing if the thread acts for no step.
     pub fn report_divergence(self, reason: String) -> Result<(), Error> {
-        let mut state = self.0.submitter.exchange.open()?;
-        let background = state.session.work().background().map(|step| step.id);
-        if let Some(step) = state.session.within(self.0.submitter.contexts.get()).or(background) {
-            state.speak().tell(Some(step), Op::Diverge { reason });
-        }
-        Ok(())
+        self.say_within_step(Op::Diverge { reason })
     }
 
     /// Has the results of the thread's task copied, however cheap they would be to recompute.

@@ -11,6 +11,7 @@ mod libraries;
 mod outputs;
 mod paths;
 mod postponed;
+mod prompts;
 mod secrets;
 mod servers;
 mod side_stack;
@@ -25,6 +26,7 @@ mod trap;
 mod vdso;
 
 pub use self::interruptions::resume_wait;
+pub use self::prompts::prompt;
 pub use self::secrets::{note_secret, take_secret, watch_for_secrets};
 pub use self::servers::sends_to_client;
 use std::io;
@@ -34,7 +36,9 @@ pub use self::descriptors::{
     is_accounted_for, is_rewritten, is_unknown, mark_as_closed, mark_as_output, mark_as_recorded,
 };
 pub use self::paths::{is_in_installation, is_installed};
-pub use self::postponed::{POSTPONED_SIGNAL, admit_postponed_signals, has_postponed_signals, may_use_engine};
+pub use self::postponed::{
+    POSTPONED_SIGNAL, admit_postponed_signals, has_postponed_signals, hold_handlers, may_use_engine,
+};
 pub use self::sys::read_memory;
 pub use self::table::name_of;
 use self::thread::Thread;

@@ -42,6 +42,7 @@ struct Kept {
 // SAFETY: all zeros is a valid atomic.
 static KEPT: [Kept; 64] = unsafe { std::mem::zeroed() };
 static COUNT: AtomicU32 = AtomicU32::new(0);
+static ARE_HELD: AtomicBool = AtomicBool::new(false);
 static TIMEOUTS: AtomicU32 = AtomicU32::new(0);
 /// A handler that waits for saves may take longer than its signal takes to come again. The program gets half of the
 /// time.
@@ -75,8 +76,16 @@ pub fn may_use_engine() -> bool {
     !Thread::current().is_in_handler.get() || IN_INTERPRETER.load(SeqCst) == this_thread()
 }
 
+/// While an image is being taken, there could be no cut for what a handler does. Returns whether they were held before.
+pub fn hold_handlers(are_held: bool) -> bool {
+    ARE_HELD.swap(are_held, SeqCst)
+}
+
 pub fn has_postponed_signals() -> bool {
-    COUNT.load(SeqCst) > 0 && KEPT.iter().any(Kept::is_for_this_thread) && now_us() >= RESTS_UNTIL_US.load(SeqCst)
+    COUNT.load(SeqCst) > 0
+        && !ARE_HELD.load(SeqCst)
+        && KEPT.iter().any(Kept::is_for_this_thread)
+        && now_us() >= RESTS_UNTIL_US.load(SeqCst)
 }
 
 /// For a thread that holds no lock of the engine's, nor the interpreter. It sleeps until their timers have come.
@@ -220,8 +229,12 @@ pub extern "C-unwind" fn handle(
     handler: usize,
 ) {
     let ([selector, was_in_handler], began_us) = (before.to_ne_bytes(), now_us());
-    // SAFETY: the kernel gives the context.
-    let place = if was_in_handler == 0 { Place::of(unsafe { &*context.cast() }, selector) } else { Place::Anything };
+    let place = if was_in_handler == 0 && !ARE_HELD.load(SeqCst) {
+        // SAFETY: the kernel gives the context.
+        Place::of(unsafe { &*context.cast() }, selector)
+    } else {
+        Place::Anything
+    };
     // SAFETY: the details of a timer's signal have a value, and those of one that was sent have a sender.
     let (is_repeat, is_own) = unsafe {
         let is_sent = [libc::SI_USER, libc::SI_TKILL, libc::SI_QUEUE].contains(&info.si_code);

@@ -127,6 +127,14 @@ pub fn adopt_actions() {
     change_mask(libc::SIG_UNBLOCK, libc::SIGSYS);
 }
 
+/// Returns whether the signal has this handler of the engine's. That runs with every signal blocked.
+pub fn take_if_unused(signal: c_int, handler: usize) -> bool {
+    let (_, [present, ..]) = swap_kernels(signal as usize, None);
+    let flags = (libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART) as usize | HAS_RESTORER;
+    let action = [handler, flags, stubs::for_return_from_signal(), usize::MAX];
+    present == handler || (present == libc::SIG_DFL && swap_kernels(signal as usize, Some(action)).0 == 0)
+}
+
 pub fn give_back_actions() {
     for signal in (1..=SIGNALS).filter(|it| HANDLERS[*it].load(SeqCst) != 0 || *it == libc::SIGSYS as usize) {
         swap_kernels(signal, Some(swap_programs(signal, None).1));

@@ -1,7 +1,7 @@
 //! Has a cut taken for a thread that stands in a system call, be that one of Python's or a library's own.
 //!
-//! A cut needs the interpreter. A thread that holds it lends it for the wait. But another may hold it while it waits for
-//! this very thread, so the wait is given up if the interpreter cannot be had.
+//! A cut needs the interpreter. A thread that holds it lends it for the wait. Another may hold it while it waits for
+//! this very thread, so the wait is given up if that one cannot be made to lend it.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
@@ -15,8 +15,9 @@ pub use super::loans::without_interpreter;
 
 pub const TICK: Duration = Duration::from_micros(200);
 /// It is halved each time that it runs out, since a library that has once kept the interpreter will again.
-const TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_HALVINGS: u32 = 8;
+const TIMEOUT: Duration = Duration::from_secs(16);
+const MAX_HALVINGS: u32 = 11;
+const KEPT: &str = "another thread keeps the interpreter";
 
 /// Begins cuts, and returns whether the work item may have any. It returns `None` between two tasks.
 pub static BEGIN: OnceLock<Py<PyAny>> = OnceLock::new();
@@ -53,7 +54,9 @@ pub fn is_forbidden() -> bool {
 }
 
 pub fn is_possible() -> bool {
-    BEGIN.get().is_some() && !is_forbidden() && gate().is_some_and(|it| it.may_cut().unwrap_or(true))
+    // SAFETY: it only reads a flag. A submitted script ends its interpreter.
+    let has_interpreter = unsafe { ffi::Py_IsInitialized() } != 0;
+    has_interpreter && BEGIN.get().is_some() && !is_forbidden() && gate().is_some_and(|it| it.may_cut().unwrap_or(true))
 }
 
 /// What the user does under `unrecorded` is meant to be done in every attempt.
@@ -88,7 +91,7 @@ pub fn take() -> Outcome {
     match outcome {
         Ok(true) => (REFUSALS.store(0, SeqCst), Outcome::Taken).1,
         Ok(false) => Outcome::Refused,
-        Err(Error::Interrupted(_)) => (gate.leave_behind(), Outcome::Refused).1,
+        Err(Error::Interrupted(_)) => (gate.pass_inexact(KEPT, true), Outcome::Refused).1,
         Err(_) => Outcome::Superseded,
     }
 }
@@ -151,7 +154,7 @@ impl Host for InSyscall {
 
     fn check_interrupt(&self) -> Result<(), Error> {
         if awaits_cut() && !super::held::is_unsettled() && !without_interpreter(is_interpreter_free) {
-            gate().inspect(|gate| gate.leave_behind());
+            gate().inspect(|gate| _ = gate.pass_inexact(KEPT, true));
         }
         Ok(())
     }
@@ -168,6 +171,6 @@ impl Host for Waiter {
     fn check_interrupt(&self) -> Result<(), Error> {
         const USUAL_WAIT: Duration = Duration::from_millis(90);
         let is_in_vain = self.0.elapsed() > USUAL_WAIT && !super::held::is_unsettled() && !reach_interpreter();
-        if is_in_vain { Err(Error::Interrupted("another thread keeps the interpreter".into())) } else { Ok(()) }
+        if is_in_vain { Err(Error::Interrupted(KEPT.into())) } else { Ok(()) }
     }
 }

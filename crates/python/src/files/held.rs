@@ -144,6 +144,11 @@ pub fn cover_draw() -> bool {
     cover(!crate::nondeterminism::Nondeterminism::may_have_secrets())
 }
 
+/// The same ahead of a send. A replay is tried first while the connection is open, since a cut would find that reset.
+pub fn cover_send() {
+    cover(false);
+}
+
 /// The same ahead of an answer to a client.
 pub fn cover_answer() -> bool {
     cover(true)

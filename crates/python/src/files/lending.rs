@@ -1,10 +1,11 @@
 //! A cut needs the interpreter, which a library may keep while it waits for the very thread that is about to write.
-//! That waiting thread is then made to [lend](loans) the interpreter out.
+//! That waiting thread is then made to [lend](loans) the interpreter out. So is one that computes with it for long.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
-use std::thread;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::{fs, thread};
 
 use libc::{FUTEX_CMD_MASK, FUTEX_PRIVATE_FLAG, FUTEX_WAIT, FUTEX_WAKE, SYS_futex};
+use rustix::thread::gettid;
 use upwell_interpose::Syscall;
 
 use super::cutting;
@@ -26,6 +27,8 @@ static LONG_LOCK: AtomicUsize = AtomicUsize::new(0);
 static WAITS: AtomicUsize = AtomicUsize::new(0);
 /// The futex on which a thread last waited with the interpreter.
 static FUTEX: AtomicUsize = AtomicUsize::new(0);
+/// The thread that last waited with it in any other way.
+static WAITER: AtomicI32 = AtomicI32::new(0);
 
 /// While it lasts, its thread needs the interpreter to be free.
 pub struct Borrower {
@@ -61,7 +64,19 @@ pub fn watch() -> impl FnMut() {
             (!demand()).then(|| LONG_LOCK.store(0, SeqCst));
         } else if ticks == USUAL_TICKS {
             demand();
+        } else if ticks >= ALLOCATORS_TICKS && ticks % USUAL_TICKS == 0 {
+            prompt_holder();
         }
+    }
+}
+
+/// It is running, or else was the last to wait.
+fn prompt_holder() {
+    for entry in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let (id, status) = (entry.file_name().to_string_lossy().parse(), fs::read(entry.path().join("stat")));
+        let is_running = status.is_ok_and(|it| memchr::memmem::find(&it, b") R ").is_some());
+        let is_other = |id: &i32| *id != gettid().as_raw_pid() && (is_running || *id == WAITER.load(SeqCst));
+        id.into_iter().filter(is_other).for_each(upwell_interpose::prompt);
     }
 }
 
@@ -85,6 +100,7 @@ pub fn is_due(call: &Syscall) -> bool {
     }
     is_futex.then(|| FUTEX.store(address, SeqCst));
     WAITS.fetch_add(1, SeqCst);
+    WAITER.store(if is_futex { 0 } else { gettid().as_raw_pid() }, SeqCst);
     IS_KEPT.load(SeqCst) && (!is_lock || address == LONG_LOCK.load(SeqCst)) && BORROWERS.load(SeqCst) > 0
 }
 

@@ -104,7 +104,7 @@ use upwell_files::{Disks, OwnedFiles, Tracker, changes};
 
 pub use self::child_changes::ChildChanges;
 use self::forks::ForkSafe;
-pub use self::held::{CoveredChanges, cover_answer, cover_draw, cover_soon};
+pub use self::held::{CoveredChanges, cover_answer, cover_draw, cover_send, cover_soon};
 pub use self::native::suspend as suspend_logging;
 use self::notes::Act;
 pub use self::unlogged::cover_reads;

@@ -41,6 +41,10 @@ impl Observer for Files {
         lending::lend();
     }
 
+    fn handle_prompt(&self) {
+        super::loans::has_interpreter().then(lending::lend);
+    }
+
     fn wants_result(&self, call: &Syscall) -> bool {
         protected::makes_map(call)
             || former_inodes::status_of(call).is_some()

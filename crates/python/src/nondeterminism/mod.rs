@@ -171,6 +171,11 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn hold_handlers(are_held: bool) -> bool {
+        upwell_interpose::hold_handlers(are_held)
+    }
+
+    #[staticmethod]
     fn admit_signals(py: Python) {
         admit_signals(py);
     }

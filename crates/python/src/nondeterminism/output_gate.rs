@@ -1,8 +1,9 @@
 //! The *output gate*: a system call that could show something to the outside first waits until that can be recovered.
 //!
 //! As a rule that takes the log: the step's submission, and every input on the work item's input logs. A *draw* of
-//! entropy by native code is in no input log, so a change that lasts waits for a cut instead.
+//! entropy by native code is in no input log, so a change that lasts, or a send, waits for a cut instead.
 
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use upwell_client::{Error, Gate, Host, Recorder, TaskContext, Worker};
@@ -16,10 +17,12 @@ use crate::inputs;
 static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
 /// No logged change has followed that yet.
 static IS_DRAW_NEW: AtomicBool = AtomicBool::new(false);
+/// Nor has a use of a socket.
+static IS_DRAW_UNSENT: AtomicBool = AtomicBool::new(false);
 static PASSED_FORKS: AtomicU32 = AtomicU32::new(0);
 
 pub fn note_draw() {
-    [&HAS_DRAWN, &IS_DRAW_NEW].iter().for_each(|flag| flag.store(true, SeqCst));
+    [&HAS_DRAWN, &IS_DRAW_NEW, &IS_DRAW_UNSENT].iter().for_each(|flag| flag.store(true, SeqCst));
 }
 
 /// Gathers what the stubs and the net have seen.
@@ -78,8 +81,16 @@ pub fn hold(call: &Syscall, output: Output) {
     }
     let may_cut = !upwell_interpose::is_in_handler();
     may_cut.then(|| super::servers::hold(call));
+    let may_send_draw = output == Output::Message && may_cut && has_drawn() && IS_DRAW_UNSENT.load(SeqCst);
+    if may_send_draw && uses_connection(call) && IS_DRAW_UNSENT.swap(false, SeqCst) {
+        files::cover_send();
+    }
     if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
         HAS_DRAWN.store(true, SeqCst);
+    }
+    // An earlier cut would have the exchange made again.
+    if may_cut && call.number == libc::SYS_close && cutting::has_begun() && uses_connection(call) {
+        _ = Gate(session).wish_for_cut();
     }
     // Libraries read clocks between any two calls, and these show nothing of them for good.
     let with_native_clocks = output != Output::Repeatable;
@@ -90,6 +101,12 @@ pub fn hold(call: &Syscall, output: Output) {
             Worker(session).await_saved_past(&cutting::InSyscall);
         }
     }
+}
+
+fn uses_connection(call: &Syscall) -> bool {
+    // SAFETY: it is only described, and a number that is not open has that fail.
+    let status = || rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw((call.arguments[0] as i32).max(0)) });
+    !super::servers::IS_EXCUSED.load(SeqCst) && status().is_ok_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFSOCK)
 }
 
 fn signals_itself(call: &Syscall) -> bool {

@@ -3,7 +3,7 @@
 pub mod traps;
 
 use std::io::{self, Read, Write};
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{fs, fs::File, mem, ptr, sync::Arc, thread, thread::JoinHandle, time::Duration};
@@ -24,6 +24,7 @@ use crate::{host::Interpreter, payload::Source, session::Session, text};
 /// As much as a pipe can be made to hold, so that one read empties it.
 const PIPE_BYTES: usize = 1 << 20;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
+const CUT_PAUSE: Duration = Duration::from_millis(5);
 /// How often the spooler looks for an end that has been trapped.
 const TRAP_CHECK: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 /// A thread that faults may have the lock itself.
@@ -43,7 +44,26 @@ unsafe extern "C" {
 
 /// How this process's script is to end, which must be known beforehand, since C code may exit at any moment.
 static ENDING: Mutex<Option<Ending>> = Mutex::new(None);
+/// It is held while a spooler moves bytes.
+static TAILS: Mutex<Vec<Tail>> = Mutex::new(Vec::new());
 static IS_ENDING: AtomicBool = AtomicBool::new(false);
+
+/// What a stream has been given since Python last read its file for a cut.
+struct Tail {
+    stream: mem::ManuallyDrop<Stream>,
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+/// For as long as `capture` runs, all that a script has printed is in its memory, or else still in its pipes.
+pub fn with_output_at_rest<T>(capture: impl FnOnce() -> T) -> T {
+    let mut tails = TAILS.lock();
+    for Tail { stream, offset, bytes } in tails.iter_mut() {
+        stream.pass_on(&mut vec![0; ioctl_fionread(&stream.pipe).unwrap_or(0) as usize]);
+        *bytes = stream.read_file_from(*offset).unwrap_or_default();
+    }
+    capture()
+}
 
 struct Stream {
     pipe: File,
@@ -90,10 +110,14 @@ impl Stream {
         _ = fs::read_link(format!("/proc/self/fd/{}", self.file.as_raw_fd())).and_then(fs::remove_file);
     }
 
+    fn read_file_from(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.file.metadata()?.len().saturating_sub(offset) as usize];
+        self.file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
     /// With what is still in the pipe, for which the disk may have no room.
     fn read_from(&self, offset: u64) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; self.file.metadata()?.len().saturating_sub(offset) as usize];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        let mut bytes = self.read_file_from(offset)?;
         _ = (&self.pipe).take(ioctl_fionread(&self.pipe)?).read_to_end(&mut bytes);
         Ok(bytes)
     }
@@ -124,6 +148,21 @@ impl Spooler {
 
     fn stop(&self) {
         self.join().iter().flatten().for_each(Stream::empty_pipe);
+    }
+
+    #[staticmethod]
+    fn keep_tails(streams: Vec<(RawFd, RawFd, u64)>) {
+        let tail = |(pipe, file, offset)| {
+            // SAFETY: the caller keeps these open until it takes the tails, and they are never closed here.
+            let stream = unsafe { Stream { pipe: File::from_raw_fd(pipe), file: File::from_raw_fd(file) } };
+            Tail { stream: mem::ManuallyDrop::new(stream), offset, bytes: Vec::new() }
+        };
+        *TAILS.lock() = streams.into_iter().map(tail).collect();
+    }
+
+    #[staticmethod]
+    fn take_tails() -> Vec<Vec<u8>> {
+        TAILS.lock().drain(..).map(|tail| tail.bytes).collect()
     }
 
     #[staticmethod]
@@ -268,7 +307,11 @@ fn spool(streams: [Stream; 2], bell: &io::PipeReader) -> [Stream; 2] {
         let pipes = open.iter().map(|stream| PollFd::new(&stream.pipe, PollFlags::IN));
         let mut watched: Vec<_> = [PollFd::new(bell, PollFlags::IN)].into_iter().chain(pipes).collect();
         let is_last = poll(&mut watched, Some(&TRAP_CHECK)).is_ok() && !watched[0].revents().is_empty();
-        open.retain(|stream| stream.pass_on(&mut buffer).is_some());
+        // No restored process has this thread, so it must not be in line for the lock.
+        match TAILS.try_lock() {
+            Some(_turn) => open.retain(|stream| stream.pass_on(&mut buffer).is_some()),
+            None => thread::sleep(CUT_PAUSE),
+        }
         if is_last {
             return streams;
         }

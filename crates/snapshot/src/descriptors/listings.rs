@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Listing {
+    #[serde(with = "crate::stored_path")]
     path: PathBuf,
     /// The folder's inode and the place in it, unless nothing is left. The place means nothing in another folder.
     next: Option<(u64, u64)>,

@@ -45,7 +45,7 @@ enum Target {
         offset: u64,
     },
     /// A folder, or a device without state.
-    Path(PathBuf),
+    Path(#[serde(with = "crate::stored_path")] PathBuf),
     /// One end of a pipe or a pair of sockets, and what was waiting to be read from it.
     Channel {
         is_pipe: bool,
@@ -80,10 +80,12 @@ enum Target {
     OwnProcess,
     /// A file in which the kernel describes the machine or the process. It is of the new ones afterwards.
     Gauge {
+        #[serde(with = "crate::stored_path")]
         path: PathBuf,
         offset: u64,
     },
     NamedPipe {
+        #[serde(with = "crate::stored_path")]
         path: PathBuf,
         queued: Vec<u8>,
     },

@@ -32,6 +32,7 @@ pub struct FileId(pub usize);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NeededFile {
+    #[serde(with = "crate::stored_path")]
     pub path: PathBuf,
     pub bytes: u64,
     pub mode: u32,

@@ -18,8 +18,10 @@ pub struct Requirements {
     has_threads: bool,
     pub(super) files: Vec<NeededFile>,
     /// Folders and devices.
+    #[serde(with = "crate::stored_path")]
     paths: Vec<PathBuf>,
     /// The working folder, which is made again if it has gone.
+    #[serde(with = "crate::stored_path")]
     pub(crate) directory: PathBuf,
 }
 

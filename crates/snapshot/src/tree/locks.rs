@@ -37,6 +37,7 @@ pub struct Lock {
     start: i64,
     /// Zero if it has no end.
     length: i64,
+    #[serde(with = "crate::stored_path")]
     path: PathBuf,
     inode: u64,
     modified: SystemTime,

@@ -75,6 +75,7 @@ pub struct State {
     /// The first is its main thread.
     threads: Vec<Thread>,
     /// None if it has been removed.
+    #[serde(with = "crate::stored_path")]
     directory: Option<PathBuf>,
     umask: u32,
     /// Of the signals whose actions are not the defaults.

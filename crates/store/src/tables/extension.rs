@@ -8,6 +8,7 @@ use upwell_protocol::{Cancel, Digest, Fingerprint};
 use super::background::Background;
 use super::crashes::Deaths;
 use super::cuts::Chain;
+use super::inexact::Inexact;
 use super::retained_log::RetainedLog;
 use super::savepoints::Savepoint;
 use super::unwinding::Unwinding;
@@ -37,25 +38,31 @@ pub struct Extension {
     /// So are these.
     #[serde(skip)]
     pub(super) unwindings: BTreeMap<u64, Unwinding>,
+    #[serde(skip)]
+    pub(super) inexact: Option<Inexact>,
 }
 
 /// Encodes a work item's extension as format 35 did, unless it has more.
 pub(super) mod stored {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{BTreeMap, Chain, Extension, Unwinding};
+    use super::{BTreeMap, Chain, Extension, Inexact, Unwinding};
 
     #[derive(Serialize, Deserialize)]
-    enum Stored<A, C, U> {
+    enum Stored<A, C, U, I> {
         None,
         Plain(A),
         Chained(A, C),
         Unwinding(A, Option<C>, U),
+        Inexact(A, Option<C>, U, I),
     }
 
     pub fn serialize<S: Serializer>(extension: &Option<Box<Extension>>, encoder: S) -> Result<S::Ok, S::Error> {
         let stored = match extension.as_ref().map(|extension| (extension, &extension.chain)) {
             None => Stored::None,
+            Some((extension, chain)) if let Some(inexact) = &extension.inexact => {
+                Stored::Inexact(extension, chain.as_ref(), &extension.unwindings, inexact)
+            }
             Some((extension, chain)) if !extension.unwindings.is_empty() => {
                 Stored::Unwinding(extension, chain.as_ref(), &extension.unwindings)
             }
@@ -66,12 +73,15 @@ pub(super) mod stored {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<Box<Extension>>, D::Error> {
-        Ok(match Stored::<Extension, Box<Chain>, BTreeMap<u64, Unwinding>>::deserialize(decoder)? {
+        Ok(match Stored::<Extension, Box<Chain>, BTreeMap<u64, Unwinding>, Inexact>::deserialize(decoder)? {
             Stored::None => None,
             Stored::Plain(extension) => Some(extension.into()),
             Stored::Chained(extension, chain) => Some(Extension { chain: Some(chain), ..extension }.into()),
             Stored::Unwinding(extension, chain, unwindings) => {
                 Some(Extension { chain, unwindings, ..extension }.into())
+            }
+            Stored::Inexact(extension, chain, unwindings, inexact) => {
+                Some(Extension { chain, unwindings, inexact: Some(inexact), ..extension }.into())
             }
         })
     }

@@ -22,6 +22,7 @@ mod delivery;
 mod dependencies;
 mod extension;
 mod groups;
+mod inexact;
 mod invariants;
 mod leases;
 mod loss;

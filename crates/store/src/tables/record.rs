@@ -249,6 +249,11 @@ pub enum Record {
     Readmit(TaskId),
     /// One more worker is to try to unwind this call.
     Unwind(StepId),
+    /// The work item has an output that neither a replay nor a cut is sure to agree with.
+    Inexact {
+        work_item: TaskId,
+        reason: String,
+    },
 }
 
 /// Who asked, and so who holds what was made.

@@ -9,14 +9,15 @@ use super::objects::{Marks, RecoverySource};
 use super::record::{By, Record, ShardMessage};
 use super::work_item::Answer;
 use super::{
-    Effect, absences, cancel, crashes, cuts, groups, loss, orphan_sets, progress, restarts, retained_log, savepoints,
-    streams, submissions, succession, unwinding,
+    Effect, absences, cancel, crashes, cuts, groups, inexact, loss, orphan_sets, progress, restarts, retained_log,
+    savepoints, streams, submissions, succession, unwinding,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let d = &mut delivery;
     let tables = &mut *d.tables;
     cuts::outdate_reserve(tables, &record);
+    inexact::clear_if_covered(tables, &record);
     unwinding::end_trial(tables, &record);
     match record {
         Record::Submit { by, spec } => submissions::submit(d, by, spec),
@@ -82,6 +83,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::DropRetainedLog(work_item) => retained_log::give_up(tables, work_item),
         Record::Cut { work_item, link } => cuts::extend(tables, work_item, *link),
         Record::Uncover(work_item) => cuts::uncover(tables, work_item),
+        Record::Inexact { work_item, reason } => inexact::note(tables, work_item, reason),
         Record::DropChain(work_item) => cuts::discard(tables, work_item),
         Record::FallBackFromChain(work_item) => cuts::fall_back(d, work_item),
         Record::TurnToReserve(work_item) => cuts::turn_to_reserve(tables, work_item),

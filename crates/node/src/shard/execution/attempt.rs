@@ -64,6 +64,8 @@ pub(crate) struct Attempt {
     pub is_warm: bool,
     /// It has read what no log has, so that its differences are not those of a cache.
     pub has_read_afresh: bool,
+    /// It replays a history that is inexact.
+    pub is_after_inexact: bool,
     /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
     pub must_end: bool,
     matcher: Matcher,
@@ -132,6 +134,8 @@ impl Attempt {
                 .is_some_and(|step| step.history.iter().any(|event| event.input_stream != InputStream::MAIN)),
             is_warm: false,
             has_read_afresh: false,
+            is_after_inexact: step.is_some_and(Step::has_run)
+                && shard_log.tables().work_item(id.work_item).is_some_and(|it| it.why_inexact().is_some()),
             must_end: false,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }
@@ -141,6 +145,7 @@ impl Attempt {
     pub fn go_on_from_cut(&mut self, outputs: u64, items: u32) {
         (self.outputs, self.items, self.is_resumed) = (outputs, items, true);
         (self.replaying, self.is_behind, self.matcher) = (false, false, Matcher::default());
+        self.is_after_inexact = false;
     }
 
     /// It waits for a value that is not made yet.

@@ -2,8 +2,8 @@
 //!
 //! See [`upwell_store::tables::Chain`].
 
-use upwell_protocol::session::{Cut, Reply};
-use upwell_protocol::{Body, SessionId, TaskId, Value};
+use upwell_protocol::session::{Cut, Reply, Warning};
+use upwell_protocol::{Body, SessionId, Spec, TaskId, Value};
 use upwell_store::tables::{Begun, Link, Record, StepId, WorkItem};
 
 use super::attempt::Attempt;
@@ -104,6 +104,39 @@ pub(crate) fn uncover(cx: &mut Context, shard_log: &mut ShardLog, executor: &Exe
     }
 }
 
+/// Ahead of the worker's outputs that have no cut.
+pub(crate) fn pass_inexact(
+    cx: &mut Context,
+    shard_log: &mut ShardLog,
+    executor: &Executor,
+    worker: SessionId,
+    reason: String,
+) {
+    if let Some(work_item) = work_item_on(executor, worker) {
+        note_inexact(cx, shard_log, work_item, reason);
+    }
+}
+
+fn note_inexact(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId, reason: String) {
+    let work_item = shard_log.tables().work_item(id).filter(|it| !it.is_all_inexact() && !it.is_dead());
+    let Some(work_item) = work_item else { return };
+    if work_item.why_inexact().is_none() {
+        let Spec { label, driver, .. } = work_item.spec();
+        let text = format!(
+            "{label} goes on without an output snapshot, since {reason}. So it is recovered by a replay, and fails \
+             if that differs."
+        );
+        shard_log.commit(cx, Record::Warn(*driver, Warning { key: format!("inexact:{label}"), text }));
+    }
+    shard_log.commit(cx, Record::Inexact { work_item: id, reason });
+}
+
+/// The work item's chain cannot be restored, so its history is replayed.
+pub(super) fn fall_back(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId, reason: &str) {
+    note_inexact(cx, shard_log, id, reason.into());
+    shard_log.commit(cx, Record::FallBackFromChain(id));
+}
+
 /// For a replay that has differed. If this returns true, its worker must be heard no more.
 pub(crate) fn turn_to_reserve(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) -> bool {
     if shard_log.tables().work_item(id).is_some_and(WorkItem::has_call_on_trial) {
@@ -145,7 +178,7 @@ pub(super) fn fetch(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) -> R
     let links = chain.deltas.iter().chain([&chain.base]).cloned().collect();
     let mut deltas = shard_log.fetch(cx, Waiter::WorkItem(id), links)?;
     if deltas.iter().any(|link| matches!(link.body, Body::Failure(_))) {
-        shard_log.commit(cx, Record::FallBackFromChain(id));
+        fall_back(cx, shard_log, id, "part of its last one is lost");
         return Ok(None);
     }
     Ok(deltas.pop().map(|base| Fetched { base, deltas }))

@@ -122,7 +122,7 @@ impl Replay<'_> {
         }
         let alike = self.attempt.recall_alike(step, question);
         // One more call is no harm in itself. A logged one that is never repeated is reported at the end.
-        let is_strict = work_item.demand().on_divergence == Some(OnDivergence::Fail)
+        let is_strict = (work_item.demand().on_divergence == Some(OnDivergence::Fail) || self.crosses_inexact(step))
             && self
                 .attempt
                 .unrepeated(step)
@@ -185,6 +185,18 @@ impl Replay<'_> {
         }
     }
 
+    /// Its worker may be about to change the outside otherwise than before, and there is no cut to turn to.
+    pub fn doubt(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
+        if shard_log.tables().step(self.attempt.step).is_some_and(|step| self.crosses_inexact(step)) {
+            self.report(cx, shard_log, "it came to other side effects".into());
+        }
+    }
+
+    /// One that kept crashing has been made to differ.
+    fn crosses_inexact(&self, step: &Step) -> bool {
+        self.attempt.is_after_inexact && !step.has_redrawn() && !step.has_seen_marker()
+    }
+
     /// A generator has not repeated its saved items. They are like calls to its reader, all from one site, so the new
     /// ones are taken for them. Returns false if the stream must end instead.
     pub fn pass_over_items(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> bool {
@@ -221,7 +233,7 @@ impl Replay<'_> {
     fn policy(&self, work_item: &WorkItem, step: &Step, is_unseen: bool) -> OnDivergence {
         let would_mix = self.attempt.has_read_afresh && !step.has_redrawn() && !step.has_seen_marker();
         let lacks_inputs = self.instance.as_ref().is_some_and(|instance| instance.lacks_inputs);
-        policy(work_item, step, (is_unseen || lacks_inputs) && !would_mix)
+        policy(work_item, step, (is_unseen || lacks_inputs) && !would_mix && !self.crosses_inexact(step))
     }
 
     fn has_warned(&self, step: &Step) -> bool {

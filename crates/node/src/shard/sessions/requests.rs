@@ -190,6 +190,7 @@ impl RequestHandler<'_> {
             Op::Flush => {}
             // One that is among another's requests. Its session router sees to any other.
             Op::Cut(_) => cx.reply(id.session, Reply::Cut { is_kept: false }),
+            Op::Inexact(reason) => cuts::pass_inexact(cx, self.shard_log, self.executor, id.session, reason),
             Op::Uncover => cuts::uncover(cx, self.shard_log, self.executor, id.session),
 
             Op::Get(objects) => {
@@ -326,6 +327,8 @@ impl RequestHandler<'_> {
             Op::Unsure if reader.task.is_some() => {
                 if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.shard_log, step.work_item)) {
                     self.end_process(asker);
+                } else if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
+                    replay.doubt(cx, self.shard_log);
                 }
             }
             Op::Unsure => {

@@ -276,10 +276,14 @@ impl SessionRouter<'_> {
         let requests: Vec<_> = caller.backlog.drain(..refusals.len()).collect();
         let blobs: Vec<_> = requests.iter().flat_map(blobs_of).collect();
         let only_replies = requests.iter().all(|it| !it.op.is_output() || matches!(it.op, Op::Finish(_) | Op::Cut(_)));
+        let has_outputs = requests[1..].iter().any(|it| it.op.is_output() || it.confirm);
         let mut batch = requests.into_iter().zip(refusals);
         let Some((Request { op: Op::Cut(cut), .. }, refusal)) = batch.next() else { unreachable!("one comes first") };
         let may_keep =
             refusal.is_none() && cuts::can_keep(self.handler.shard_log, self.handler.executor, session, &cut);
+        if let Some(failure) = refusal.as_ref().filter(|_| has_outputs) {
+            cuts::pass_inexact(cx, self.handler.shard_log, self.handler.executor, session, failure.to_string());
+        }
         let may_catch_up = refusal.is_none() && only_replies;
         // A flush logs nothing, so it would be confirmed before the cut that it waits for had been saved.
         let (flushes, batch): (Vec<_>, Vec<_>) = batch.partition(|(request, _)| matches!(request.op, Op::Flush));

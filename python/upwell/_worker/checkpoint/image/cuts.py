@@ -78,6 +78,8 @@ _MAX_FIRST_DELTA_BYTES = 4 << 20
 """Beyond that, the next task has a base of its own."""
 _MAX_STORED_LINKS, _MAX_INHERITED_DELTAS = 8, 64
 """A task with so few leaves its deltas to the next, until there are so many. That one then has little to compare."""
+_MEMORY_TICK_S = 0.2
+_FORBIDDEN = "it may have no cuts"
 _NOT_KEPT = "its node has not kept the last one"
 _SHIM_PACKAGES = "upwell._worker.replay.", "upwell._worker.effects.", "upwell._worker.concurrency."
 _RUNNERS = "input_streams", "completions", "forks", "wakeups", "parallel", "pools"
@@ -86,6 +88,10 @@ _RUNNERS = "input_streams", "completions", "forks", "wakeups", "parallel", "pool
 
 class _LeftToHistory(Declined):
     """To try again at once would be in vain."""
+
+
+class _ShortOfMemory(_LeftToHistory):
+    """Outputs wait for that to end."""
 
 
 class _NotKept(_LeftToHistory):
@@ -151,7 +157,7 @@ class Cuts:
             self.gate.arm()
 
     def cover_outputs(self) -> bool:
-        return self._attachment is not None and not self.is_refused and not process.is_script
+        return self._attachment is not None and not self.is_refused
 
     def can_be_had(self) -> bool:
         """It takes one to find out."""
@@ -168,10 +174,7 @@ class Cuts:
 
     def begin_for_changes(self) -> bool | None:
         """Ahead of a change to a file that no input log has. Returns whether a cut may go ahead of that."""
-        if process.is_script:
-            return False
-        if not (self.task and self.task.max_retries == 0):
-            self.begin(is_needed=True, is_precaution=True)
+        self.begin(is_needed=True, is_precaution=True)
         return self._attachment is not None if self.task or hasattr(process.actor, "settings") else None
 
     def _cover(self, waits: bool) -> None:
@@ -247,10 +250,13 @@ class Cuts:
                     continue
                 self._is_optional &= not Nondeterminism.has_served()
                 if (self._is_optional or lasting == _NOT_KEPT) and time.monotonic() < rests_until_s:
-                    self._leave_to_history()
+                    self._leave_to_history(lasting)
                     continue
                 with self._lock:
                     refusal = self._try_cut(has_chain)
+                if isinstance(refusal, _ShortOfMemory) and self.gate.is_awaited():
+                    self._await_memory()
+                    continue
                 self.is_refused, failures = refusal is not None, failures + 1
                 if refusal is None:
                     failures, delay_s, lasting = 0, 0.0, ""
@@ -264,11 +270,27 @@ class Cuts:
                     rests_until_s = time.monotonic() + delay_s if str(refusal) == lasting else 0
                     failures, lasting = 0, str(refusal)
                     if not isinstance(refusal, _NotKept):
-                        self._leave_to_history()
+                        self._leave_to_history(lasting)
 
-    def _leave_to_history(self) -> None:
-        self.gate.open()
-        self._arm_again()
+    def _await_memory(self) -> None:
+        if work_item := self.task or process.actor:
+            text = f"{self._subject()} waits, since its machine has too little free memory for a snapshot."
+            self._session.warn_once(work_item.driver, f"no memory for a cut:{self._subject()}", text)
+        time.sleep(_MEMORY_TICK_S)
+
+    def _leave_to_history(self, reason: str) -> None:
+        if reason != _FORBIDDEN:
+            self.gate.pass_inexact(reason.encode(errors="replace").decode())
+        else:
+            self.gate.open()
+            self._arm_again()
+
+    def _subject(self) -> str:
+        if process.is_script:
+            return "The script"
+        return (
+            f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
+        )
 
     def _try_cut(self, has_chain: bool) -> Exception | None:
         try:
@@ -289,18 +311,15 @@ class Cuts:
     def _check_leave(self) -> None:
         """Also once it has been taken, since the other threads have run on in between."""
         if self._attachment is None or not self._is_allowed():
-            raise _LeftToHistory("it may have no cuts")
+            raise _LeftToHistory(_FORBIDDEN)
 
     def _cut(self, has_chain: bool) -> None:
         changes = self.gate.changes
         self._check_leave()
         # A replay would start its children again, and they would repeat their changes to files.
         self._is_reserve = self._prefers_replay(changes) and not ChildChanges.has_any()
-        subject = (
-            f"The task {self.task.label}" if self.task else f"The actor {process.actor and process.actor.cls.__name__}"
-        )
         wanted = substitutes.wanted(self._held.written, [], self._held.mapped)
-        header = headers.header_of(subject, [], wanted, lists_made=True, files=own_files.save())
+        header = headers.header_of(self._subject(), [], wanted, lists_made=True, files=own_files.save())
         is_long = (
             self._forks.call_for_base()
             or self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES)
@@ -318,9 +337,6 @@ class Cuts:
             self.gate.wish_for_cut()
 
     def _prefers_replay(self, changes: int) -> bool:
-        if process.is_script:
-            self._followed = changes
-            return True  # A cut lacks the last of what it has printed.
         if self.task and (_has_secrets() or (recording.step_with_unrecorded == self.task.id and not self._is_needed)):
             self._followed = changes
             return True  # It has been promised that its next attempt reads afresh.
@@ -371,8 +387,10 @@ class Cuts:
 
     def _send_base(self, header: Header, changes: int) -> None:
         is_on_disk, is_secret = not memory.has_room_for_image(0), _has_secrets()
-        if is_on_disk and (is_secret or not memory.has_room_for_image_on_disk(0)):
-            raise _LeftToHistory("its machine has too little free memory for an image of it")
+        if is_on_disk and not memory.has_room_for_image_on_disk(0):
+            raise _ShortOfMemory("its machine has too little free memory for an image of it")
+        if is_on_disk and is_secret:
+            raise _LeftToHistory("its machine has too little free memory to keep an image of its secrets off the disk")
         self._cutter.end()
         self._stored, self._inherited = None, []
         with contextlib.ExitStack() as stack:
@@ -477,6 +495,7 @@ class Cuts:
             self._requirements = self._cutter.requirements or b""
             _native.release_restored_threads()
         except BaseException:
+            nondeterminism.trace(f"No restore: {traceback.format_exc()}")
             traceback.print_exc(file=sys.__stderr__)
             os._exit(1)
 

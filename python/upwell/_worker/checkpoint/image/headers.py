@@ -22,6 +22,8 @@ _CACHE_MAPPINGS = ["/mesa_shader_cache/index", "/hsperfdata_"]
 _GAUGES = re.compile(r"/proc/(loadavg|\d+/task/\d+/schedstat)")
 """What the session reads for its own sake, and opens again."""
 
+_inherited = [0, 1, 2]
+"""The standard streams that the last snapshot has left to the worker which restores it."""
 _streams: dict[int, Any] = {}
 
 
@@ -61,15 +63,16 @@ def _standard_streams(descriptors: list[OpenDescriptor]) -> dict[int, Any]:
 def note_streams() -> None:
     """The standard ones are those that a node has just given this process."""
     global _streams
-    _streams = _standard_streams(open_descriptors())
+    _streams = {number: it for number, it in _standard_streams(open_descriptors()).items() if number in _inherited}
 
 
 def exclusions(left: Collection[int]) -> dict[str, Any]:
     """The options of a capture that leaves these descriptors, and the engine's own things, to the restored process."""
     streams = _standard_streams(descriptors := open_descriptors())
     gauges = [it.number for it in descriptors if _GAUGES.fullmatch(it.path)]
+    _inherited[:] = [it for it in streams if it in left or streams[it] == _streams.get(it)]
     return {
-        "inherit_fds": [it for it in streams if it in left or streams[it] == _streams.get(it)],
+        "inherit_fds": _inherited[:],
         "leave_fds": [it for it in (*left, *gauges) if it not in streams],
         "leave_mappings": _STORE_MAPPINGS,
         "cache_mappings": _CACHE_MAPPINGS,

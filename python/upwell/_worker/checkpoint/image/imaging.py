@@ -314,11 +314,15 @@ class Snapshotter:
             return self.cuts.begin()
         if is_task_or_script() and Nondeterminism.may_have_secrets():
             return self.cuts.begin()
+        if (has_drawn := Nondeterminism.has_drawn()) and Recorder.has_changes_ahead():
+            return self.cuts.begin()  # A savepoint would hide that those may rest on another draw.
         self._is_for_nondeterminism, began_s = True, time.monotonic()
         try:
             if scratch.is_in_use(run) or not self._take_clear_of_nondeterminism(run):
                 self.cuts.begin()
                 Nondeterminism.note()
+                if has_drawn:
+                    Nondeterminism.take_for_draw()
                 self._nondeterminism_waits_until_s = began_s + (time.monotonic() - began_s) / _FAILING_SHARE
         finally:
             self._is_for_nondeterminism = False

@@ -164,11 +164,7 @@ class OpenFiles:
     def before_snapshot(self) -> list[int]:
         actor, (held, others) = process.actor, _sort()
         removed, shared, self.maps = list[_File](), list[_File](), {}
-        if (
-            actor
-            and not process.is_script
-            and (maps.has_any() or any(not it.status.st_nlink for it in (*held, *others)))
-        ):
+        if actor and (maps.has_any() or any(not it.status.st_nlink for it in (*held, *others))):
             maps.overlapping.end_views()
             if self.doomed is not None:
                 maps.end_protection()

@@ -19,6 +19,7 @@ from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import first_release, headers, memory, sealing
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
+from upwell._worker.effects import nondeterminism
 from upwell._worker.replay import disks, unwinding
 from upwell._worker.startup.fork_server import NODES_VARIABLES
 
@@ -118,6 +119,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             f"{', '.join(lacks)}. Other nodes are tried. If none has all that it needs, the snapshot is kept, and it "
             "waits for you to start or restart one that has."
         )
+        nondeterminism.trace(f"No restore: this node lacks {', '.join(lacks)}")
         if not order.has_retained_log:
             session.warn_once(order.driver, f"unfit:{header.subject}", warning)
         capturer.report_unfit()

@@ -8,7 +8,7 @@ import signal
 from collections.abc import Iterator
 from types import FrameType
 
-from upwell._native import replace_signal_handler
+from upwell._native import Nondeterminism, replace_signal_handler
 
 _SIGNALS = [int(number) for number in signal.valid_signals()]
 _TIMERS = signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF
@@ -26,6 +26,7 @@ def deferred() -> Iterator[None]:
         for number, handler in handlers.items():
             replaced.callback(replace_signal_handler, number, handler)
             replace_signal_handler(number, put_off)
+        replaced.callback(Nondeterminism.hold_handlers, Nondeterminism.hold_handlers(True))
         yield
 
 
