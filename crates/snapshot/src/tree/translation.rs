@@ -3,7 +3,7 @@
 //! So each place in its program or its C library that makes a system call about a process is sent through a
 //! *translator*, which has a table of both.
 //!
-//! On a machine that was started later, that also keeps its monotonic clock from going back, or its timers would stall.
+//! On a machine with another uptime, that also has its monotonic clock go on from where it was.
 
 use std::io;
 use std::ops::Range;
@@ -21,8 +21,8 @@ const BYTES: usize = 64 << 10;
 const CALLS: usize = 16 << 10;
 const MARK_BYTES: usize = 8;
 const HEADER_BYTES: usize = 32;
-/// A clock that jumps forward is only a pause.
-const HARMLESS_SETBACK_NS: i64 = 1_000_000;
+/// A recovery may really have taken this long.
+const HARMLESS_JUMPS_NS: Range<i64> = -1_000_000..60_000_000_000;
 const LOWEST_ADDRESS: usize = 1 << 20;
 /// It must be within a short jump.
 const MAX_DISTANCE: usize = 1 << 30;
@@ -88,7 +88,7 @@ pub fn install(
         translators.extend(Translator::read(memory, start));
     }
     let jump_ns = sys::monotonic_ns() - state.stopped_ns;
-    let keeper = translators.first().filter(|first| first.ahead_ns != 0 || jump_ns < -HARMLESS_SETBACK_NS);
+    let keeper = translators.first().filter(|first| first.ahead_ns != 0 || !HARMLESS_JUMPS_NS.contains(&jump_ns));
     let ahead_ns = keeper.map_or(0, |keeper| keeper.ahead_ns - jump_ns);
     if let Some(keeper) = keeper {
         let old = (&memory.read(state.vdso.start, state.vdso.len())?[..], state.vdso.start);

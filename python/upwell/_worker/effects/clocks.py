@@ -12,6 +12,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._core.process import thread
+from upwell._core.recording import replayed
 from upwell._native import ClockReader, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.native_types import set_attributes
@@ -26,9 +27,8 @@ _CLOCKS = {
 }
 _FORMATTERS = {"localtime": 0, "gmtime": 0, "ctime": 0, "asctime": 0, "strftime": 1}
 """Which argument of each is a time, and stands for the present if it is left out."""
-_STAMPERS = "uuid timeit sched gzip tarfile zipfile zipfile/__init__ email/utils logging/__init__"
-_FOR_THEIR_CALLERS = tuple(f"/{name}.py" for name in _STAMPERS.split())
-"""The parts of the standard library that put the time in what they return."""
+_FOR_THEIR_CALLERS = "/timeit.py", "/sched.py"
+"""The parts of the standard library that put monotonic time in what they return."""
 _NS_PER_S = 1_000_000_000
 
 sleep_instead: Callable[[float], bool] | None = None
@@ -38,10 +38,13 @@ slept_s = 0.0
 
 
 def install() -> None:
+    readers = {}
     for name, clock in _CLOCKS.items():
         for suffix in "", "_ns":
             classify = functools.partial(_classify, name + suffix)
-            sites.replace(time, name + suffix, ClockReader(clock, bool(suffix), classify))
+            reader = sites.replace(time, name + suffix, ClockReader(clock, bool(suffix), classify))
+            readers[id(reader.__wrapped__)] = reader
+    _replace_aliases(readers)
     _record_clock_gettime("clock_gettime", is_in_ns=False)
     _record_clock_gettime("clock_gettime_ns", is_in_ns=True)
     real = {name: getattr(time, name) for name in _FORMATTERS}
@@ -51,16 +54,21 @@ def install() -> None:
     _watch_sleep()
 
 
+def _replace_aliases(readers: dict[int, Any]) -> None:
+    """Or else the standard library's deadlines would go by a clock that leaps when a snapshot changes machines."""
+    for name, module in list(sys.modules.items()):
+        if name.partition(".")[0] in sys.stdlib_module_names:
+            for alias, value in list(vars(module).items()):
+                if id(value) in readers:
+                    setattr(module, alias, readers[id(value)])
+
+
 def _classify(name: str, frame: FrameType) -> int | None:
-    """The standard library reads clocks for its timeouts, and those must go by the present."""
-    is_for_its_caller = frame.f_code.co_filename.endswith(_FOR_THEIR_CALLERS)
+    """The standard library reads monotonic clocks for its timeouts, and those must go by the present."""
+    is_for_its_caller = name in ("time", "time_ns") or frame.f_code.co_filename.endswith(_FOR_THEIR_CALLERS)
     if sites.is_by(frame, Author.ENGINE) or (sites.is_by(frame, Author.STANDARD_LIBRARY) and not is_for_its_caller):
         return None
     return sites.at(frame, name, depth=1)
-
-
-def _is_recorded(frame: FrameType | None) -> bool:
-    return frame is not None and not sites.is_by(frame, Author.STANDARD_LIBRARY)
 
 
 def _record_clock_gettime(name: str, *, is_in_ns: bool) -> None:
@@ -68,8 +76,10 @@ def _record_clock_gettime(name: str, *, is_in_ns: bool) -> None:
     recorded = {clock: ClockReader(clock, is_in_ns, functools.partial(_classify, name)) for clock in _CLOCKS.values()}
 
     def read(clock: int, /) -> Any:
-        frame = sites.caller() if clock in recorded else None
-        return recorded[clock].at(sites.at(frame, name, clock, depth=1)) if frame else real(clock)
+        if not (frame := sites.caller()):
+            return real(clock)
+        site = sites.at(frame, name, max(clock, -1), depth=1)  # A thread's clock has that one's ID in its number.
+        return recorded[clock].at(site) if clock in recorded else replayed(site, lambda: real(clock))
 
     sites.replace(time, name, read)
 
@@ -79,7 +89,7 @@ def _record_formatter(name: str, place: int, from_seconds: Callable[[float], Any
 
     def format_time(*args: Any) -> Any:
         is_now = len(args) == place or (from_seconds is float and args == (None,))
-        if is_now and _is_recorded(frame := sites.caller()):
+        if is_now and (frame := sites.caller()):
             args = *args[:place], from_seconds(Recorder.wall_ns(sites.at(frame, name, depth=1)) // _NS_PER_S)
         return real(*args)
 

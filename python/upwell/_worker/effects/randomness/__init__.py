@@ -17,7 +17,7 @@ from upwell._core.recording import site_of
 from upwell._native import Recorder
 from upwell._worker.effects import pytorch
 from upwell._worker.effects.randomness.libraries import NumPyGenerator, StandardGenerator, TorchGenerator
-from upwell._worker.effects.randomness.streams import SEED_BYTES, Generator, Stream, drawn
+from upwell._worker.effects.randomness.streams import OF_AN_ACTOR, SEED_BYTES, Generator, Stream, drawn
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import entropy
@@ -56,7 +56,9 @@ def seed(entropy: bytes, *, is_stale: bool = False) -> None:
 
 def seed_actor() -> None:
     past = Recorder.recall(_ACTOR_SEED)
-    seed(past or entropy.draw(_ACTOR_SEED, SEED_BYTES), is_stale=past is not None)
+    if past is None:
+        Recorder.record(_ACTOR_SEED, fresh := OF_AN_ACTOR + entropy.fresh(SEED_BYTES))
+    seed(past or fresh, is_stale=past is not None)
 
 
 def _draw_for_child() -> None:

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.recording import unrecorded
 from upwell._worker.effects import gpus
-from upwell._worker.effects.randomness.streams import Generator, Stream
+from upwell._worker.effects.randomness.streams import OF_AN_ACTOR, Generator, Stream
 from upwell._worker.patching import sites
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.replay import entropy
@@ -131,11 +131,16 @@ class TorchGenerator(Generator):
             self._torch.cuda.manual_seed_all(self.instance.initial_seed())
 
     def set_seed(self, seed: bytes) -> None:
-        """`manual_seed` uses 32 bits, so among a hundred thousand tasks two would draw the same numbers."""
+        """`manual_seed` uses 32 bits, so among a hundred thousand tasks two would draw the same numbers.
+
+        An actor is seeded as any process is, so that its `initial_seed` gives its numbers again.
+        """
         words = hashlib.shake_128(seed).digest(8 * _TWISTER_WORDS)
-        head = self._HEAD.pack(self._MARK | int.from_bytes(words[-5:], "little"), 1, 1, 0)
-        state = bytearray((head + words).ljust(self._state_bytes, b"\0"))
+        number = self._MARK | int.from_bytes(words[-5:], "little")
+        state = bytearray((self._HEAD.pack(number, 1, 1, 0) + words).ljust(self._state_bytes, b"\0"))
         self.set_state(self._torch.frombuffer(state, dtype=self._torch.uint8))
+        if seed.startswith(OF_AN_ACTOR):
+            self.instance.manual_seed(number)
         if self._torch.cuda.is_initialized():
             self._seed_gpus()
 

@@ -20,6 +20,8 @@ from upwell._worker.replay import entropy, importing, input_streams
 from upwell._worker.replay.spawning import here
 
 SEED_BYTES = 32
+OF_AN_ACTOR = b"an actor's:"
+"""Its first seed begins so, since format 37."""
 _MAIN, _UNRECORDED = 0, -1
 """In place of an input stream. The second is for the threads that have none."""
 _MAX_RESTING = 4096
