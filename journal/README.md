@@ -458,6 +458,11 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.
 - [K1409](bugs/K1409-pickle-misses-a-registry.md): a pickle missed what its actor had changed in a library's registry.
 - [R1520](bugs/R1520-fork-inherits-hooks.md): a fork used its worker's turns and snapshots.
+- [U1410](bugs/U1410-deadlines-follow-the-uptime.md): timeouts ended early, or a day late, on a machine with another uptime.
+- [R1411](bugs/R1411-uncommon-clocks.md): uncommon clocks, and the standard library's dates, were not recorded.
+- [R1412](bugs/R1412-initial-seed-is-false.md): an actor's `torch.initial_seed()` did not give its numbers again.
+- [U1413](bugs/U1413-wrong-wall-clock.md): a wrong wall clock moves monotonic time. **Still open, in whole or in part.**
+- [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.

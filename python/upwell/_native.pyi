@@ -1027,6 +1027,10 @@ class Recorder:
         """What has yet to be recalled there never will be, by this attempt or a later one."""
 
     @staticmethod
+    def note_change_site(site: int) -> None:
+        """Its entries say only that a change was made, and give the code nothing that it could die of."""
+
+    @staticmethod
     def has_inputs() -> bool:
         """Whether the thread's input stream has any, beyond those that lie aside."""
 

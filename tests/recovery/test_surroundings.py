@@ -105,12 +105,18 @@ def test_a_replay_is_told_of_the_first_machine(testbed):
         os.sched_setaffinity(0, cores := os.sched_getaffinity(0))
         return sorted(cores)
 
+    def ask_in_c():
+        libc, mask, memory = ctypes.CDLL(None), ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
+        results = libc.sched_getaffinity(0, len(mask), mask), libc.sysinfo(memory), libc.get_nprocs()
+        return results, libc.sysconf(os.sysconf_names["SC_AVPHYS_PAGES"]), mask.raw, memory.raw
+
     notebook, cores = Notebook.remote(), os.sched_getaffinity(0)
     reads = (
         lambda: psutil.Process().cpu_affinity(),
         lambda: (multiprocessing.cpu_count(), os.sysconf("SC_AVPHYS_PAGES")),
         lambda: pathlib.Path("/sys/class/net/lo/statistics/rx_bytes").read_text(),
         pin,
+        ask_in_c,
     )
     notes = upwell.get([notebook.note.remote(read) for read in reads])
     os.sched_setaffinity(0, sorted(cores)[1:] or cores)

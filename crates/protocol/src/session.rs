@@ -252,6 +252,8 @@ pub enum Op {
     ListLatestMembers,
     /// What follows needed a cut, and has none for this reason. So no recovery is sure to agree with it.
     Inexact(String),
+    /// The task is about to die of a fault, and has logged only changes. To forget them would just make them again.
+    KeepInputs,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -369,6 +371,7 @@ impl Op {
             | Op::Turns(_)
             | Op::Begin
             | Op::Dying
+            | Op::KeepInputs
             | Op::Unsure
             | Op::ReadAfresh
             | Op::Unrepeatable

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Map, codec};
+use upwell_protocol::{Map, Set, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::burst::{Burst, Readings};
@@ -66,6 +66,8 @@ pub struct InputLog {
     shown: [Option<(i64, Instant)>; 2],
     paces: Map<Key, Pace>,
     bursts: Map<Key, Burst>,
+    /// Their entries say only that a change was made.
+    pub change_sites: Set<Site>,
     pub has_gap: bool,
     /// As its last save said.
     pub has_marker: bool,
@@ -280,6 +282,12 @@ impl InputLog {
 
     pub fn has_inputs_of(&self, input_stream: u64) -> bool {
         self.tracks.keys().any(|key| key.0 == input_stream)
+    }
+
+    /// Whether it has logged changes, and nothing that another attempt could read otherwise.
+    pub fn has_only_changes(&self) -> bool {
+        let mut logged = self.tracks.iter().filter(|(key, track)| **key != SAVES && track.has_logged());
+        self.tracks.contains_key(&SAVES) && logged.all(|((_, site), _)| self.change_sites.contains(site))
     }
 
     pub fn has_unread(&self) -> bool {

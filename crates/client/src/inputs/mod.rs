@@ -199,6 +199,10 @@ impl Inputs {
         })
     }
 
+    pub(crate) fn is_task_with_only_changes(&self, step: TaskId) -> bool {
+        !self.is_actor && self.steps.get(&step).is_some_and(|inputs| inputs.input_log.has_only_changes())
+    }
+
     pub(crate) fn with_news(&self, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
         self.changed.iter().copied().filter(move |step| self.steps[step].input_log.has_news(with_native_clocks))
     }

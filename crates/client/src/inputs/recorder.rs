@@ -286,6 +286,11 @@ impl<'a> Recorder<'a> {
         self.with_inputs(|inputs, input_stream| inputs.input_log.has_inputs_of(input_stream)) == Some(true)
     }
 
+    /// Its entries say only that a change was made, and give the code nothing that it could die of.
+    pub fn note_change_site(self, site: Site) {
+        self.with_inputs(|inputs, _| inputs.input_log.change_sites.insert(site));
+    }
+
     /// Whether the input stream has not asked this before.
     pub fn is_first_at(self, site: Site) -> bool {
         self.with_inputs(|inputs, input_stream| inputs.started.insert((input_stream, site), 1).is_none()) == Some(true)

@@ -60,6 +60,10 @@ impl Track {
         self.offset < self.start + self.past.len() || self.replayed_run.count > 0
     }
 
+    pub fn has_logged(&self) -> bool {
+        self.offset > 0 || !self.past.is_empty()
+    }
+
     pub fn discard_past(&mut self) {
         self.past = Vec::new();
         self.replayed_run.count = 0;

@@ -42,11 +42,20 @@ pub(super) fn listen(session: &Session) {
 
 /// The calling thread is about to end its process. It does nothing in a driver, or in a worker's child.
 pub fn say() {
+    speak(false);
+}
+
+/// Code that exits may be asking for a retry, and counting those in a file. No code asks for a fault.
+fn speak(is_fault: bool) {
     let Some((exchange, contexts)) = SPEAKER.get() else { return };
     let Some(mut state) = exchange.try_lock_for(LOCK_TIMEOUT).filter(|state| state.ending.is_none()) else { return };
     // A thread of an actor's pool acts for no call, but its piece of work is an input stream of one.
     let context = contexts.get();
-    state.session.tell(context.input_stream.map(|(parent, _)| parent).or(context.step), Op::Dying);
+    let step = context.input_stream.map(|(parent, _)| parent).or(context.step);
+    if is_fault && step.is_some_and(|step| state.session.inputs.is_task_with_only_changes(step)) {
+        state.session.tell(step, Op::KeepInputs);
+    }
+    state.session.tell(step, Op::Dying);
 }
 
 extern "C" fn handle_exit() {
@@ -61,7 +70,7 @@ extern "C" fn handle_fault(signal: libc::c_int, info: *mut libc::siginfo_t, _: *
         if (*info).si_code > 0 || (*info).si_pid() == libc::getpid() {
             libc::signal(libc::SIGALRM, libc::SIG_DFL);
             libc::alarm(FAULT_TIMEOUT_S);
-            say();
+            speak(true);
             libc::alarm(0);
         }
         if let Some((actions, place)) = EARLIER_ACTIONS.get().zip(place) {

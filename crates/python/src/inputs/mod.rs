@@ -4,6 +4,8 @@ mod clock;
 mod cpu_clocks;
 mod identities;
 mod lasting_ids;
+#[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+pub mod machine;
 mod reprs;
 mod shim;
 pub mod variables;
@@ -160,6 +162,11 @@ impl Recorder {
     #[staticmethod]
     fn recall_or_record_aside<'py>(py: Python<'py>, site: u64, entry: &[u8]) -> Option<Bound<'py, PyBytes>> {
         Some(PyBytes::new(py, &recorder()?.recall_or_record_aside(Site(site), entry)?))
+    }
+
+    #[staticmethod]
+    fn note_change_site(site: u64) {
+        recorder().inspect(|it| it.note_change_site(Site(site)));
     }
 
     #[staticmethod]

@@ -14,7 +14,7 @@ use std::{mem, ptr, slice};
 use super::draws::{Function, INTERPRETERS_CODE, handle_call, library_at};
 use super::{child_waits, kept_ids};
 use crate::files::{loans, shared_mutexes};
-use crate::inputs::variables;
+use crate::inputs::{machine, variables};
 
 const C: &CStr = c"libc.so.6";
 const CPP: &CStr = c"libstdc++.so.6";
@@ -133,6 +133,10 @@ static STUBS: &[Stub] = &[
     stub!(C, c"getentropy", GetEntropy),
     stub!(C, c"syscall", Syscall),
     replacement!(c"getenv", variables::native::getenv, variables::native::GETENV),
+    replacement!(c"get_nprocs", machine::enter::<{ machine::GET_NPROCS }>, machine::REAL[machine::GET_NPROCS]),
+    replacement!(c"sysconf", machine::enter::<{ machine::SYSCONF }>, machine::REAL[machine::SYSCONF]),
+    replacement!(c"sched_getaffinity", machine::enter::<{ machine::AFFINITY }>, machine::REAL[machine::AFFINITY]),
+    replacement!(c"sysinfo", machine::enter::<{ machine::SYSINFO }>, machine::REAL[machine::SYSINFO]),
     replacement!(c"getpid", getpid),
     replacement!(c"getppid", getppid),
     replacement!(c"gettid", kept_ids::gettid),

@@ -151,6 +151,9 @@ class Request:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
         touch()
         self._site, self._path = site, path
+        if (changes or appends) and not asks:
+            Recorder.note_change_site(site)
+            Recorder.note_change_site(_TOUCHED)
         if markers.is_shown(path):
             Recorder.discard(site)
         self.was_begun = False

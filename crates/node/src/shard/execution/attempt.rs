@@ -66,6 +66,8 @@ pub(crate) struct Attempt {
     pub has_read_afresh: bool,
     /// It replays a history that is inexact.
     pub is_after_inexact: bool,
+    /// If its process ends, that is not for anything in its input log.
+    pub keeps_inputs: bool,
     /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
     pub must_end: bool,
     matcher: Matcher,
@@ -136,6 +138,7 @@ impl Attempt {
             has_read_afresh: false,
             is_after_inexact: step.is_some_and(Step::has_run)
                 && shard_log.tables().work_item(id.work_item).is_some_and(|it| it.why_inexact().is_some()),
+            keeps_inputs: false,
             must_end: false,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }

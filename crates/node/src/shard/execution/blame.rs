@@ -70,7 +70,7 @@ impl Death {
     pub fn in_task(self, attempt: &Attempt) -> Option<Crash> {
         let during = During::Steps(vec![(0, attempt.outputs)]);
         let has_begun = self.is_own_doing || !attempt.is_pending || attempt.is_unannounced;
-        has_begun.then_some(Crash { is_own_doing: self.is_own_doing, during })
+        has_begun.then_some(Crash { is_own_doing: self.is_own_doing && !attempt.keeps_inputs, during })
     }
 
     pub fn in_actor(

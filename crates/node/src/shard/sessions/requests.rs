@@ -323,6 +323,11 @@ impl RequestHandler<'_> {
                 }
             }
             Op::Begin => self.executor.handle_begin(id.session, reader.task),
+            Op::KeepInputs => {
+                if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+                    attempt.keeps_inputs = !attempt.is_resumed;
+                }
+            }
             Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
             Op::Unsure if reader.task.is_some() => {
                 if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.shard_log, step.work_item)) {

@@ -156,6 +156,8 @@ class Handle:
         self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
         name = owned.first_names.get(path, path)
         self._reads, self._writes, self._others = (site_of(kind, name) for kind in ("read", "write", "use"))
+        for site in token, site_of("birth", token):
+            Recorder.note_change_site(site)
         if markers.is_shown(path):
             for site in self._reads, self._writes, *(self._others ^ use for use in range(_OTHER_USES)):
                 Recorder.discard(site)
