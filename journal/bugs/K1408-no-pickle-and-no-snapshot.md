@@ -6,7 +6,7 @@
 
 **Cause.** `ctypes` rules out a pickle, and to ask for pickles ruled out snapshots. So nothing covered the reply.
 
-**Fix.** If a reply cannot be replayed, and no pickle can be made, the actor takes output snapshots from then on (`turn_to_cuts`). One with `__upwell_save__` does not, since that is how a secret is kept off the disks.
+**Fix.** If a reply cannot be replayed, and no pickle can be made, the actor takes output snapshots from then on (`turn_to_cuts`). One with threads does so only for a draw. One with `__upwell_save__` never does, since that is how a secret is kept off the disks.
 
 **Test.** `record/pickled_actor_with_native_draw_dies.py`.
 

@@ -9,6 +9,8 @@
 **Fix.** Python's questions about the machine are recorded (`effects/machine.py`), and so are its reads of `/sys`. A replay that pins itself to another machine's cores is not refused.
 So are a library's calls of `sched_getaffinity`, `get_nprocs`, `sysconf` and `sysinfo`. Native code's reads of `/sys` are unrecorded operations, except for the layout of processors and memory. So are the user's own listings of `/proc` and `/dev`.
 
+At first a file of `/sys` was copied as it was opened, like any small file. It changes with no change of its age, so a test failed now and then. Each read is now recorded.
+
 **Tests.** `assumptions/core_count_applies_calls_twice.py`, `assumptions/actor_reporting_sysfs_dies.py`, and `tests/recovery/test_surroundings.py`.
 
 **Cost.** One entry for each question. Not measured.

@@ -5,10 +5,11 @@
 **Cause.** Neither instruction makes a system call, so no snapshot was taken.
 
 **Fix.** Ahead of an output, each newly loaded library that is not part of the installation is searched for `rdtsc`, `rdtscp`, `rdrand` and `rdseed` (`crates/python/src/nondeterminism/instructions.rs`).
-A function that has their bytes is decoded, by `yaxpeax-x86`. If it has the instruction, every later output of that process waits for a snapshot. That also covers code which does not ask `cpuid` first.
+A function that has their bytes is decoded, by `yaxpeax-x86`. Each such instruction gets a breakpoint. Once one is reached, all are removed, and every later output of that process waits for a snapshot. That also covers code which does not ask `cpuid` first.
+The first fix had no breakpoints, and so slowed a library that only contains the instruction.
 
 **Rejected, without a trial.** The kernel's trap for `rdtsc` catches every reading of a clock too, of which MuJoCo makes thousands in a step, and children inherit it. To hide `rdrand` needs a processor that can trap `cpuid`.
-To patch the instructions is unsafe once a library has started its threads.
+To put a jump in an instruction's place is unsafe once a library has started its threads.
 
 **Tests.** `listed/rdtsc_kills_its_actor.py` and `listed/rdrand_kills_its_actor.py`.
 

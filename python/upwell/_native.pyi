@@ -869,6 +869,10 @@ class Nondeterminism:
         """It is called once, ahead of the running step's next call, item or change, if there is any."""
 
     @staticmethod
+    def note_new_library() -> None:
+        """It has only just been loaded, so none of its instructions can have run for a step."""
+
+    @staticmethod
     def after_updates(listener: Callable[[], object]) -> None:
         """The main thread calls it between two bytecodes, when native code has updated a file and closed one."""
 

@@ -4,7 +4,6 @@ import ctypes
 import logging
 import multiprocessing
 import os
-import pathlib
 import sqlite3
 import subprocess
 import traceback
@@ -105,6 +104,11 @@ def test_a_replay_is_told_of_the_first_machine(testbed):
         os.sched_setaffinity(0, cores := os.sched_getaffinity(0))
         return sorted(cores)
 
+    def count_traffic():
+        with open("/sys/class/net/lo/statistics/rx_bytes") as counter:
+            upwell.get(upwell.put("this changes it while it is open"))
+            return counter.read()
+
     def ask_in_c():
         libc, mask, memory = ctypes.CDLL(None), ctypes.create_string_buffer(128), ctypes.create_string_buffer(128)
         results = libc.sched_getaffinity(0, len(mask), mask), libc.sysinfo(memory), libc.get_nprocs()
@@ -114,7 +118,7 @@ def test_a_replay_is_told_of_the_first_machine(testbed):
     reads = (
         lambda: psutil.Process().cpu_affinity(),
         lambda: (multiprocessing.cpu_count(), os.sysconf("SC_AVPHYS_PAGES")),
-        lambda: pathlib.Path("/sys/class/net/lo/statistics/rx_bytes").read_text(),
+        count_traffic,
         pin,
         ask_in_c,
     )

@@ -12,6 +12,7 @@ use crate::{Output, Syscall};
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static OUTPUT_GATE: OnceLock<fn(&Syscall, Output)> = OnceLock::new();
 pub(crate) static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
+pub(crate) static BEFORE_NEW_TRAP_ACTION: OnceLock<fn()> = OnceLock::new();
 pub(crate) static LEASE: OnceLock<fn() -> bool> = OnceLock::new();
 pub(crate) static CHILDREN: OnceLock<&dyn Children> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
@@ -63,6 +64,11 @@ pub fn set_observer(observer: &'static dyn Observer) {
 /// This one may allocate. For a `fork` it is called before that takes its locks, and for standard error not at all.
 pub fn set_output_gate(hold: fn(&Syscall, Output)) {
     OUTPUT_GATE.get_or_init(|| hold);
+}
+
+/// It is called in a handler, before the program sets its own action for SIGTRAP.
+pub fn before_new_trap_action(listener: fn()) {
+    BEFORE_NEW_TRAP_ACTION.get_or_init(|| listener);
 }
 
 /// No change to the outside is made while this is false, whether or not it is claimed. It is called from any handler.

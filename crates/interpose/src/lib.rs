@@ -21,8 +21,8 @@ mod report;
 use std::ffi::c_long;
 
 pub use self::hooks::{
-    Children, Interpreter, Observer, Reading, Rewriter, Verdict, set_children, set_clock_recorder, set_interpreter,
-    set_lease, set_memory_watcher, set_observer, set_output_gate, set_rewriter,
+    Children, Interpreter, Observer, Reading, Rewriter, Verdict, before_new_trap_action, set_children,
+    set_clock_recorder, set_interpreter, set_lease, set_memory_watcher, set_observer, set_output_gate, set_rewriter,
 };
 pub use self::identity::set_identifier;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]

@@ -1,5 +1,6 @@
 # Bug R1412: fixed.
 """An unseeded actor builds a model, and gives its torch.initial_seed(). That seed gave other weights."""
+
 from harness import *
 
 

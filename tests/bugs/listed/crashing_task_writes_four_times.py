@@ -1,6 +1,7 @@
 # Bug F1414: fixed.
 """A task appends a line, and then always segfaults. It failed, as it should, but each retry had appended the line
 again."""
+
 from _tools import *
 
 

@@ -1,6 +1,7 @@
 # Bug U1410: fixed.
 """An actor's child keeps entries for an hour, and is restored on a machine that has been up for a day longer. Its
 monotonic clock leapt, and it dropped them all."""
+
 from _tools import *
 
 CHILD = """
@@ -16,7 +17,9 @@ for line in sys.stdin:
 @ray.remote
 class Sessions:
     def __init__(self):
-        self.child = subprocess.Popen([sys.executable, "-c", CHILD], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.child = subprocess.Popen(
+            [sys.executable, "-c", CHILD], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
 
     def add(self, key):
         print(key, file=self.child.stdin, flush=True)

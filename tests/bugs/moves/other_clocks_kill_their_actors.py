@@ -1,6 +1,7 @@
 # Bug R1411: fixed.
 """Actors reply with readings of uncommon clocks, or with a cookie's expiry. Those were not recorded, so the actors died
 with their machine."""
+
 from http.cookies import SimpleCookie
 
 from _tools import *
@@ -20,11 +21,16 @@ class Stamper:
 
 def main():
     machines()
-    actors = {kind: Stamper.options(**on(2)).remote() for kind in ("CLOCK_MONOTONIC_RAW", "CLOCK_BOOTTIME", "CLOCK_TAI", "cookie")}
+    actors = {
+        kind: Stamper.options(**on(2)).remote()
+        for kind in ("CLOCK_MONOTONIC_RAW", "CLOCK_BOOTTIME", "CLOCK_TAI", "cookie")
+    }
     stamps = {kind: get(actor.stamp.remote(kind)) for kind, actor in actors.items()}
     time.sleep(1)
     kill_machine(2)
-    lost = {kind: str(now)[:14] for kind, actor in actors.items() if (now := outcome(actor.get.remote())) != stamps[kind]}
+    lost = {
+        kind: str(now)[:14] for kind, actor in actors.items() if (now := outcome(actor.get.remote())) != stamps[kind]
+    }
     print("lost:", lost)
     return bool(lost)
 

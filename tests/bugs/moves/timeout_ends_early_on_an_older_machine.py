@@ -1,6 +1,7 @@
 # Bug U1410: fixed.
 """Two tasks wait with long timeouts, and go on from their snapshots on a machine that has been up for a day longer.
 Both timeouts ended at once."""
+
 import threading
 
 from _tools import *
@@ -32,7 +33,9 @@ def collect():
 
 @ray.remote
 def convert():
-    subprocess.run(["sh", "-c", f"for i in 0 1 2 3 4 5 6 7 8 9; do echo $i >> {SHARED}/log; sleep 1; done"], timeout=600)
+    subprocess.run(
+        ["sh", "-c", f"for i in 0 1 2 3 4 5 6 7 8 9; do echo $i >> {SHARED}/log; sleep 1; done"], timeout=600
+    )
     return len(Path(SHARED, "log").read_text().split())
 
 

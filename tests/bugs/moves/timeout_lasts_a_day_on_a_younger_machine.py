@@ -1,6 +1,7 @@
 # Bug U1410: fixed.
 """A task waits in Queue.get with a timeout, and goes on from its snapshot on a machine that was booted a day later. It
 waited for that day."""
+
 import queue
 import threading
 

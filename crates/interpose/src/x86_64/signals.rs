@@ -14,7 +14,9 @@ use super::{postponed, stubs, trap};
 use crate::Syscall;
 
 const SIGNALS: usize = 64;
-static SIGSYS_BIT: usize = 1 << (libc::SIGSYS - 1);
+const SIGSYS_BIT: usize = 1 << (libc::SIGSYS - 1);
+/// With that of the engine's breakpoints.
+static NEVER_BLOCKED: usize = SIGSYS_BIT | 1 << (libc::SIGTRAP - 1);
 /// A store to memory that the engine has protected would likewise kill a thread that had this blocked.
 const SIGSEGV_BIT: usize = 1 << (libc::SIGSEGV - 1);
 /// No cut could stop a thread that had this blocked.
@@ -60,7 +62,7 @@ extern "C" fn wrapper(signal: c_int, info: *mut libc::siginfo_t, context: *mut c
         unblock = const libc::SIG_UNBLOCK,
         mask = const libc::SYS_rt_sigprocmask,
         mask_bytes = const MASK_BYTES,
-        bit = sym SIGSYS_BIT,
+        bit = sym NEVER_BLOCKED,
         handlers = sym HANDLERS,
         may_be_postponed = sym MAY_BE_POSTPONED,
         postpone = sym postponed::handle,
@@ -185,7 +187,7 @@ pub fn set_mask(request: &Syscall, context: &mut libc::ucontext_t) -> Option<i64
             return Some(result);
         }
         let wanted = std::ptr::with_exposed_provenance::<usize>(new).read_unaligned();
-        let before = std::mem::replace(mask_in(context), (kept | wanted) & !SIGSYS_BIT & !SIGSEGV_BIT & !stop_bit);
+        let before = std::mem::replace(mask_in(context), (kept | wanted) & !NEVER_BLOCKED & !SIGSEGV_BIT & !stop_bit);
         // A call spoils this register anyway, and a signal that comes at once can tell by it where it is.
         context.uc_mcontext.gregs[libc::REG_R11 as usize] = postponed::POSTPONED_SIGNAL as i64;
         Some(write_words(old, [before]))

@@ -10,7 +10,7 @@ use super::stubs::{
 use super::thread::Thread;
 use super::threads::{self, Start};
 use super::{children, deadlines, descriptors, interruptions, lease, outputs, side_stack, signals, table, transfers};
-use crate::hooks::{OBSERVER, REWRITER, memory_watcher};
+use crate::hooks::{BEFORE_NEW_TRAP_ACTION, OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
@@ -81,7 +81,11 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
             crate::identity::IDENTIFIER.get().map(|answer| answer(call))
         }
         libc::SYS_rt_sigprocmask => signals::set_mask(call, context),
-        libc::SYS_rt_sigaction => signals::set_action(call),
+        libc::SYS_rt_sigaction => {
+            let is_for_traps = call.arguments[0] as c_int == libc::SIGTRAP && call.arguments[1] != 0;
+            BEFORE_NEW_TRAP_ACTION.get().filter(|_| is_for_traps).and_then(|it| side_stack::run(context, it));
+            signals::set_action(call)
+        }
         libc::SYS_sigaltstack if !signals::leaves_room(call, context) => return Outcome::Escape,
         libc::SYS_prctl if call.arguments[0] as u32 as usize == SET_DISPATCH => return Outcome::Escape,
         // Nothing sees what a ring does, and no image holds one. Libraries do without, as they must in most containers.

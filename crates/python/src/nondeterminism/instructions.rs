@@ -1,35 +1,46 @@
-//! Notices that the user's own native code may read the processor's counter or its generator.
+//! Notices that the user's own native code has read the processor's counter or its generator.
 //!
-//! No system call shows `rdtsc` or `rdrand`. So a process that has loaded such code is taken to run it all the time.
+//! No system call shows `rdtsc` or `rdrand`, so each gets a breakpoint. The first that is reached removes them all, and
+//! the process is taken to run such code all the time from then on.
 
 use std::ffi::{CStr, c_int, c_void};
-use std::slice;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::{fs, mem, slice};
 
 use yaxpeax_arch::LengthedInstruction;
 use yaxpeax_x86::amd64::{InstDecoder, Opcode};
 
+const BREAKPOINT: u8 = 0xcc;
+const MAX_BREAKPOINTS: usize = 256;
+
 /// How many libraries had been loaded when they were last searched.
 static SEARCHED: AtomicU64 = AtomicU64::new(0);
-static IS_FOUND: AtomicBool = AtomicBool::new(false);
+static HAVE_RUN: AtomicBool = AtomicBool::new(false);
+/// Each one's address, and the byte that it replaces. A signal's handler reads them.
+static BREAKPOINTS: [(AtomicUsize, AtomicU8); MAX_BREAKPOINTS] =
+    [const { (AtomicUsize::new(0), AtomicU8::new(0)) }; MAX_BREAKPOINTS];
+static EARLIER_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 
-pub fn are_loaded() -> bool {
-    let mut loaded = SEARCHED.load(Relaxed);
-    if super::draws::is_watching() && !IS_FOUND.load(Relaxed) {
+/// Whether any may have run. That goes for one in a library that has been loaded since last time.
+pub fn look() -> bool {
+    let (mut loaded, count) = (SEARCHED.load(SeqCst), breakpoints().count());
+    if super::draws::is_watching() && !HAVE_RUN.load(SeqCst) {
         // SAFETY: the callback takes its last argument for that number.
         unsafe { libc::dl_iterate_phdr(Some(search), (&raw mut loaded).cast()) };
-        SEARCHED.store(loaded, Relaxed);
+        SEARCHED.store(loaded, SeqCst);
     }
-    IS_FOUND.load(Relaxed)
+    HAVE_RUN.load(SeqCst) || breakpoints().count() > count
 }
 
 unsafe extern "C" fn search(library: *mut libc::dl_phdr_info, _: usize, loaded: *mut c_void) -> c_int {
-    let base = [pyo3::ffi::Py_IsInitialized as *const u8, are_loaded as *const u8];
+    let base = [pyo3::ffi::Py_IsInitialized as *const u8, look as *const u8];
     // SAFETY: the loader describes what it has mapped, and keeps it so meanwhile.
     unsafe {
         let library = &*library;
         *loaded.cast() = library.dlpi_adds;
-        if library.dlpi_adds == SEARCHED.load(Relaxed) {
+        if library.dlpi_adds == SEARCHED.load(SeqCst) {
             return 1;
         }
         if library.dlpi_name.is_null() || !is_users(CStr::from_ptr(library.dlpi_name)) {
@@ -39,8 +50,8 @@ unsafe extern "C" fn search(library: *mut libc::dl_phdr_info, _: usize, loaded: 
         let is_code = |it: &&libc::Elf64_Phdr| it.p_type == libc::PT_LOAD && it.p_flags == libc::PF_R | libc::PF_X;
         for segment in segments.iter().filter(is_code) {
             let code = slice::from_raw_parts((library.dlpi_addr + segment.p_vaddr) as _, segment.p_filesz as usize);
-            if !base.iter().any(|it| code.as_ptr_range().contains(it)) && has_any(code) {
-                IS_FOUND.store(true, Relaxed);
+            if !base.iter().any(|it| code.as_ptr_range().contains(it)) && set_breakpoints(code).is_none() {
+                give_up();
             }
         }
     }
@@ -51,21 +62,25 @@ fn is_users(path: &CStr) -> bool {
     path.to_bytes().contains(&b'/') && !upwell_interpose::is_in_installation(path)
 }
 
-/// Their bytes turn up within other instructions too, so the function that has them is decoded.
-fn has_any(code: &[u8]) -> bool {
-    let opcodes = memchr::memchr_iter(0x0f, code).map(|at| &code[at..]);
-    let mut suspects =
-        opcodes.filter(|it| matches!(it, [_, 0x31, ..] | [_, 0x01, 0xf9, ..] | [_, 0xc7, 0xf0..=0xff, ..]));
-    suspects.any(|suspect| function_around(suspect.as_ptr(), code).is_none_or(may_have_any))
-}
-
-fn may_have_any(mut function: &[u8]) -> bool {
-    while let Ok(instruction) = InstDecoder::default().decode_slice(function)
-        && !matches!(instruction.opcode(), Opcode::RDTSC | Opcode::RDTSCP | Opcode::RDRAND | Opcode::RDSEED)
-    {
-        function = &function[instruction.len().to_const() as usize..];
+/// Their bytes turn up within other instructions too, so each function that has them is decoded.
+fn set_breakpoints(code: &[u8]) -> Option<()> {
+    let is_suspect = |it: &&[u8]| matches!(it, [_, 0x31, ..] | [_, 0x01, 0xf9, ..] | [_, 0xc7, 0xf0..=0xff, ..]);
+    let suspects = memchr::memchr_iter(0x0f, code).map(|at| &code[at..]).filter(is_suspect);
+    for function in suspects.map(|it| function_around(it.as_ptr(), code)).collect::<Option<Vec<_>>>()? {
+        let (start, mut original) = (function.as_ptr().addr(), function.to_vec());
+        for (address, byte) in breakpoints() {
+            original.get_mut(address.wrapping_sub(start)).into_iter().for_each(|place| *place = byte);
+        }
+        let mut at = 0;
+        while at < original.len() {
+            let instruction = InstDecoder::default().decode_slice(&original[at..]).ok()?;
+            if matches!(instruction.opcode(), Opcode::RDTSC | Opcode::RDTSCP | Opcode::RDRAND | Opcode::RDSEED) {
+                set_breakpoint(start + at, original[at])?;
+            }
+            at += instruction.len().to_const() as usize;
+        }
     }
-    !function.is_empty()
+    Some(())
 }
 
 /// By the table for unwinding.
@@ -82,4 +97,55 @@ fn function_around(place: *const u8, code: &[u8]) -> Option<&[u8]> {
         (!entry.is_null()).then(|| entry.byte_add(LENGTH_AT).read_unaligned())?
     };
     code.get(bases[2].checked_sub(code.as_ptr().addr())?..)?.get(..length as usize)
+}
+
+fn breakpoints() -> impl Iterator<Item = (usize, u8)> {
+    BREAKPOINTS.iter().map(|(address, byte)| (address.load(SeqCst), byte.load(SeqCst))).take_while(|it| it.0 != 0)
+}
+
+/// Only the net could say that the program has taken the signal over.
+fn set_breakpoint(address: usize, byte: u8) -> Option<()> {
+    (upwell_interpose::is_up() && !HAVE_RUN.load(SeqCst)).then_some(())?;
+    // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
+    EARLIER_ACTION.get_or_init(|| unsafe {
+        let [mut action, mut earlier]: [libc::sigaction; 2] = mem::zeroed();
+        (action.sa_sigaction, action.sa_flags) = (handle as *const () as usize, libc::SA_SIGINFO | libc::SA_ONSTACK);
+        libc::sigaction(libc::SIGTRAP, &action, &mut earlier);
+        upwell_interpose::before_new_trap_action(give_up);
+        earlier
+    });
+    let entry = BREAKPOINTS.iter().find(|it| [0, address].contains(&it.0.load(SeqCst)))?;
+    entry.1.store(byte, SeqCst);
+    entry.0.store(address, SeqCst);
+    write_code(address, BREAKPOINT)
+}
+
+fn give_up() {
+    HAVE_RUN.store(true, SeqCst);
+    super::note_as_draw();
+    breakpoints().for_each(|(address, byte)| _ = write_code(address, byte));
+}
+
+fn write_code(address: usize, byte: u8) -> Option<()> {
+    let write = || fs::OpenOptions::new().write(true).open("/proc/self/mem")?.write_all_at(&[byte], address as u64);
+    upwell_interpose::exempt(write).ok()
+}
+
+extern "C" fn handle(signal: c_int, info: *mut libc::siginfo_t, context: &mut libc::ucontext_t) {
+    let next = &mut context.uc_mcontext.gregs[libc::REG_RIP as usize];
+    // SAFETY: the kernel gives the details. An earlier handler is called as the kernel would call it.
+    unsafe {
+        if (*info).si_code == libc::SI_KERNEL && breakpoints().any(|(address, _)| address + 1 == *next as usize) {
+            *next -= 1;
+            return give_up();
+        }
+        match EARLIER_ACTION.get().map_or(libc::SIG_DFL, |earlier| earlier.sa_sigaction) {
+            libc::SIG_IGN => {}
+            libc::SIG_DFL => _ = (libc::signal(signal, libc::SIG_DFL), libc::raise(signal)),
+            earlier => {
+                type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, &mut libc::ucontext_t);
+                mem::transmute::<usize, Handler>(earlier)(signal, info, context)
+            }
+        }
+    }
 }

@@ -112,7 +112,7 @@ fn note_fixed_addresses() {
 /// Ahead of an output, for what may have happened at any time.
 fn look_at_code() {
     #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
-    instructions::are_loaded().then(note_as_draw);
+    instructions::look().then(note_as_draw);
 }
 
 fn digest_without_addresses(payload: &Outgoing) -> Digest {
@@ -249,6 +249,12 @@ impl Nondeterminism {
     #[staticmethod]
     fn before_first_output(listener: Py<PyAny>) {
         let _earlier = BEFORE_OUTPUT.lock().replace(listener);
+    }
+
+    #[staticmethod]
+    fn note_new_library() {
+        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+        instructions::look();
     }
 
     #[staticmethod]

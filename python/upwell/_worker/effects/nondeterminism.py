@@ -49,6 +49,8 @@ def install() -> None:
     questions.replace_all(_IN_TLS, _ignoring)
     for name in "create_module", "exec_module":  # Most that draw as they load do so for an allocator, or for hashes.
         setattr(ExtensionFileLoader, name, _ignoring(getattr(ExtensionFileLoader, name), name))
+    ExtensionFileLoader.create_module = _loading(ExtensionFileLoader.create_module)  # type: ignore[method-assign]
+    vars(ctypes)["_dlopen"] = _loading(vars(ctypes)["_dlopen"])
     questions.replace_all({"importlib.machinery:SourceFileLoader": "set_data"}, _ignoring)  # It makes `__pycache__`.
 
 
@@ -100,6 +102,16 @@ def _salt_expat() -> None:
 
 def _is_users(filename: str) -> bool:
     return sites.author_of(filename) is sites.Author.USER
+
+
+def _loading(real: Any) -> Any:
+    def load(*args: Any) -> Any:
+        library = real(*args)
+        if Nondeterminism.has_net():
+            Nondeterminism.note_new_library()
+        return library
+
+    return load
 
 
 def _ignoring(real: Any, _name: str) -> Any:

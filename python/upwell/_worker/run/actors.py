@@ -239,8 +239,12 @@ class ActorInstance:
         return not ((self._asks_for_pickles() and not self.has_turned_to_cuts) or self.uses_gpu)
 
     def turn_to_cuts(self) -> None:
-        """No replay would give its reply, and no pickle could be made. A class that saves itself may have a secret."""
-        self.has_turned_to_cuts = not hasattr(self.cls, "__upwell_save__")
+        """No replay would give its reply, and no pickle could be made. A class that saves itself may have a secret.
+
+        Cuts would slow every call of one with threads, so that turns to them only for a draw, which is sure to differ.
+        """
+        is_needed = self.background is None or Nondeterminism.has_drawn()
+        self.has_turned_to_cuts |= is_needed and not hasattr(self.cls, "__upwell_save__")
         self._stage.snapshots.cuts.begin(is_needed=True)
 
     def _asks_for_pickles(self) -> bool:

@@ -281,7 +281,8 @@ def open_descriptor(
 
 def _describe(descriptor: int, path: str, is_change: bool) -> _Opened:
     status, token = fstat(descriptor), site_of(entropy.real_urandom(8)) if is_change else 0
-    size_bytes = status.st_size if handles.is_regular(descriptor) else None
+    # A file of /sys has a nominal size, and changes without growing older. So each read is recorded, as in /proc.
+    size_bytes = (0 if path.startswith("/sys/") else status.st_size) if handles.is_regular(descriptor) else None
     return _Opened(token, size_bytes, status.st_ino, disks.disk_of(path) if is_change else ())
 
 
