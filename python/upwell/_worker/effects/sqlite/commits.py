@@ -18,7 +18,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from upwell._worker.effects.sqlite import temporary_tables
-from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query, quoted
+from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query, quoted, text_of
 from upwell._worker.replay import disks, entropy
 
 _ATTRIBUTE = "user.upwell.commit."
@@ -51,9 +51,11 @@ class Intent(NamedTuple):
     """As it was at first, since a file system may have no attributes."""
 
 
-def version_of(path: str) -> str | None:
+def version_of(connection: Any, path: str) -> str | None:
     """Every commit changes it. It is read by SQLite's own descriptors, since to close another would drop its locks."""
-    with contextlib.suppress(OSError, TypeError):
+    with contextlib.suppress(OSError, TypeError, IndexError, _sqlite3.Error):
+        if text_of(query(connection, "pragma main.locking_mode")[0][0]) != "normal":  # Only its first commit would.
+            return None
         header = os.pread(disks.descriptor_of(status := os.stat(path)), 100, 0)  # type: ignore[arg-type]
         if header[18:19] != b"\2":  # It has no WAL.
             return f"{status.st_ino} {header[_CHANGE_COUNTER].hex()}"
@@ -65,7 +67,7 @@ def version_of(path: str) -> str | None:
 def witness_of(connection: Any, path: str, rows: Sequence[Sequence[Any]], *, has_new_schema: bool) -> Witness:
     """Within the transaction."""
     digest = _digest_of(connection, rows) if rows or has_new_schema else None
-    return Witness(COMMITTING, version_of(path), rows, digest)
+    return Witness(COMMITTING, version_of(connection, path), rows, digest)
 
 
 def _digest_of(connection: Any, rows: Sequence[Sequence[Any]]) -> int | None:
@@ -90,6 +92,13 @@ def testify(path: str, intent: Intent, witness: Witness) -> None:
         with contextlib.suppress(OSError):
             return os.setxattr(path, intent.name, json.dumps(version, separators=(",", ":")).encode())
     return end(path, intent)
+
+
+def announce(path: str, intent: Intent, witness: Witness) -> None:
+    """Just ahead of the commit. A power cut must not keep that, and leave a witness which is still preparing."""
+    testify(path, intent, witness)
+    if disks.exists(f"{path}-wal"):  # Otherwise SQLite syncs the file itself.
+        disks.sync(path)
 
 
 def end(path: str, intent: Intent) -> None:
@@ -125,7 +134,7 @@ def verdict(connection: Any, path: str, intent: Intent) -> tuple[bool | None, Wi
         if witness.state in (DONE, FAILED, PREPARING):
             return witness.state == DONE, witness
         query(connection, "pragma schema_version")  # SQLite rolls a hot journal back.
-        if witness.version and witness.version == version_of(path):
+        if witness.version and witness.version == version_of(connection, path):
             return False, witness
         if witness.version and witness.state == MADE:
             return True, witness

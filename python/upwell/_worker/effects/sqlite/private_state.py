@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._worker.effects.sqlite import accesses, temporary_tables
 from upwell._worker.effects.sqlite.accesses import Accesses
-from upwell._worker.effects.sqlite.own_queries import databases_of, is_in_transaction, query
+from upwell._worker.effects.sqlite.own_queries import databases_of, is_busy, is_in_transaction, query
 from upwell._worker.effects.sqlite.transactions import Transaction
 
 if TYPE_CHECKING:
@@ -50,7 +50,7 @@ class PrivateState:
         self, connection: Any, statement: Statement, execute: Callable[[], tuple[Outcome, Any]]
     ) -> tuple[Outcome, Any]:
         """Its outcome is given the rows that could not be made again with no use of the file."""
-        last, verb = {}, statement.verb
+        last, verb, is_lone = {}, statement.verb, not is_in_transaction(connection)
         if statement.method == "executescript":
             with accesses.watched(connection) as found:
                 outcome, cursor = execute()
@@ -72,7 +72,7 @@ class PrivateState:
         if tables or has_attached or (self.has_any and _is_savepoint(statement, outcome)):
             self._pending.add(statement, outcome._replace(in_transaction=True))
         if not outcome.in_transaction:
-            self._end_transaction(is_committed(statement, outcome))
+            self._end_transaction(is_committed(statement, outcome, is_lone=is_lone))
         return outcome, cursor
 
     def _note_schemas(self, connection: Any, statement: Statement) -> bool:
@@ -99,7 +99,8 @@ class PrivateState:
         """These have been committed, by another connection."""
         for statement, past in done:
             is_kept = bool(past.copied)
-            for part in statement.parts():
+            # Nothing says how far a script had come when it failed, but what it left has been copied.
+            for part in () if past.error and statement.method == "executescript" else statement.parts():
                 if self._is_private(connection, part) or (self.has_any and _is_savepoint(part, past)):
                     repeat(part, past)
                     self._note_schemas(connection, part)
@@ -128,6 +129,6 @@ def _is_savepoint(statement: Statement, outcome: Outcome) -> bool:
     return statement.method == "execute" and statement.verb in _SAVEPOINTS and outcome.in_transaction
 
 
-def is_committed(last: Statement, outcome: Outcome) -> bool:
-    """Of a transaction that this has ended."""
-    return last.verb != "rollback" and not outcome.error
+def is_committed(last: Statement, outcome: Outcome, *, is_lone: bool) -> bool:
+    """Of a transaction that this has ended. A lone statement or script that fails may keep what it had done."""
+    return last.verb != "rollback" and (not outcome.error or (is_lone and not is_busy(outcome.error)))

@@ -14,7 +14,7 @@ from typing import Any
 
 _UTF8_AND_INNOCUOUS = 1 | 0x200000
 _COPY_IT = c_ssize_t(-1)
-_LENGTH_LIMIT = 0
+_LENGTH_LIMIT, _BUSY = 0, 5
 _MAX_CHANGED_ROWS = 16
 
 _library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
@@ -51,6 +51,11 @@ def watch_rows(database: int) -> None:
     """Ahead of a transaction. The connection must be open."""
     _changed_rows[database] = {}
     _ask("update_hook", c_void_p, c_void_p(database), _note_row, c_void_p(database))
+
+
+def flush(database: int) -> bool:
+    """Does all of a commit that may wait for readers. Returns False if its timeout has passed."""
+    return bool(_ask("db_cacheflush", c_int, c_void_p(database)) != _BUSY)
 
 
 def changed_rows(database: int) -> list[tuple[str, int]]:

@@ -265,12 +265,13 @@ class Session:
                 with unrecorded():
                     path, is_wrapped = self.files()[0], is_lone and _can_wrap(connection, statement)
                     if not is_lone:
-                        witness = self._witness(connection, path)
+                        witness = self._witness(connection, path)._replace(state=commits.PREPARING)
                     elif is_wrapped:
                         witness = Witness(commits.PREPARING)
                     else:  # Even if it has committed nothing, it may have called the user's functions.
                         witness = Witness(
-                            commits.RUNNING, None if _has_callbacks(connection) else commits.version_of(path)
+                            commits.RUNNING,
+                            None if _has_callbacks(connection) else commits.version_of(connection, path),
                         )
                     intent = commits.begin(path, checksum, witness)
             request.was_begun = False  # Each attempt has a witness of its own.
@@ -288,6 +289,19 @@ class Session:
             commits.settle_others(path, witness.version)
         return witness._replace(version=None) if self._private.attached and not rows else witness
 
+    @contextlib.contextmanager
+    def _announced(self, connection: Any, intent: Intent, witness: Witness, *, is_final: bool) -> Iterator[None]:
+        """Around a commit. It waits for readers first, so that a death meanwhile leaves no doubt."""
+        is_late = is_final and self.address and witness.rows and not sqlite_functions.flush(self.address)
+        commits.announce(self.files()[0], intent, witness._replace(state=commits.COMMITTING))
+        if timeout_ms := is_late and query(connection, "pragma busy_timeout")[0][0]:
+            query(connection, "pragma busy_timeout = 0")
+        try:
+            yield
+        finally:
+            if timeout_ms:
+                query(connection, f"pragma busy_timeout = {timeout_ms}")
+
     def _commit_now(
         self, connection: Any, statement: Statement, intent: Intent, *, is_wrapped: bool
     ) -> tuple[Outcome, Any]:
@@ -300,16 +314,22 @@ class Session:
             outcome, cursor = self._execute(connection, statement)
             if is_in_transaction(connection):  # Even one that has failed may keep some of its changes.
                 witness = self._witness(connection, path)._replace(counts=_counts_of(outcome))
-                commits.testify(path, intent, witness)
                 try:
-                    query(connection, "commit")
+                    with self._announced(connection, intent, witness, is_final=True):
+                        query(connection, "commit")
                 except _sqlite3.Error as error:
                     outcome = Outcome(error=outcome.error or error, disk=self.disk)
                     _roll_back(connection)
             self.transaction = Transaction()
             return outcome._replace(in_transaction=False), cursor
 
-        execute = execute_wrapped if is_wrapped else functools.partial(self._execute, connection, statement)
+        def execute_alone() -> tuple[Outcome, Any]:
+            if witness.state == commits.RUNNING:
+                return self._execute(connection, statement)
+            with self._announced(connection, intent, witness, is_final=statement.verb != "release"):
+                return self._execute(connection, statement)
+
+        execute = execute_wrapped if is_wrapped else execute_alone
         try:
             outcome, cursor = self._private.run(connection, statement, execute)
         finally:
@@ -539,7 +559,9 @@ class Session:
         if not outcome.in_transaction:
             held, self.held = self.held, []
             with unrecorded():
-                self._make_private_state(connection, held if is_committed(statement, outcome) else [])
+                self._make_private_state(
+                    connection, held if is_committed(statement, outcome, is_lone=len(held) == 1) else []
+                )
 
     def _make_private_state(self, connection: Any, done: list[tuple[Statement, Outcome]]) -> None:
         def repeat(statement: Statement, past: Outcome) -> None:

@@ -103,6 +103,8 @@ def sample(connection: Any, table: str, condition: str) -> list[Any]:
 
 def put_back(connection: Any, rows: Rows) -> None:
     """The statement has been run again, and may have found other rows, or failed."""
+    if rows.condition == "1" and _definition_of(connection, rows.database, rows.table) not in (None, rows.definition):
+        query(connection, f"drop table {rows.place}")
     if not _definition_of(connection, rows.database, rows.table):
         query(connection, rows.definition.replace("CREATE TABLE ", f"CREATE TABLE {rows.database}.", 1))
     if _read(connection, rows, -1) != rows.rows:
