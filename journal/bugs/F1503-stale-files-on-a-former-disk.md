@@ -11,3 +11,5 @@
 **Test.** `training/trainer_meets_its_old_checkpoints.py`.
 
 **Cost.** A listing of those folders at a restore.
+
+**A wrong guess.** That all with the mark was stale. A review of this fix showed a second crash set aside what had been made on that very disk since the checkpoint (`moves/crash_after_move_drops_others_rows.py`). A mark now names the life from whose checkpoint its maker came.

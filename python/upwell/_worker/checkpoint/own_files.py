@@ -61,6 +61,7 @@ class Saved(NamedTuple):
     logs: dict[str, logs.Saved] | None = None
     listed: dict[str, bool] | None = None
     """See `twins.listed`."""
+    life: str = ""
 
 
 class Outcome(NamedTuple):
@@ -161,7 +162,7 @@ def save() -> Saved | None:
         folders_at_risk = tuple(it for it in folders if disks.disk_among(private, os.path.join(it, "*")))
         if not (carried or lines or folders_at_risk):
             return None
-        chain.marked = carried
+        chain.marked, owned.life = carried, owned.life or os.urandom(4).hex()
         _chain, links = chain, [link.ref._id for link in chain.links]
         paths = {path: is_tree for path, is_tree in OwnFiles.paths() if path in carried}
         return Saved(
@@ -178,6 +179,7 @@ def save() -> Saved | None:
             tracker=segments.tracker(),
             folders=folders_at_risk,
             logs=lines,
+            life=owned.life,
             listed={path: it for path, it in twins.listed.copy().items() if path in carried},
         )
 
@@ -275,6 +277,7 @@ def put_back(saved: Saved) -> Outcome:
                 OwnFiles.apply(link, restore.drafts)
             outcome = restore.finish()
             logs.load(saved.logs or {})
+            owned.life = saved.life
             twins.listed.update(saved.listed or {})
             owned.folders.update(dict.fromkeys(saved.folders))
             return outcome
@@ -315,6 +318,7 @@ class _Restore:
     def _is_all_its_own(self, path: str) -> bool:
         within = (os.path.join(folder, name) for folder, *names in os.walk(path) for name in itertools.chain(*names))
         is_marked = owned.is_marked(path, self._saved.work_item, by_name=True)
+        is_marked &= not owned.is_made_after(path, self._saved.life)
         return is_marked and all(owned.maker_of(it) in (None, self._saved.work_item) for it in within)
 
     def make_places(self) -> None:
@@ -479,6 +483,7 @@ def take_back(outcome: Outcome) -> None:
 
 def go_on(outcome: Outcome | None) -> None:
     """In the process that runs the work item from now on."""
+    owned.former_life, owned.life = owned.life, ""
     with unrecorded():
         for path, _ in OwnFiles.paths():
             if disks.is_lost(path, disks.disk_among(_mounts, path)):

@@ -57,6 +57,8 @@ _is_in_use = False
 starts_over = False
 """An earlier recovery on this disk has been set aside, so what the work item went on to make here must be made again
 too."""
+life = former_life = ""
+"""The first stands for the time since it was last restored, once it has a checkpoint. Its marks have the second."""
 _forked_ns: int | None = None
 """When a replay first started a child."""
 after_task: list[Callable[[], None]] = []
@@ -141,7 +143,12 @@ def note_link(path: str) -> None:
 def mark(path: str, work_item: str, name: str | None = None) -> None:
     """It is for the `name` that the file is to have. With no attributes, the file will be taken for another's."""
     with contextlib.suppress(OSError):
-        os.setxattr(path, _MAKER, b" ".join(_mark_of(path, work_item, name or path)), follow_symlinks=False)
+        os.setxattr(
+            path,
+            _MAKER,
+            b" ".join([*_mark_of(path, work_item, name or path), former_life.encode()]),
+            follow_symlinks=False,
+        )
 
 
 def is_marked(path: str, work_item: str, *, by_name: bool = False) -> bool:
@@ -150,6 +157,13 @@ def is_marked(path: str, work_item: str, *, by_name: bool = False) -> bool:
         words = 3 if by_name else 2
         found = os.getxattr(path, _MAKER, follow_symlinks=False).split()
         return found[:words] == _mark_of(path, work_item, path)[:words]
+    return False
+
+
+def is_made_after(path: str, saved_life: str) -> bool:
+    """Whether its maker had been restored from a checkpoint of that life."""
+    with contextlib.suppress(OSError):
+        return os.getxattr(path, _MAKER, follow_symlinks=False).split()[3:] == [saved_life.encode()]
     return False
 
 

@@ -366,7 +366,7 @@ class _Change:
         """A source that is the work item's own, and would be lost along with the copy, is made again before that."""
         if not (source := self._original) or not done.disk or not Recorder.is_durable():
             return done
-        if not owned.has(source) or disks.disk_of(source) != done.disk:
+        if disks.disk_of(source) != done.disk or not copies.is_all_own(source):
             with contextlib.suppress(FileNotFoundError, PermissionError):  # Another has taken it already.
                 return done._replace(copied=copies.keep(source, outside.path_of(done.value) or self._path))
         return done
@@ -407,7 +407,7 @@ class _Change:
             copies.finish_move(self._removed, target := self._target_of(self._removed, intent))
             return target if intent.is_into_folder else self._subject
         if self._removed and intent.is_possible and self._has_taken(self._removed, intent):
-            if disks.is_remade(self._removed):
+            if disks.is_remade(self._removed) or disks.is_put_back(self._removed):
                 copies.remove(self._removed)
             is_method = self._is_move and self._act.func.__module__.startswith("pathlib")
             return type(self._first)(self._subject) if is_method else None
@@ -433,7 +433,8 @@ class _Change:
     def _has_taken(self, source: str, intent: _Intent) -> bool:
         """Whether the lost attempt has moved or removed it. Another file may have its name by now."""
         is_gone = not disks.exists(source)
-        is_rebuilt = owned.is_rebuilt(source) or owned.is_rebuilt(self._path) or disks.is_put_back(source)
+        is_rebuilt = owned.is_rebuilt(source) or owned.is_rebuilt(self._path)
+        is_rebuilt |= disks.is_put_back(source) and not self._is_move
         if intent.removed and not is_rebuilt and not disks.is_another(source, intent.disk):
             if self._is_move and _is_at(intent.removed, self._path):
                 return True

@@ -15,6 +15,12 @@ from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder
 from upwell._worker.replay import disks, outside, owned, rebuilding
 
+_MAX_KEPT_BYTES = 64 << 20
+"""By one step. One that stages a data set would otherwise fill the nodes' disks with it."""
+
+_kept: tuple[bytes | None, int] = None, 0
+"""The latest step, and how much it has kept."""
+
 
 class _Part(NamedTuple):
     name: str
@@ -30,6 +36,19 @@ class Copied(NamedTuple):
     """Pickled, or a summary with nothing kept if they were too large."""
     source: int
     """A digest of the names, sizes and dates there."""
+
+
+def _room_bytes() -> int:
+    global _kept
+    if (step := (input_stream := Recorder.input_stream()) and input_stream.step) != _kept[0]:
+        _kept = step, 0
+    return min(Recorder.room_bytes(), _MAX_KEPT_BYTES - _kept[1])
+
+
+def _store(whole: bytes) -> bytes | outside.Summary:
+    global _kept
+    _kept = _kept[0], _kept[1] + len(whole)
+    return outside.keep(whole, is_file=True)
 
 
 def _names_within(path: str) -> Iterator[str]:
@@ -54,20 +73,34 @@ def _digest_of(source: str) -> int:
     return site_of(sorted(stamps))
 
 
+def is_all_own(source: str) -> bool:
+    """A link may lead anywhere."""
+    with unrecorded():
+        paths = (os.path.normpath(source) + name for name in _names_within(os.path.normpath(source)))
+        return all(owned.has(path) and not os.path.islink(path) for path in paths)
+
+
+def _status_of(source: str, target: str, name: str) -> os.stat_result:
+    """A link that the copy has not made is one that it has written through."""
+    original, path = os.path.normpath(source) + name, target + name
+    is_copied = os.path.islink(path) and os.path.islink(original) and os.readlink(original) == os.readlink(path)
+    return os.stat(path, follow_symlinks=not is_copied)
+
+
 def keep(source: str, target: str) -> Copied:
     """It is read from the `target`, since the source may have changed already."""
-    target, room_bytes = os.path.normpath(target), Recorder.room_bytes()
+    target, room_bytes = os.path.normpath(target), _room_bytes()
     with unrecorded():
-        found, whole = {name: os.lstat(target + name) for name in names_from(source, target)}, None
+        found, whole = {name: _status_of(source, target, name) for name in names_from(source, target)}, None
         if sum(status.st_size for status in found.values()) <= room_bytes:
             whole = pickle.dumps([_read(target, name, status) for name, status in found.items()])
         digest = _digest_of(source)
-    return Copied(outside.keep(whole, is_file=True) if whole else outside.summarise(b""), digest)
+    return Copied(_store(whole) if whole else outside.summarise(b""), digest)
 
 
 def keep_products(paths: list[str], made: Collection[str]) -> bytes | outside.Summary | None:
     """What a command has left at these paths, with all that is in the folders it `made`. None if that is too much."""
-    room_bytes, found, whole = Recorder.room_bytes(), {}, None
+    room_bytes, found, whole = _room_bytes(), {}, None
     with unrecorded(), contextlib.suppress(OSError):
         for path in (it for it in paths if os.path.dirname(it) not in made):
             names = _names_within(path) if path in made and disks.is_folder(path) else [""] * disks.exists(path)
@@ -76,7 +109,7 @@ def keep_products(paths: list[str], made: Collection[str]) -> bytes | outside.Su
             return None
         parts = {path: [_read(path, *each) for each in it.items()] for path, it in found.items()}
         whole = pickle.dumps({path: it and pickle.dumps(it) for path, it in parts.items()})
-    return outside.keep(whole, is_file=True) if whole else None
+    return _store(whole) if whole else None
 
 
 def put_back_products(whole: bytes, lost: Collection[str]) -> None:
