@@ -452,6 +452,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1405](bugs/C1405-replay-repeats-an-older-cancel.md): a replay's `cancel` interrupted a task again, if another step had cancelled it since.
 - [F900](bugs/F900-childs-filter-shows.md): a child process can tell that its system calls are filtered. **Still open, in whole or in part.**
 - [F1311](bugs/F1311-handler-amid-a-savepoint.md): a native signal handler's change had no cut during a savepoint.
+- [F1533](bugs/F1533-missing-folder-comes-back-empty.md): a working folder that a recovery lacks comes back empty. **Still open, in whole or in part.**
 - [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay.
 - [R1115](bugs/R1115-stand-ins-differ.md): two stand-ins differed from their originals.
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
