@@ -10,6 +10,8 @@
 
 **Rejected.** To stop the other threads by a signal, since one may have the heap's lock. To hold them at their system calls, since a free GIL is taken with none.
 
+**A slip.** At first a thread whose permit had ended was held back as it gave the GIL up, which takes the same mutex. Threads that store to a map hung, and the existing tests of those showed it.
+
 **Test.** `extension_loses_the_gil_in_a_write.py`.
 
 **Cost.** Python's other threads stand still for the cut, as they would for a slow disk. Each lock of a mutex has two more comparisons. Neither was measured.

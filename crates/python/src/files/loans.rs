@@ -28,6 +28,8 @@ const LOOKS_FOR_DEADLOCK: u32 = 200;
 
 thread_local! {
     static PERMITS: Cell<u32> = const { Cell::new(0) };
+    /// It has outlasted its permit. It next takes the mutex in order to give the interpreter up.
+    static MUST_LET_GO: Cell<bool> = const { Cell::new(false) };
 }
 
 /// A library's own thread must not touch thread-local variables.
@@ -53,8 +55,9 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         PERMITS.set(PERMITS.get() - 1);
-        if !upwell_interpose::is_exempt() && is_barred() {
-            released(|| ());
+        if is_barred() && has_interpreter() {
+            MUST_LET_GO.set(true);
+            (!upwell_interpose::is_exempt()).then(|| released(|| ()));
         }
     }
 }
@@ -72,6 +75,7 @@ impl Borrowing {
 
     #[staticmethod]
     fn start_thread(name: &str, function: &Bound<PyAny>, arguments: &Bound<PyTuple>) -> PyResult<u64> {
+        let _permit = Permit::begin();
         let (own, module) = (rustix::thread::name().map_err(io::Error::from)?, function.py().import("_thread")?);
         _ = rustix::thread::set_name(&CString::new(name)?);
         let started = module.call_method1("start_new_thread", (function, arguments));
@@ -136,6 +140,9 @@ fn is_barred() -> bool {
 /// # Safety
 /// The thread must have the mutex. A condition that has woken it is signalled again, for the sake of a borrower.
 unsafe fn await_turn(mutex: *mut pthread_mutex_t, condition: *mut pthread_cond_t) {
+    if is_any_open() && MUST_LET_GO.take() {
+        return;
+    }
     while is_barred() {
         // SAFETY: the caller's promise.
         unsafe {
