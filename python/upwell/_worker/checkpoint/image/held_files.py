@@ -17,6 +17,7 @@ import struct
 from collections.abc import Callable, Collection, Iterator
 from typing import Any, NamedTuple
 
+from upwell._core import script_files
 from upwell._core.process import process
 from upwell._native import (
     CoveredChanges,
@@ -125,7 +126,12 @@ def _inode_of(file: str | int) -> tuple[int, int]:
 def _open_files() -> Iterator[_File]:
     streams = {0, 1, 2, *(process.script.own_descriptors() if process.script else ())}
     for it in open_descriptors():
-        if it.number not in streams and it.is_file and not it.path.startswith("/proc/"):
+        if (
+            it.number not in streams
+            and it.is_file
+            and not it.path.startswith("/proc/")
+            and not script_files.is_one(it.path)
+        ):
             with contextlib.suppress(OSError):
                 yield _File(it.number, it.path, it.flags, locked_files.locks_of(it.number))
 
