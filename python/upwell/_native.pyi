@@ -1311,6 +1311,9 @@ class TaskContext:
     def report_unrepeatable(self) -> None:
         """Has the results of the thread's task copied, however cheap they would be to recompute."""
 
+    def report_cancellation(self) -> None:
+        """The task's replay has read one."""
+
     def report_read_afresh(self) -> None:
         """The task fails if its replay differs from now on, unless it has a cut in reserve or has asked to go on."""
 

@@ -254,6 +254,8 @@ pub enum Op {
     Inexact(String),
     /// The task is about to die of a fault, and has logged only changes. To forget them would just make them again.
     KeepInputs,
+    /// A task's replay has read a cancellation. If that has spread from its own, this is where it had been waiting.
+    ReadCancellation,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -372,6 +374,7 @@ impl Op {
             | Op::Begin
             | Op::Dying
             | Op::KeepInputs
+            | Op::ReadCancellation
             | Op::Unsure
             | Op::ReadAfresh
             | Op::Unrepeatable

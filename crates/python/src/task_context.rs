@@ -144,6 +144,10 @@ impl TaskContext {
         self.client().report_unsure().or_raise()
     }
 
+    fn report_cancellation(&self) -> PyResult<()> {
+        self.client().report_cancellation().or_raise()
+    }
+
     fn report_read_afresh(&self) -> PyResult<()> {
         self.client().report_read_afresh().or_raise()
     }

@@ -4,14 +4,16 @@ from __future__ import annotations
 
 import os
 import pickle
+import threading
+import time
 import traceback
 from typing import TYPE_CHECKING, Any
 
 from upwell import exceptions
 from upwell._core import unread
-from upwell._core.process import process, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads, read
-from upwell._native import Failure
+from upwell._native import Failure, TaskContext
 from upwell.exceptions import RayError, RaySystemError, RayTaskError
 
 if TYPE_CHECKING:
@@ -20,6 +22,8 @@ if TYPE_CHECKING:
 _OUR_FILES = os.path.dirname(os.path.dirname(__file__)) + os.sep
 
 CONSTRUCTOR_RAISED = "its constructor raised an error. The actor died because of an error raised in its creation task"
+_INTERRUPT_TIMEOUT_S = 10.0
+"""Its signal is on its way, but is put off during an import."""
 _OUT_OF_MEMORY = "out of memory at "
 
 # What befell another task, and becomes the cause of a `RayTaskError`. The engine must see other failures passed on.
@@ -49,11 +53,24 @@ def is_error(payload: Incoming) -> bool:
 
 def value_of(payload: Incoming) -> Any:
     if type(payload) is not bytes and is_error(payload):
+        if thread.run is not None and process.is_worker and not process.actor and thread.run.replaying:
+            _await_own_cancellation(exception_of(payload))
         raise exception_of(payload)
     try:
         return read(payload)
     except Exception as error:
         raise RaySystemError(f"A value could not be unpickled: {error!r}") from error
+
+
+def _await_own_cancellation(error: RayError) -> None:
+    """A child's may have spread from this task while that had no worker. It would have been interrupted first."""
+    if isinstance(root_cause(error), exceptions.TaskCancelledError):
+        session = attached().session
+        if not (task_context := TaskContext(session)).is_cancelled():
+            task_context.report_cancellation()
+            session.flush()
+            if task_context.is_cancelled() and threading.current_thread() is threading.main_thread():
+                time.sleep(_INTERRUPT_TIMEOUT_S)
 
 
 def exception_of(payload: Incoming) -> RayError:

@@ -159,6 +159,10 @@ impl TaskContext<'_> {
         self.say_within_step(Op::ReadAfresh)
     }
 
+    pub fn report_cancellation(self) -> Result<(), Error> {
+        self.say_within_step(Op::ReadCancellation)
+    }
+
     fn say_within_step(self, op: Op) -> Result<(), Error> {
         let mut state = self.0.submitter.exchange.open()?;
         if let Some(step) = state.session.reports_on(self.0.submitter.contexts.get()) {

@@ -67,6 +67,9 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
 fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcome {
     super::secrets::look_at(call);
     super::servers::look_at(call);
+    if call.number == libc::SYS_rt_sigaction && call.arguments[0] as c_int == libc::SIGTRAP && call.arguments[1] != 0 {
+        BEFORE_NEW_TRAP_ACTION.get().and_then(|listener| side_stack::run(context, listener));
+    }
     if let Some(result) = memory_watcher().and_then(|watch| side_stack::run(context, || watch(call))?) {
         return Outcome::Done(result);
     }
@@ -81,11 +84,7 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
             crate::identity::IDENTIFIER.get().map(|answer| answer(call))
         }
         libc::SYS_rt_sigprocmask => signals::set_mask(call, context),
-        libc::SYS_rt_sigaction => {
-            let is_for_traps = call.arguments[0] as c_int == libc::SIGTRAP && call.arguments[1] != 0;
-            BEFORE_NEW_TRAP_ACTION.get().filter(|_| is_for_traps).and_then(|it| side_stack::run(context, it));
-            signals::set_action(call)
-        }
+        libc::SYS_rt_sigaction => signals::set_action(call),
         libc::SYS_sigaltstack if !signals::leaves_room(call, context) => return Outcome::Escape,
         libc::SYS_prctl if call.arguments[0] as u32 as usize == SET_DISPATCH => return Outcome::Escape,
         // Nothing sees what a ring does, and no image holds one. Libraries do without, as they must in most containers.

@@ -130,6 +130,19 @@ impl Interruptions {
         self.cancelled.entry(step).or_default();
     }
 
+    /// A replay has come to a wait that the cancellation of a child has ended. It is interrupted now, if it is to be.
+    pub fn handle_return(&mut self, cx: &mut Context, shard_log: &ShardLog, attempt: &Attempt) {
+        let (step, tables) = (attempt.step, shard_log.tables());
+        let is_back = tables.work_item(step.work_item).is_some_and(|it| !attempt.is_behind_history(it));
+        let Some(cancel) = tables.cancellation(step).filter(|_| is_back) else { return };
+        let Some(told) = self.cancelled.get_mut(&step) else { return };
+        if told.is_none_or(|(worker, _)| worker != attempt.session) {
+            *told = Some((attempt.session, cancel.serial));
+            self.returning.remove(&step);
+            cx.reply(attempt.session, Reply::Cancel(cancel.task));
+        }
+    }
+
     pub fn retire(&mut self, executor: &mut Executor, worker: SessionId) {
         executor.worker_pool.withhold(worker);
         self.retiring.insert(worker);

@@ -323,6 +323,11 @@ impl RequestHandler<'_> {
                 }
             }
             Op::Begin => self.executor.handle_begin(id.session, reader.task),
+            Op::ReadCancellation => {
+                if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+                    self.interruptions.handle_return(cx, self.shard_log, attempt);
+                }
+            }
             Op::KeepInputs => {
                 if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
                     attempt.keeps_inputs = !attempt.is_resumed;
