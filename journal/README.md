@@ -447,13 +447,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1400](bugs/R1400-variables-were-not-recorded.md): a replay read the environment of its new node.
 - [R1401](bugs/R1401-traceback-differs-in-a-replay.md): an actor that had replied with a traceback died in its replay.
 - [R1402](bugs/R1402-machines-differ.md): what describes a machine was taken to be the same on all.
-- [R1403](bugs/R1403-task-inherits-from-its-worker.md): a task's calls rested on what earlier tasks had left in its worker.
+- [R1403](bugs/R1403-task-inherits-from-its-worker.md): a task's calls rested on what earlier tasks had left in its worker. **Still open, in whole or in part.**
 - [R1404](bugs/R1404-sets-follow-addresses.md): a replay walked a set of built-in objects in another order.
 - [C1405](bugs/C1405-replay-repeats-an-older-cancel.md): a replay's `cancel` interrupted a task again, if another step had cancelled it since.
 - [F900](bugs/F900-childs-filter-shows.md): a child process can tell that its system calls are filtered. **Still open, in whole or in part.**
 - [F1311](bugs/F1311-handler-amid-a-savepoint.md): a native signal handler's change had no cut during a savepoint.
 - [F1533](bugs/F1533-missing-folder-comes-back-empty.md): a working folder that a recovery lacks comes back empty. **Still open, in whole or in part.**
-- [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay.
+- [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay. **Still open, in whole or in part.**
 - [R1115](bugs/R1115-stand-ins-differ.md): two stand-ins differed from their originals.
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
 - [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.
@@ -463,7 +463,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1411](bugs/R1411-uncommon-clocks.md): uncommon clocks, and the standard library's dates, were not recorded.
 - [R1412](bugs/R1412-initial-seed-is-false.md): an actor's `torch.initial_seed()` did not give its numbers again.
 - [U1413](bugs/U1413-wrong-wall-clock.md): a wrong wall clock moves monotonic time. **Still open, in whole or in part.**
-- [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times.
+- [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times. **Still open, in whole or in part.**
 - [C1415](bugs/C1415-replay-misses-its-interrupt.md): a task that was cancelled while it was evicted got no `KeyboardInterrupt`.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.

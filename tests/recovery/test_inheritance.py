@@ -134,3 +134,29 @@ def test_a_task_that_only_reads_its_variables_takes_no_cuts(episodes):
 def test_a_set_of_objects_that_python_hashes_by_address_is_walked_in_one_order(testbed, tmp_path, walk):
     results, told = kill_amid_last(testbed, tmp_path / "go", upwell.remote(num_cpus=2)(tell), [walk])
     assert results == told
+
+
+def test_a_variable_that_an_earlier_tasks_import_has_read_is_the_same_after_a_restart(
+    idle_testbed, tmp_path, monkeypatch
+):
+    (tmp_path / "settings.py").write_text("import os\nSCALE = os.environ['INHERITANCE_SCALE']\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setenv("INHERITANCE_SCALE", "10")
+    idle_testbed.start()
+
+    def read():
+        import settings
+
+        return settings.SCALE
+
+    ledger = Ledger.remote()
+    task = upwell.remote(num_cpus=2)(tell).options(**on_node(upwell.get_runtime_context().get_node_id(), soft=True))
+    upwell.get(task.remote(ledger, read))
+    elsewhere = on_node(idle_testbed.cluster.other_node()["id"], soft=True)
+    last = task.remote(ledger, read, gate=[once_exists.options(**elsewhere).remote(tmp_path / "go")])
+    until(lambda: len(upwell.get(ledger.read.remote())) == 2)
+    monkeypatch.setenv("INHERITANCE_SCALE", "1")
+    idle_testbed.stop()
+    idle_testbed.restart_nodes()
+    (tmp_path / "go").touch()
+    assert (upwell.get(last), upwell.get(ledger.read.remote())) == ("10", ["10", "10"])
