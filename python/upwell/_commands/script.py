@@ -184,6 +184,7 @@ class Script:
         finally:
             with self._counting:
                 self.live_runs -= 1
+            process.resume_cuts()
 
     def note_unreplayable(self) -> None:
         """So that a later attempt need not run as far as this to find that out."""

@@ -137,7 +137,7 @@ class Cuts:
         self.is_refused = False
         """The last that was tried."""
         strays.close_in_forks(self._lock, lambda: self._attachment)
-        process.end_cuts = self.end_script
+        process.end_cuts, process.resume_cuts = self.end_script, self._arm_again
         maps.has_cuts = self.cover_outputs
 
     def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
@@ -234,7 +234,7 @@ class Cuts:
         self._arm_again()
 
     def _arm_again(self) -> None:
-        if self._attachment is not None:
+        if self._attachment is not None and not (process.script and process.script.live_runs):
             self.gate.arm()
 
     def _serve(self) -> None:
