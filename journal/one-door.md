@@ -12,8 +12,9 @@
 | Another thread keeps the GIL | It is made to lend it ([F1307](bugs/F1307-change-beside-the-gil.md)). The door after 16 s |
 | A cut keeps failing, or rests after that | The door |
 | The node has no room for an optional cut | The door, in the node |
-| A chain is lost, or cannot be restored | The door, in the node |
 
-**Not behind the door yet.** Work that may have no cuts at all: a GPU, pickles, snapshots that are turned off, `wandb.init`, and a script during a run of Tune. A signal handler that cannot be postponed. Threads that only wait. A chain that is dropped since it keeps crashing.
+**Not behind the door yet.** Work that may have no cuts at all: a GPU, pickles, snapshots that are turned off, `wandb.init`, and a script during a run of Tune. A signal handler that cannot be postponed. Threads that only wait. A chain that is lost, cannot be restored or keeps crashing.
+
+**Tried, and undone.** To mark a history when it falls back from its chain. Tasks that had gone on rightly by the matcher then failed, in the simulator and seemingly across an upgrade. That must wait until chains are restored there.
 
 **Rejected.** To wait in every case: a cut that always fails would hang a program with no fault.

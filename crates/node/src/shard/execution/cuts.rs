@@ -131,12 +131,6 @@ fn note_inexact(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId, reason: 
     shard_log.commit(cx, Record::Inexact { work_item: id, reason });
 }
 
-/// The work item's chain cannot be restored, so its history is replayed.
-pub(super) fn fall_back(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId, reason: &str) {
-    note_inexact(cx, shard_log, id, reason.into());
-    shard_log.commit(cx, Record::FallBackFromChain(id));
-}
-
 /// For a replay that has differed. If this returns true, its worker must be heard no more.
 pub(crate) fn turn_to_reserve(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) -> bool {
     if shard_log.tables().work_item(id).is_some_and(WorkItem::has_call_on_trial) {
@@ -178,7 +172,7 @@ pub(super) fn fetch(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) -> R
     let links = chain.deltas.iter().chain([&chain.base]).cloned().collect();
     let mut deltas = shard_log.fetch(cx, Waiter::WorkItem(id), links)?;
     if deltas.iter().any(|link| matches!(link.body, Body::Failure(_))) {
-        fall_back(cx, shard_log, id, "part of its last one is lost");
+        shard_log.commit(cx, Record::FallBackFromChain(id));
         return Ok(None);
     }
     Ok(deltas.pop().map(|base| Fetched { base, deltas }))

@@ -4,7 +4,6 @@ use upwell_protocol::{Demand, NodeInfo, TaskId};
 use upwell_store::tables::{Record, WorkItem};
 
 use crate::context::Context;
-use crate::shard::execution::cuts;
 use crate::shard::log::ShardLog;
 
 /// A retained log is in its node's memory, and moves with its work item.
@@ -26,7 +25,7 @@ pub(crate) fn trim(cx: &mut Context, shard_log: &mut ShardLog, work_item: TaskId
 /// Returns whether it had one. Its worker is then replaced.
 pub(crate) fn fall_back(cx: &mut Context, shard_log: &mut ShardLog, work_item: TaskId) -> bool {
     if shard_log.tables().work_item(work_item).is_some_and(|work_item| work_item.current_chain().is_some()) {
-        cuts::fall_back(cx, shard_log, work_item, "its last one could not be restored");
+        shard_log.commit(cx, Record::FallBackFromChain(work_item));
         return true;
     }
     let has_retained_log = shard_log.tables().work_item(work_item).is_some_and(WorkItem::has_retained_log);
