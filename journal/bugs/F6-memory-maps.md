@@ -60,3 +60,8 @@ since its threads may have made them between its calls (`tests/net/test_uncut_ch
 ## A child's stores to a small map
 
 A map whose file was still open had begun no stretch, so a replay's child had no view. A fork now begins one (`record/childs_store_to_a_map_is_made_twice.py`).
+Such a child kept its view after its parent had gone back to the file. It now stands still while the parent publishes, and goes back too (`record/replays_child_keeps_a_private_map.py`). A recovery waits a second for a child that has ended.
+
+## Threads that race
+
+`listed/racing_threads_store_twice.py` shows a lost attempt's stores stay. No fix has been built. Private stores until the next cut would break a counter that processes share under a semaphore. A cut at each handover of the GIL would cost 10 ms for each, and would still need the restored thread to run first.

@@ -9,6 +9,7 @@ use libc::{PROT_READ, pthread_t};
 use upwell_client::Site;
 use upwell_interpose::read_memory;
 
+use super::lent_views::Loan;
 use super::spans::{self, WRITABLE, allow, overlap};
 use super::views::View;
 use crate::files::input_log::InputLog;
@@ -69,6 +70,8 @@ pub struct MappedFile {
     pub runs: BTreeMap<usize, Run>,
     /// The memory that each thread's system call may be filling, and that so stays open.
     pub pins: Vec<(pthread_t, Range<usize>)>,
+    /// While forks share its views.
+    pub loan: Option<&'static Loan>,
     /// A sweep goes on from there.
     last: Range<usize>,
     given_up: Vec<Range<usize>>,

@@ -191,7 +191,7 @@ fn cover_release(call: &Syscall) {
 fn prepare_fork() {
     with_state(|state| {
         state.has_restored_views.then(|| state.end_restored_views());
-        state.files.values_mut().for_each(MappedFile::share_views);
+        state.files.values_mut().for_each(MappedFile::lend_views);
     });
 }
 

@@ -33,12 +33,8 @@ impl Fence {
     pub fn renew(&mut self) -> bool {
         let until_us = write_lease::until_us();
         if until_us != self.until_us {
-            let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-            let threads = threads.filter_map(|it| it.file_name().to_str()?.parse().ok());
-            let timers = threads
-                .filter(|_| until_us != UNLIMITED)
-                .filter_map(|it| start_timer(it, self.signal, until_us))
-                .collect();
+            let threads = threads().filter(|_| until_us != UNLIMITED);
+            let timers = threads.filter_map(|it| start_timer(it, self.signal, until_us)).collect();
             self.remove();
             (self.timers, self.until_us) = (timers, until_us);
         }
@@ -53,27 +49,50 @@ impl Fence {
     }
 }
 
-/// For a worker's fork that has a writable map. Its blocks are never closed, so its fence stands for as long as it lives.
-pub fn fence_fork() {
-    /// Its program may have a handler of `SIGSEGV`, which nothing keeps aside there.
+/// How many threads of this fork are keeping the others still.
+static HOLDERS: AtomicU32 = AtomicU32::new(0);
+
+/// Returns the signal that stops a fork's threads. Its program may have a handler of `SIGSEGV`, which nothing keeps aside.
+fn catch_in_fork() -> c_int {
     const SIGNAL: c_int = 8;
-    static FENCED: AtomicU32 = AtomicU32::new(0);
     extern "C" fn wait(_: c_int) {
         // SAFETY: it is this thread's own `errno`, which the code that was interrupted may be about to read.
         unsafe {
             let error = *libc::__errno_location();
-            while write_lease::until_us() < now_us() {
+            while HOLDERS.load(SeqCst) > 0 || write_lease::until_us() < now_us() {
                 thread::sleep(TICK);
             }
             *libc::__errno_location() = error;
         }
     }
+    // SAFETY: the handler only makes system calls.
+    unsafe { libc::signal(libc::SIGRTMIN() + SIGNAL, wait as *const () as libc::sighandler_t) };
+    libc::SIGRTMIN() + SIGNAL
+}
+
+fn threads() -> impl Iterator<Item = c_int> {
+    let entries = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    entries.filter_map(|it| it.file_name().to_str()?.parse().ok())
+}
+
+/// For a thread of a fork that has all signals blocked. The others stand still meanwhile.
+pub fn hold_fork(work: impl FnOnce()) {
+    HOLDERS.fetch_add(1, SeqCst);
+    let signal = catch_in_fork();
+    // SAFETY: the signal has a handler.
+    threads().for_each(|thread| _ = unsafe { libc::syscall(libc::SYS_tkill, thread, signal) });
+    thread::sleep(TICK);
+    work();
+    HOLDERS.fetch_sub(1, SeqCst);
+}
+
+/// For a worker's fork that has a writable map. Its blocks are never closed, so its fence stands for as long as it lives.
+pub fn fence_fork() {
+    static FENCED: AtomicU32 = AtomicU32::new(0);
     if write_lease::until_us() == UNLIMITED || FENCED.swap(std::process::id(), SeqCst) == std::process::id() {
         return;
     }
-    let mut fence = Fence { signal: libc::SIGRTMIN() + SIGNAL, ..Fence::default() };
-    // SAFETY: the handler only makes system calls.
-    unsafe { libc::signal(fence.signal, wait as *const () as libc::sighandler_t) };
+    let mut fence = Fence { signal: catch_in_fork(), ..Fence::default() };
     fence.renew();
     _ = thread::Builder::new().name("upwell-maps".into()).spawn(move || {
         super::block_signals();

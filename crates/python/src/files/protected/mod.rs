@@ -9,6 +9,7 @@ mod blocks;
 mod calls;
 mod faults;
 mod fence;
+mod lent_views;
 mod segments;
 mod spans;
 mod views;

@@ -84,6 +84,11 @@ pub fn is_in_fork() -> bool {
 /// A child's stores are not seen to.
 pub fn lift_in_forks() {
     extern "C" fn lift() {
+        if let Ok(state) = super::STATE.try_lock()
+            && !is_in_fork()
+        {
+            state.iter().flat_map(|it| it.files.values()).for_each(super::lent_views::borrow);
+        }
         for (span, alias) in all() {
             allow(span.clone(), WRITABLE);
             // SAFETY: nothing refers to the alias any more.
@@ -94,6 +99,6 @@ pub fn lift_in_forks() {
         IS_IN_FORK.store(true, SeqCst);
         upwell_interpose::set_memory_watcher(None);
     }
-    // SAFETY: the handler only makes system calls.
+    // SAFETY: the handler waits for no lock, and the C library has renewed its own by then.
     unsafe { libc::pthread_atfork(None, None, Some(lift)) };
 }

@@ -12,6 +12,7 @@ use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_PRIVATE, MAP_SHARED, PROT_READ};
 use upwell_interpose::read_memory;
 
 use super::blocks::{Map, MappedFile, PAGE_BYTES, Run, page_at};
+use super::lent_views::Loan;
 use super::spans::{self, WRITABLE};
 use crate::files::calls::copy_from;
 use crate::files::input_log::fill;
@@ -94,8 +95,15 @@ impl MappedFile {
         self.share_views();
     }
 
-    /// With a child that is about to be forked.
-    pub fn share_views(&mut self) {
+    /// To a child that is about to be forked.
+    pub fn lend_views(&mut self) {
+        self.share_views();
+        if self.has_views() {
+            self.loan = self.loan.or_else(Loan::new).inspect(|it| it.add_fork());
+        }
+    }
+
+    fn share_views(&mut self) {
         for run in self.runs.values().filter(|it| it.view.as_ref().is_some_and(|it| !it.is_shared)) {
             run.show(&copy_from(run.address, run.places.len()), [&self.maps, &self.readers], MAP_SHARED);
         }
@@ -167,7 +175,10 @@ impl MappedFile {
     }
 
     pub fn end_views(&mut self, is_news: bool) {
-        self.publish(is_news);
+        match self.loan.take() {
+            Some(loan) => loan.end(|| self.publish(is_news)),
+            None => self.publish(is_news),
+        }
         let had_views = self.has_views();
         for run in self.runs.values_mut().filter_map(|run| run.view.take().map(|_| run)) {
             for (map, (part, at)) in

@@ -1,0 +1,79 @@
+//! A replay's fork shares its parent's views, and must go back to the file when the parent does. It stands still while
+//! the parent publishes what both have stored.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+use std::{ptr, thread};
+
+use super::blocks::MappedFile;
+use super::{fence, spans};
+
+const TICK: Duration = Duration::from_millis(5);
+/// A fork that has ended never answers.
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Of one file's views. It lies in memory that the forks share.
+pub struct Loan {
+    forks: AtomicU32,
+    is_recalled: AtomicBool,
+    standing: AtomicU32,
+    is_over: AtomicBool,
+}
+
+impl Loan {
+    pub fn new() -> Option<&'static Self> {
+        let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS;
+        // SAFETY: all zeros is a valid one, and the memory is never unmapped.
+        unsafe {
+            let memory = libc::mmap(ptr::null_mut(), size_of::<Self>(), spans::WRITABLE, flags, -1, 0);
+            (memory != libc::MAP_FAILED).then(|| &*memory.cast())
+        }
+    }
+
+    pub fn add_fork(&self) {
+        self.forks.fetch_add(1, SeqCst);
+    }
+
+    pub fn end(&self, publish: impl FnOnce()) {
+        self.is_recalled.store(true, SeqCst);
+        let began = Instant::now();
+        sleep_until(|| self.standing.load(SeqCst) >= self.forks.load(SeqCst) || began.elapsed() > TIMEOUT);
+        publish();
+        self.is_over.store(true, SeqCst);
+    }
+}
+
+fn sleep_until(is_met: impl Fn() -> bool) {
+    while !is_met() {
+        thread::sleep(TICK);
+    }
+}
+
+/// In a new fork, while it still has the aliases.
+pub fn borrow(file: &MappedFile) {
+    let Some(loan) = file.loan else { return };
+    let maps = file.maps.iter().chain(&file.readers);
+    // SAFETY: nothing is replaced.
+    let beneath =
+        maps.filter_map(|it| Some((unsafe { spans::duplicate(it.alias, it.span.len(), None) }?, it.span.clone())));
+    let beneath = Vec::from_iter(beneath);
+    _ = thread::Builder::new().name("upwell-maps".into()).spawn(move || {
+        super::block_signals();
+        sleep_until(|| loan.is_recalled.load(SeqCst));
+        fence::hold_fork(|| {
+            loan.standing.fetch_add(1, SeqCst);
+            sleep_until(|| loan.is_over.load(SeqCst));
+            for (alias, span) in beneath.into_iter().filter(|(_, span)| is_still_mapped(span.start)) {
+                // SAFETY: only that map, with its views, is replaced.
+                unsafe { spans::duplicate(alias, span.len(), Some(span.start)) };
+            }
+        });
+    });
+}
+
+/// The fork may have closed the map, and have other memory there by now.
+fn is_still_mapped(address: usize) -> bool {
+    let (table, start) = (std::fs::read("/proc/self/maps").unwrap_or_default(), format!("{address:x}-"));
+    let mut lines = table.split(|byte| *byte == b'\n').filter(|line| line.starts_with(start.as_bytes()));
+    lines.any(|line| line.split(|byte| *byte == b' ').nth(1).is_some_and(|access| access.ends_with(b"s")))
+}
