@@ -41,7 +41,9 @@ pub enum Fault {
     },
     /// The node is told that its disk has this much room, until it is told otherwise. Its writes go on succeeding.
     MeasureDisk(HostId, DiskSpace),
-    /// The node is told so of its memory.
+    /// From now on the disk has room for this many blobs, beside its reserves. Its node measures it as it fills.
+    SizeDisk(HostId, u64),
+    /// The node is told that its memory is short.
     PressMemory(HostId, MemoryPressure, Duration),
     StallDisk(HostId, Duration),
     /// The same, for so long that the runtime has the node fall silent until it is over.

@@ -274,6 +274,7 @@ impl Simulation {
                 cx.oracle.note_disk(host, space);
                 self.hosts[host].measure_disk(space, cx);
             }
+            Fault::SizeDisk(host, blobs) => self.hosts[host].size_disk(blobs),
             Fault::StallDisk(host, span) => {
                 if let Some(process) = &mut self.hosts[host].process {
                     process.writer.stall(lasting(span));

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use upwell_protocol::{BlobId, DiskImage, DiskOp, Files, Time, Volume};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, DiskSpace, Files, Time, Volume};
 
 use crate::rng::Rng;
+use crate::workload::BLOB_BYTES;
 
 const MAX_TRAILING_ZEROS: usize = 600;
 /// More than a frame can repair by itself.
 const SPOILT_BYTES: usize = 16;
+const RESERVE_BYTES: u64 = 8 * BLOB_BYTES;
 
 /// What happens to a disk while its node is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +47,8 @@ pub struct Disk {
     pub rotten: BTreeSet<BlobId>,
     /// The most that it holds, and until when.
     capacity: (usize, Time),
+    /// How many new values it takes, if it is measured.
+    pub most_blobs: Option<u64>,
 }
 
 fn apply(folder: &mut Folder, op: DiskOp) {
@@ -120,6 +124,19 @@ impl Disk {
     pub fn room_bytes(&self, now: Time) -> Option<usize> {
         let (capacity_bytes, until) = self.capacity;
         (now < until).then(|| capacity_bytes.saturating_sub(self.taken_bytes()))
+    }
+
+    pub fn measure(&self, disk: u64) -> Option<DiskSpace> {
+        let blob_bytes = self.blobs.len() as u64 * BLOB_BYTES;
+        let free_bytes = (self.most_blobs? * BLOB_BYTES + 2 * RESERVE_BYTES).saturating_sub(blob_bytes);
+        Some(DiskSpace {
+            disk,
+            free_bytes,
+            reserve_bytes: RESERVE_BYTES,
+            used_bytes: blob_bytes,
+            blob_bytes,
+            ..DiskSpace::default()
+        })
     }
 
     fn taken_bytes(&self) -> usize {
@@ -198,7 +215,7 @@ impl Disk {
         DiskImage {
             log: self.drives[Volume::Log as usize].mount(),
             coordinator: self.drives[Volume::Coordinator as usize].mount(),
-            blobs: self.blobs.iter().map(|(blob, bytes)| (*blob, bytes.len() as u64)).collect(),
+            blobs: self.blobs.keys().map(|blob| (*blob, BLOB_BYTES)).collect(),
             ..DiskImage::default()
         }
     }

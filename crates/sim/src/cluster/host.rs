@@ -301,6 +301,10 @@ impl Host {
         self.disk.fill(room_bytes, until);
     }
 
+    pub fn size_disk(&mut self, blobs: u64) {
+        self.disk.most_blobs = Some(blobs);
+    }
+
     pub fn back_up_disk(&mut self) {
         self.old_disk = self.disk.clone();
     }

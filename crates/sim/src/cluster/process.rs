@@ -6,7 +6,7 @@ use bytes::Bytes;
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
 use upwell_protocol::watch::{Query, State};
-use upwell_protocol::{BlobId, DiskImage, DiskOp, Duration, Peer, SessionId, Status, TaskId, Time};
+use upwell_protocol::{BlobId, DiskImage, DiskOp, DiskSpace, Duration, Need, Peer, SessionId, Status, TaskId, Time};
 
 use super::blobs::Blobs;
 use super::disk::{Disk, written_bytes};
@@ -19,6 +19,7 @@ use crate::oracle::Promise;
 use crate::tripwire::PLANTED;
 use crate::workload::BLOB_BYTES;
 
+const ROOM_RETRY_GAP: Duration = Duration::from_millis(50);
 /// A node that is overdue this often in a row, with no input, would spin a real core.
 const MAX_IDLE_POLLS: u32 = 1_000;
 /// The runtime takes minutes to come round to a file, but no run is that long.
@@ -61,6 +62,7 @@ pub struct Process {
     idle_polls: u32,
     blobs: Blobs,
     sessions: BTreeMap<SessionId, Session>,
+    reported_space: Option<DiskSpace>,
     pub writer: Writer,
     pub watermarks: Bytes,
 }
@@ -88,6 +90,7 @@ impl Process {
             clock_offset,
             next_poll: None,
             idle_polls: 0,
+            reported_space: None,
             blobs: Blobs::default(),
             sessions: BTreeMap::new(),
         };
@@ -155,6 +158,12 @@ impl Process {
                 if self.writer.is_failing =>
             {
                 return Err(Exit::DiskFailed);
+            }
+            HostEvent::BlobWritten(blob, ticket)
+                if self.blobs.end_persisting(blob, ticket).is_some()
+                    && disk.measure(0).is_some_and(|space| space.room_bytes(Need::Upkeep) <= 0) =>
+            {
+                cx.agenda.add(cx.now() + ROOM_RETRY_GAP, Event::Host(self.incarnation, event));
             }
             HostEvent::Synced(volume, ticket) => {
                 disk.sync(volume);
@@ -289,6 +298,12 @@ impl Process {
 
     fn poll(&mut self, disk: &mut Disk, cx: &mut Context) -> Result<(), Exit> {
         let clock = cx.now() + self.clock_offset;
+        if let Some(space) = disk.measure(self.incarnation.host as u64)
+            && self.reported_space.replace(space) != Some(space)
+        {
+            cx.oracle.note_disk(self.incarnation.host, space);
+            self.node.handle(clock, Input::DiskSpace(space));
+        }
         let mut outputs = Vec::new();
         super::watcher::look_at(&self.node, clock);
         self.node.poll(clock, &mut outputs);
