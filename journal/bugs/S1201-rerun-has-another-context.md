@@ -6,7 +6,7 @@
 
 **Cause.** A re-run is a new task that asks for no core, and its runtime context shows both.
 
-**Fix.** A worker in which a task has asked for either has its results copied from then on, since a cache may keep the answer. To hand a re-run the first run's ID was weighed: a submission has no field for it,
+**Fix.** A worker in which a task has asked for either, or for its worker's ID, has its results copied from then on, since a cache may keep the answer. To hand a re-run the first run's ID was weighed: a submission has no field for it,
 and a re-run may move to any shard.
 
 **Test.** `core/recomputed_task_has_another_context.py`.

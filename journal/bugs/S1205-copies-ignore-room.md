@@ -10,11 +10,14 @@ that other shards needed for a second, and their actors never answered.
 **Fix.** Each node tells the leader its room and the sizes of its copies. The leader keeps that in memory, and gives room out afresh in every plan (`plan/capacity.rs`).
 
 - Shards with one copy choose first. They may use the room that is kept for checkpoints, and other shards' third copies give way to them.
-- No copy is begun where it would not fit.
+- No copy is begun where it would not fit, but for a shard's one steady copy.
 - A backup on a nearly full disk moves to one that would still have ample room, and requests wait for that. It takes more room to attract a copy than to keep one, so none goes back and forth.
 - A full disk removes the copies that their shards no longer list.
 
-**Tests.** `core/steady_copies_pile_on_one_machine.py`, `new_copy_goes_where_it_cannot_fit.py` and `third_copies_starve_second_ones.py`.
+**Found in that fix,** by its tester. A shard that fitted no steady disk was given spot copies alone, went on growing, and was lost with them. It now always has a steady learner, whose full disk refuses new values.
+Until that has caught up, the shard still saves on spot machines, as after any steady machine's death.
+
+**Tests.** `core/shard_is_left_on_spot_machines.py`, `core/steady_copies_pile_on_one_machine.py`, `new_copy_goes_where_it_cannot_fit.py` and `third_copies_starve_second_ones.py`.
 
 **Cost.** A new request, every two seconds from each node of a small cluster. The leader hears at most 500 a second however large it is. A shard may stay at two copies for lack of room.
 A node's own shard is not moved for having filled its disk, so that one still refuses.

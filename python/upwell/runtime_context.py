@@ -177,6 +177,7 @@ def _node_id() -> str:
 
 
 def _worker_id() -> str:
+    _own_run()
     return attached().session.caller_id
 
 

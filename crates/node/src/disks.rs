@@ -72,7 +72,11 @@ impl Disks {
 
     /// Why the shard's copies cannot all take this much more, if they cannot.
     pub fn shortage(&self, view: &View, shard: ShardId, size_bytes: u64, need: Need) -> Option<Failure> {
-        let copies = view.shards.get(&shard).filter(|_| self.may_lack(size_bytes))?.in_sync();
+        let config = view.shards.get(&shard).filter(|_| self.may_lack(size_bytes))?;
+        // A shard that is on spot machines alone must not outgrow the steady one that is to have it.
+        let is_steady = |copy: &&Peer| view.living(copy.node).is_some_and(|info| !info.is_spot());
+        let is_exposed = config.in_sync().find(is_steady).is_none();
+        let copies = config.in_sync().chain(config.learners.iter().filter(|it| is_exposed && is_steady(it)));
         let spaces = copies.filter_map(|copy| self.known.get(&copy.node).filter(|(peer, _)| peer == copy));
         // One disk that something else has filled must not fail the work of others. Its node stops, and is replaced.
         let has_sound_copy = spaces.clone().any(|(_, space)| !space.is_full());

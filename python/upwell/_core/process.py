@@ -172,7 +172,7 @@ class Process:
         self.task: tuple[str, str, int | None] | None = None
         """The name, the driver and the `max_retries` of the latest, for the sake of its other threads."""
         self.has_asked_about_run = False
-        """Code has asked for a task's ID or resources, which a re-run would not share. A cache may hold the
+        """Code has asked for a task's ID, resources or worker, which a re-run would not share. A cache may hold the
         answer, so this lasts."""
         self.actor: ActorInstance | None = None
         self.cuts_tried = 0

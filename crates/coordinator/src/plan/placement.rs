@@ -94,8 +94,8 @@ impl<'a> Placement<'a> {
             let pace = if self.view.slowness(info.peer.node).is_some() { Standing::Slow } else { Standing::Good };
             evictions.standing(shard, info.peer).max(pace)
         };
-        let roomiest = |candidates: &mut dyn Iterator<Item = &'a NodeInfo>, is_needed| {
-            let (worst, mut fitting) = (if is_needed { Fit::InPlaceOfOthers } else { Fit::Tight }, Vec::new());
+        let roomiest = |candidates: &mut dyn Iterator<Item = &'a NodeInfo>, worst: Fit| {
+            let mut fitting = Vec::new();
             for info in candidates {
                 match capacity.fit(shard, config, info.peer) {
                     Fit::Ample => return Some(info),
@@ -111,10 +111,11 @@ impl<'a> Placement<'a> {
         };
         // A shard cannot save without a second copy, nor a node leave without a successor.
         let is_draining = config.in_sync().any(|copy| self.view.duty(copy.node) != Duty::Working);
-        let is_needed = |chosen: &[&NodeInfo]| {
-            is_draining || (config.backups.is_empty() && chosen.iter().all(|info| config.primary == Some(info.peer)))
+        let worst_fit = |chosen: &[&NodeInfo]| {
+            let is_second = config.backups.is_empty() && chosen.iter().all(|info| config.primary == Some(info.peer));
+            if is_draining || is_second { Fit::InPlaceOfOthers } else { Fit::Tight }
         };
-        let home = roomiest(&mut find(&self.living, shard.home()).into_iter(), true);
+        let home = roomiest(&mut find(&self.living, shard.home()).into_iter(), Fit::InPlaceOfOthers);
         let home = home.filter(|info| evictions.standing(shard, info.peer) != Standing::Barred);
         let mut chosen: Vec<_> = home.or_else(|| self.view.living(config.primary?.node)).into_iter().collect();
         // A primary that is leaving needs a successor, even if the shard has no other use for a second copy.
@@ -123,7 +124,9 @@ impl<'a> Placement<'a> {
         if chosen.len() < count && !chosen.iter().any(|info| self.is_steady(info.peer.node)) {
             let first = |worst| {
                 let fits = |info: &&NodeInfo| is_new_machine(&chosen, info) && standing(info) <= worst;
-                roomiest(&mut self.steady_candidates(shard, config).filter(fits), is_needed(&chosen))
+                // If none has room, one is chosen all the same, so that its full disk refuses the shard's new values.
+                let steady = |fit| roomiest(&mut self.steady_candidates(shard, config).filter(fits), fit);
+                steady(Fit::InPlaceOfOthers).or_else(|| steady(Fit::Not))
             };
             chosen.extend([Standing::Good, Standing::Slow, Standing::Avoided].into_iter().find_map(first));
         }
@@ -133,7 +136,7 @@ impl<'a> Placement<'a> {
                     let fits = if mind_racks { self.suits(&chosen, info) } else { is_new_machine(&chosen, info) };
                     fits && standing(info) <= worst
                 });
-                roomiest(&mut candidates, is_needed(&chosen))
+                roomiest(&mut candidates, worst_fit(&chosen))
             };
             let unevicted =
                 |mind_racks| first(Standing::Good, mind_racks).or_else(|| first(Standing::Slow, mind_racks));

@@ -475,6 +475,7 @@ impl Shard {
             self.termination_check.deadline(),
             self.executor.deadline(),
             self.blob_replicator.reruns.deadline(),
+            self.blob_replicator.shared_inputs.deadline(),
             self.intake.deadline(&self.shard_log),
             self.interruptions.deadline(),
             self.shard_monitor.deadline(),

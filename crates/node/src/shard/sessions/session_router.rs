@@ -165,7 +165,7 @@ impl SessionRouter<'_> {
 
     pub fn serve_backlog(&mut self, cx: &mut Context, session: SessionId) {
         while let Some(caller) = self.callers.get(session) {
-            let RequestHandler { shard_log, executor, reads, .. } = &mut self.handler;
+            let RequestHandler { shard_log, executor, reads, blob_replicator, .. } = &mut self.handler;
             if caller.is_dead && caller.backlog.is_empty() {
                 cx.outbox.push(Output::Close(session));
                 return self.detach(cx, session, true);
@@ -208,7 +208,7 @@ impl SessionRouter<'_> {
                 && caller.unrepeatable != request.within
                 && let Some(attempt) = executor.attempt(session, request.within)
             {
-                price(cx.view, shard_log, attempt.step, finish);
+                price(cx, shard_log, blob_replicator, attempt.step, finish);
             }
             let ruling =
                 if is_repeat { Ruling::Serve } else { quota::rule(cx, &mut self.handler, self.burst, session, caller) };

@@ -5,7 +5,9 @@ use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{Blob, BlobId, Body, CallerId, Durability, Duration, Failure, Lsn, Map, Need, Purpose, Value};
 use upwell_store::tables::{Record, RecoverySource};
 
+use super::pricing::MAX_EXCESS_RATIO;
 use super::reruns::Reruns;
+use super::shared_inputs::SharedInputs;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, ShardLog, Visibility, Waiter};
@@ -17,12 +19,18 @@ pub(crate) struct BlobReplicator {
     /// Blobs on their way to the shard's copies that no record names yet, and whether one may.
     copying: Map<BlobId, bool>,
     pub reruns: Reruns,
+    pub shared_inputs: SharedInputs,
     pub rebuilt: u64,
 }
 
 impl BlobReplicator {
     pub fn new(caller: CallerId) -> Self {
-        BlobReplicator { copying: Map::default(), reruns: Reruns::new(caller), rebuilt: 0 }
+        BlobReplicator {
+            copying: Map::default(),
+            reruns: Reruns::new(caller),
+            shared_inputs: SharedInputs::default(),
+            rebuilt: 0,
+        }
     }
 
     /// Returns whether a record may name this value now. Either way, [`BlobReplicator::let_go`] must follow in the end.
@@ -195,6 +203,11 @@ impl BlobReplicator {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
+        let is_held = |blob: BlobId| shard_log.tables().objects().contains(blob.object());
+        self.shared_inputs.poll(cx.now, 1.0 + MAX_EXCESS_RATIO, is_held);
+        let mut to_copy = std::mem::take(&mut self.shared_inputs.to_copy);
+        to_copy.retain(|blob| !self.preserve(cx, shard_log, *blob));
+        self.shared_inputs.to_copy = to_copy;
         while let Some(blobs) = self.reruns.poll(cx, shard_log) {
             blobs.into_iter().for_each(|blob| self.rebuild(cx, shard_log, blob));
         }

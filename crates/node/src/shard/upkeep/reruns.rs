@@ -94,7 +94,7 @@ impl Reruns {
             _ => None,
         });
         if let Some((recipe, blob)) = lineage {
-            let inherited = Inputs::of(objects, recipe).map(|it| it.cost_for(blob.size_bytes)).unwrap_or_default();
+            let inherited = Inputs::of(objects, recipe).map(|it| it.rebuild_time()).unwrap_or_default();
             let cost = Duration::from_micros(blob.rebuild_us.into()).saturating_sub(inherited).max(REBUILD_OVERHEAD);
             self.lane.charge(cx.now, cost, limits(cx, shard_log.shard));
             self.last_id.position += 1;
