@@ -6,7 +6,7 @@
 
 **Cause.** A replay raises a logged error from other frames of the engine, with none of those beneath the shim, and without its cause. A later release has other lines too.
 
-**Fix.** `effects/tracebacks.py`. For the program, the `traceback` module leaves out the engine's frames. If an error has passed through the engine, its other frames and its text are recorded.
+**Fix.** `effects/tracebacks.py`. For the program, the `traceback` module leaves out the engine's frames. An error's other frames and its text are recorded. At first that was only for errors that had passed through the engine, but the user's script may have been edited too.
 Code that follows `tb_next` into the engine by itself counts as an unrecorded operation. A logged error keeps its cause and its context.
 
 Histories of formats 35 and 36 have no such entries. An image of format 35 is given its own source lines, and so repeats its text. In the other cases the text cannot be made again.

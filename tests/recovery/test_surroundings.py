@@ -131,6 +131,21 @@ def test_a_replay_is_told_of_the_first_machine(testbed):
     assert upwell.get(notebook.all.remote()) == notes
 
 
+def test_a_traceback_keeps_the_lines_of_a_file_that_has_been_edited(testbed, folder):
+    (path := folder / "script.py").write_text(source := "total = 1 / 0\n")
+
+    def report():
+        try:
+            exec(compile(source, path, "exec"))
+        except ZeroDivisionError as error:
+            return traceback.format_exc(), traceback.format_tb(error.__traceback__)
+
+    note = upwell.get((notebook := Notebook.remote()).note.remote(report))
+    path.write_text("edited = True\n")
+    testbed.kill_node_of("Notebook")
+    assert upwell.get(notebook.all.remote()) == [note] and "total = 1 / 0" in note[0]
+
+
 def innermost(error):
     link = error.__traceback__
     while link.tb_next:

@@ -72,15 +72,18 @@ def serve_first_release(kept: tuple[str, str], sources: dict[str, bytes] | None)
 
 
 def watch_old_tracebacks() -> None:
-    """For a restored process whose release puts its own lines in tracebacks, and reads them from the new files."""
+    """For a restored process whose release does not record tracebacks. The files with their lines may have changed."""
     if "upwell._worker.effects.tracebacks" in sys.modules or linecache.updatecache.__module__ != "linecache":
         return
-    real, folder, native = linecache.updatecache, sys.modules["upwell"].__path__[0], sys.modules["upwell._native"]
+    real, native = linecache.updatecache, sys.modules["upwell._native"]
+    if hasattr(native, "Performer"):  # Format 35 has other names.
+        task_context, process = native.Performer, sys.modules["upwell._process"]
+    else:
+        task_context, process = native.TaskContext, sys.modules["upwell._core.process"]
 
     def update_cache(filename: str, module_globals: Any = None) -> list[str]:
-        process = sys.modules.get("upwell._core.process")
-        if process and str(filename).startswith(folder + os.sep) and native.Recorder.is_replaying():
-            native.TaskContext(process.attached().session).report_divergence(OTHER_LINES)
+        if native.Recorder.is_replaying():
+            task_context(process.attached().session).report_divergence(OTHER_LINES)
         return real(filename, module_globals)
 
     linecache.updatecache = update_cache

@@ -1,13 +1,15 @@
 """Makes a traceback read the same in a replay.
 
 An error that has passed through the engine has other frames there: nothing beneath a shim is run again, and a later
-release has other lines. So the engine's frames are left out, and the rest are an input.
+release has other lines. And any source file may have been edited, or be missing. So the engine's frames are left out,
+and the rest are an input.
 """
 
 from __future__ import annotations
 
 import functools
 import itertools
+import linecache
 import sys
 import traceback
 from collections.abc import Iterator
@@ -48,10 +50,7 @@ def install() -> None:
         real_init(self, exc_type, exc_value, exc_traceback, **options)
         if (site := _site_of(exc_traceback)) is not None:
             self.stack = _first_frames(site, self.stack)
-        for link in _chain(exc_value):
-            site = site or _site_of(link.__traceback__)
-        if site is not None:
-            self._upwell_site = site_of("text", site)
+            self._upwell_site = site_of("text", site, type(exc_value).__name__)
 
     def format_lines(self: Any, **options: Any) -> Iterator[str]:
         lines, site = real_format(self, **options), getattr(self, "_upwell_site", None)
@@ -92,22 +91,10 @@ def _is_for_program(frame: FrameType | None) -> bool:
 
 def _site_of(tb: TracebackType | None) -> int | None:
     """For a shim. It goes by the frames that lead to the engine. None if there is nothing to be recorded."""
-    if not _is_for_program(sys._getframe(1).f_back):
+    if tb is None or not _is_for_program(sys._getframe(1).f_back):
         return None
-    frames = list(traceback.walk_tb(tb))
-    own = list(itertools.takewhile(lambda it: not sites.is_by(it[0], Author.ENGINE), frames))
-    return None if own == frames else site_of("traceback", [(frame.f_code.co_name, line) for frame, line in own])
-
-
-def _chain(error: Any) -> list[BaseException]:
-    """With all the others that its text shows."""
-    links = [error] if isinstance(error, BaseException) else []
-    for link in links:
-        members = getattr(link, "exceptions", None)
-        for other in link.__cause__, link.__context__, *(members if type(members) is tuple else ()):
-            if isinstance(other, BaseException) and not any(other is it for it in links):
-                links.append(other)
-    return links
+    own = itertools.takewhile(lambda it: not sites.is_by(it[0], Author.ENGINE), traceback.walk_tb(tb))
+    return site_of("traceback", [(frame.f_code.co_name, line) for frame, line in own])
 
 
 def _without_engine(stack: StackSummary) -> StackSummary:
@@ -117,8 +104,14 @@ def _without_engine(stack: StackSummary) -> StackSummary:
 def _first_frames(site: int, stack: StackSummary) -> StackSummary:
     stack = _without_engine(stack)
     places = [{name: getattr(it, name) for name in _PLACE if hasattr(it, name)} for it in stack]
-    first = _first(site, places)
-    return stack if first == places else StackSummary(FrameSummary(**place) for place in first)
+    present = [(place, _line_at(place)) for place in places]
+    if (first := _first(site, present)) == present:
+        return stack
+    return StackSummary(FrameSummary(**place, line=None if line == _line_at(place) else line) for place, line in first)
+
+
+def _line_at(place: dict[str, Any]) -> str:
+    return linecache.getline(place["filename"], place["lineno"] or 0)
 
 
 def _first(site: int, present: T) -> T:
