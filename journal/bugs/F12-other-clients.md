@@ -76,3 +76,5 @@ so the request raced with the end of its worker. Both are mended.
 **With no cut,** a replay that comes to another request than the log has, and has met nondeterminism, now fails before it sends that.
 
 **Still open** with a GPU. Such work has no cuts, and by default goes on after any divergence, with a warning. We did not make it fail: that would end a training run for the sake of one repeated metric.
+
+`listed/gpu_tasks_request_differs.py` shows what is still open.

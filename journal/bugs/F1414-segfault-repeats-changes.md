@@ -12,3 +12,5 @@ Code that exits is treated as before, since it may be counting its attempts in t
 **Cost.** A new request. Such a task has no free re-runs.
 
 **What is left.** A task that read anything before its last change, even a clock, still forgets both, with a warning. Its change may rest on the fatal input. So does an actor's call.
+
+`listed/crashing_task_with_a_clock_writes_again.py` shows what is still open.

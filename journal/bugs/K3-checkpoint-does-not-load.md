@@ -28,3 +28,5 @@ To keep the calls behind such a pickle until it has been loaded once has not bee
 **Third fix.** An object whose hooks are native, and of no known library, is now tried with every pickle too, and that program is right. It costs such an actor a fork for each pickle.
 
 **Still open.** Beside a GPU there is no trial, since a fork cannot use one.
+
+`checkpoints/native_object_rejects_its_pickle.py` shows what is still open.

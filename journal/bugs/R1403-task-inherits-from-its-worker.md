@@ -18,3 +18,5 @@ To count any filled `functools.cache`, or a list of idle threads, as a change wo
 **Cost.** A task that keeps a cache in a global, and makes calls or changes, waits for a snapshot at each. A task with no output pays nothing. Not measured.
 
 **What is left.** A library's own globals, a cached result that was drawn at random and never changes, and a change deep in a large object. So the matcher's guesses stay, since they still give some of those programs the right answer.
+
+`listed/cached_draw_splits_a_task_from_its_actor.py` shows what is still open.

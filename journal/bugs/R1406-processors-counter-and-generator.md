@@ -16,3 +16,5 @@ To put a jump in an instruction's place is unsafe once a library has started its
 **Cost.** A snapshot for each output, even if the library only times itself. So it is for later tasks of that worker.
 
 **What is left.** Installed packages are not searched, since OpenBLAS and its like have `rdtsc` for their idle threads. Nor is code that is compiled as the program runs.
+
+`listed/installed_rdtsc_kills_its_actor.py` shows what is still open.

@@ -1,0 +1,23 @@
+# Bug F1414: open.
+# Symptom: "got ['charged', 'charged'"
+"""A task reads the clock, appends a line, and then always segfaults. Its retry appends the line again. It should be
+there once."""
+
+from _tools import *
+
+
+@ray.remote(max_retries=1)
+def episode(path):
+    time.time()
+    with open(path, "a") as file:
+        print("charged", file=file)
+    ctypes.string_at(0)
+
+
+def main():
+    cluster()
+    answer(episode.remote(path := f"{SHARED}/bill"), 100)
+    return differs(Path(path).read_text().split(), ["charged"])
+
+
+run(main)
