@@ -465,6 +465,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [U1413](bugs/U1413-wrong-wall-clock.md): a wrong wall clock moves monotonic time. **Still open, in whole or in part.**
 - [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times. **Still open, in whole or in part.**
 - [C1415](bugs/C1415-replay-misses-its-interrupt.md): a task that was cancelled while it was evicted got no `KeyboardInterrupt`.
+- [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
@@ -553,3 +554,4 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O1216](bugs/O1216-resume-ends-too-soon.md): `upwell resume` said that the cluster had gone on while it still waited.
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.
 - [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted.
+- [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice. **Still open, in whole or in part.**

@@ -8,3 +8,5 @@
 Some workers of those runs traced "No cut: the image could not be written: another thread was in the way", but nothing ties that to these tasks.
 
 These were all right: a plain kill of the worker or the node; one after the task had lost a node while it was queued or asleep; one beside two frozen nodes; and kills in crowded or reused workers.
+
+[R1305](R1305-threads-reports-were-dropped.md) mended a likely cause: a savepoint that failed, as one may just after a death, forgot the draw. The check has not been run since.

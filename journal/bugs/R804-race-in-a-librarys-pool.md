@@ -16,3 +16,4 @@
 
 To close that was weighed again. The main job's waiters really race: they append to lists, and read clocks that its result shows. So no narrower rule tells them from a program's whose order matters.
 Their order alone would not be enough either, since a replay would need the main thread's place at each wake-up. That leaves cuts for the main job, or turns for tasks. Neither was built.
+`waiting_threads_fail_their_task.py` shows it.
