@@ -318,6 +318,7 @@ class Session:
                     with self._announced(connection, intent, witness, is_final=True):
                         query(connection, "commit")
                 except _sqlite3.Error as error:
+                    self.skipped_changes -= outcome.changes
                     outcome = Outcome(error=outcome.error or error, disk=self.disk)
                     _roll_back(connection)
             self.transaction = Transaction()
