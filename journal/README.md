@@ -464,6 +464,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1412](bugs/R1412-initial-seed-is-false.md): an actor's `torch.initial_seed()` did not give its numbers again.
 - [U1413](bugs/U1413-wrong-wall-clock.md): a wrong wall clock moves monotonic time. **Still open, in whole or in part.**
 - [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times. **Still open, in whole or in part.**
+- [F1535](bugs/F1535-contended-hdf5-task-fails.md): a task that contends for an HDF5 file may fail after several deaths. **Still open, in whole or in part.**
 - [C1415](bugs/C1415-replay-misses-its-interrupt.md): a task that was cancelled while it was evicted got no `KeyboardInterrupt`.
 - [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
