@@ -547,12 +547,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S1609](bugs/S1609-majority-waits-for-a-voter.md): after every node was killed, a majority waits for the last voter. **Still open, in whole or in part.**
 - [S1208](bugs/S1208-rolling-window.md): a rolling window of small values was refused on disks with room.
 - [O1210](bugs/O1210-commands-destroy-last-copies.md): `declare-lost` and `drain` destroyed the last copies of a waiting shard.
-- [O1211](bugs/O1211-second-node-hands-nothing-over.md): the second node of two left without handing its shard over.
+- [O1211](bugs/O1211-second-node-hands-nothing-over.md): the second node of two left without handing its shard over. **Still open, in whole or in part.**
 - [O1212](bugs/O1212-last-node-drains-for-minutes.md): the last node of a cluster that was being stopped drained for five minutes.
 - [O1213](bugs/O1213-forget-all-needs-a-view.md): `upwell forget --all` failed while the cluster waited for a voter.
-- [R1214](bugs/R1214-loss-dooms-other-actors.md): a lost shard doomed healthy actors at their next recovery.
-- [M1215](bugs/M1215-killed-work-never-moves.md): work that was killed for memory never tried another machine.
+- [R1214](bugs/R1214-loss-dooms-other-actors.md): a lost shard doomed healthy actors at their next recovery. **Still open, in whole or in part.**
+- [M1215](bugs/M1215-killed-work-never-moves.md): work that was killed for memory never tried another machine. **Still open, in whole or in part.**
 - [O1216](bugs/O1216-resume-ends-too-soon.md): `upwell resume` said that the cluster had gone on while it still waited.
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.
 - [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted.
 - [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice. **Still open, in whole or in part.**
+- [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine. **Still open, in whole or in part.**
+- [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted. **Still open, in whole or in part.**

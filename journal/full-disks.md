@@ -24,6 +24,9 @@ A task is not interrupted by a refusal: the ref holds the error. Were `put` to r
 **One bad disk is another matter.** If something else has filled it to the end while another copy has room, to refuse would let one machine fail
 the work of its neighbours, which promise 1 forbids. Such a node is left out of account, writes until it fails, and is replaced as before.
 
+**Whether disks level off.** Five nodes ran 14,000 rounds of puts, lineage, nested refs and actor calls, and dropped their refs, while one was killed and restarted every 40 s. From the second minute to the 24th each folder stayed
+between 63 and 177 MB, and each node under 215 MB of memory (*measured*, in one run).
+
 **A wrong guess.** At first a checkpoint that goes with a reply waited for room, since it may be the only record of what the call read. The first
 test hung on it: an actor had grown to a third of the disk, and three copies would never fit. It was then skipped like any other, which
 [could kill the actor](bugs/L5-skipped-checkpoint.md). So it waits again, and then the call raises.

@@ -11,3 +11,5 @@ refuses only for disk. A copy that takes the shard over needs as much, and dies 
 **Fix.** The heap has [a budget, and a swap file beyond it](../memory-budget.md).
 
 **Test.** `tests/bugs/limits/small_values_kill_the_cluster.py`. With 1,100 MB put, each node had under 200 MB of its own.
+
+`tests/bugs/limits/small_values_kill_a_node_in_tmpfs.py` shows what is left.

@@ -1,0 +1,32 @@
+# Bug M1: open, now and then.
+# Symptom: "nodes have died"
+# It needs cgroup v1.
+"""The nodes' folders are in `tmpfs`, on machines of 300 MB, so they can have no swap file. A script keeps many values
+of 28 kB, and the kernel kills a node. Right: no node dies, and what does not fit is refused."""
+
+import threading
+
+from _tools import *
+
+
+def main():
+    machines = [Box(number, 300).small_disk(2000) for number in (1, 2, 3)]
+    ray.init(address=address_of(form(machines), *machines))
+
+    def fill():
+        refs = []
+        with contextlib.suppress(Exception):
+            while len(refs) < (100 if CONTROL else 12_000):
+                with ray.batch():
+                    refs += [ray.put(os.urandom(28_000)) for _ in range(100)]
+
+    def count_dead():
+        return sum(not machine.is_running() for machine in machines)
+
+    (filler := threading.Thread(target=fill, daemon=True)).start()
+    wait_until(lambda: count_dead() or not filler.is_alive(), 60)
+    print(count_dead(), "nodes have died")
+    return count_dead() > 0
+
+
+run(main)
