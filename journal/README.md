@@ -191,7 +191,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1510](bugs/F1510-table-named-temp.md): a SQLite table that was called `temp` got every row twice.
 - [F1511](bugs/F1511-logged-before-it-was-durable.md): the log said "done" of what a power cut could undo.
 - [F1512](bugs/F1512-subclassed-connection.md): a SQLite connection of the user's own class committed twice.
-- [F1513](bugs/F1513-commit-in-doubt.md): a commit in doubt was dropped if another had added a row.
+- [F1513](bugs/F1513-commit-in-doubt.md): a commit in doubt was dropped if another had added a row. **Still open, in whole or in part.**
 - [F1514](bugs/F1514-replay-with-other-keys.md): a replay with other native keys took the logged commits for its own.
 - [F1515](bugs/F1515-open-transaction-gets-new-times.md): an open transaction was run again with the time of the recovery.
 - [F1521](bugs/F1521-refused-by-its-predecessor.md): a task was refused a lock by its own earlier attempt.
