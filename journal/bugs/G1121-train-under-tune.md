@@ -4,10 +4,10 @@
 
 **Found by** the tester of the clients.
 
-**Cause.** Train calls a queue's actor directly. Elastic scaling needs Ray's head node.
+**Cause.** Train calls a queue's actor directly. Elastic scaling computes with a constant of Ray's core that we lacked.
 
-**Fix.** The actor has `get` and `put`. Elastic scaling is still not supported, and its error now says so.
+**Fix.** The actor has `get` and `put`. The constant is there. A first guess, that elastic scaling needs Ray's head node, was wrong. One elastic run has ended rightly, with no fault, and took over a minute on a busy machine.
 
-**Test.** `clients/train_under_tune_cannot_report.py`.
+**Test.** `clients/train_under_tune_cannot_report.py`. Elastic scaling has none.
 
 **Cost.** None.

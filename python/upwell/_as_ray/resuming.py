@@ -17,7 +17,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from upwell._as_ray import absent, orphans
+from upwell._as_ray import orphans
 from upwell._core.objects import put
 from upwell._core.process import attached, process
 from upwell._native import Nondeterminism, Recorder
@@ -97,8 +97,6 @@ def adapt_trainer(trainer_class: Any) -> None:
 
     @functools.wraps(fit_for_real)
     def fit(trainer: Any) -> Any:
-        if getattr(trainer.scaling_config, "elasticity_enabled", False):  # It needs Ray's head node and autoscaler.
-            raise NotImplementedError(absent.lacking("Train's elastic scaling"))
         work = functools.partial(_fit_beside_driver, fit_for_real, trainer)
         return _as_run_of_script(work) if process.script else work()
 

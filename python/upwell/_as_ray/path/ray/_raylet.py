@@ -16,6 +16,8 @@ RAY_INTERNAL_NAMESPACE_PREFIX = "_ray_internal_"
 RAY_NODE_ID_KEY = "ray.io/node-id"
 RAY_NODE_TPU_SLICE_NAME_KEY = "ray.io/tpu-slice-name"
 
+RESOURCE_UNIT_SCALING = 10_000
+
 __getattr__ = absent.names_of(__name__)
 
 
