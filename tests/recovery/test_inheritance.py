@@ -110,12 +110,15 @@ def test_what_earlier_tasks_have_left_is_not_drawn_again(idle_testbed, episodes,
     assert results == told and len(set(told)) > 1
 
 
-def test_a_task_that_only_reads_its_variables_takes_no_cuts(episodes):
+def test_a_task_that_only_reads_its_variables_takes_no_cuts(episodes, tmp_path):
+    (tmp_path / "stamped.py").write_text("import time\nSTARTED, STEPS = time.time(), 200\n")
     read = episodes.only_read
 
     @upwell.remote(num_cpus=2)
     def play(ledger):
-        upwell.get(ledger.add.remote(read()))
+        import stamped
+
+        upwell.get(ledger.add.remote((read(), stamped.STEPS)))
         return [it.read_text().strip() for it in Path("/proc/self/task").glob("*/comm")]
 
     ledger = Ledger.remote()

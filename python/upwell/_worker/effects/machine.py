@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import errno
 import os
+import resource
 from typing import Any
 
-from upwell._core.recording import replayed_aside
+from upwell._core.recording import replayed_aside, site_of
 from upwell._native import Recorder
 from upwell._worker.effects.files import questions
 from upwell._worker.patching import sites
@@ -28,7 +29,7 @@ def install() -> None:
     """After every other shim of these functions, since this one looks at its caller."""
     questions.replace_all(_QUESTIONS, _asking)
     questions.replace_all(_CREDENTIALS, lambda real, name: _asking(real, name, is_for_libraries=False))
-    real_set_affinity = os.sched_setaffinity
+    real_set_affinity, real_set_limit = os.sched_setaffinity, resource.setrlimit
 
     def set_affinity(pid: int, mask: Any, /) -> None:
         try:
@@ -37,7 +38,20 @@ def install() -> None:
             if error.errno != errno.EINVAL or not (Recorder.is_replaying() or Recorder.has_changes_ahead()):
                 raise
 
+    def set_limit(kind: int, limits: Any, /) -> None:
+        site = site_of("setrlimit", kind)
+        try:
+            real_set_limit(kind, limits)
+            replayed_aside(site, True)
+        except ValueError:  # A replay may ask for what only another machine allowed.
+            if not replayed_aside(site, False):
+                raise
+            _, most = resource.getrlimit(kind)
+            soft, hard = (min(it, most, key=lambda limit: limit % 2**64) for it in limits)
+            real_set_limit(kind, (soft, hard))
+
     sites.replace(os, "sched_setaffinity", set_affinity)
+    sites.replace(resource, "setrlimit", set_limit)
 
 
 def _asking(real: Any, name: str, *, is_for_libraries: bool = True) -> Any:

@@ -14,7 +14,7 @@ from typing import Any
 
 from upwell._core.process import thread
 from upwell._core.recording import unrecorded
-from upwell._worker.checkpoint.pickle import caches, origins, scopes, sets
+from upwell._worker.checkpoint.pickle import bytecode, caches, instances, origins, scopes, sets
 from upwell._worker.checkpoint.pickle.dependencies import Dependencies
 from upwell._worker.checkpoint.pickle.fingerprints import fingerprint
 from upwell._worker.checkpoint.pickle.scopes import ABSENT, Path
@@ -23,6 +23,7 @@ Fingerprints = dict[Path, dict[Any, int]]
 """By the path of a scope, and the name of a variable. They keep nothing alive, which would look like a leak."""
 
 _MAX_CACHED_RESULTS = 16
+_TRANSPARENT = sys.stdlib_module_names | {"numpy", "upwell"}
 _UNKNOWN = -1
 """No value has this fingerprint."""
 
@@ -81,21 +82,36 @@ def _survey(path: Path, owner: Any, found: Fingerprints, *, is_known: bool = Tru
     pending, seen = [(path, owner)], {id(owner)}
     home = path[0] if type(path[0]) is str else getattr(owner, "__module__", ABSENT)
     with unrecorded(), contextlib.suppress(Exception):  # A proxy may object to being looked at.
+        literals = [] if is_known else _literals_of(owner)
         for path, owner in pending:
             variables = _variables_of(owner)
             first = {name: fingerprint(value) for name, value in variables.items()}
             if not is_known and isinstance(owner, ModuleType | type):
-                first |= {name: _UNKNOWN for name, it in variables.items() if not scopes.is_code(it)}
-            # The members of a set are numbered by the step that has loaded them.
-            found[path] = first | {name: _UNKNOWN for name, it in variables.items() if _has_numbered_members(it)}
+                first |= {name: _UNKNOWN for name, it in variables.items() if not _is_in_source(it, literals)}
+            found[path] = first | {name: _UNKNOWN for name, it in variables.items() if _is_opaque(it)}
             for name, value in variables.items():
                 if _is_scope(value) and id(value) not in seen and getattr(value, "__module__", home) == home:
                     seen.add(id(value))
                     pending.append(((*path, name), value))
 
 
-def _has_numbered_members(value: Any) -> bool:
-    return type(value) in (set, frozenset) and sets.follows_addresses(value)
+def _literals_of(module: Any) -> list[Any]:
+    code = module.__loader__.get_code(module.__name__)
+    return [it for inner in bytecode.with_inner(code) for it in inner.co_consts]
+
+
+def _is_in_source(value: Any, literals: list[Any]) -> bool:
+    return scopes.is_code(value) or (scopes.is_constant(value) and value in literals)
+
+
+def _is_opaque(value: Any) -> bool:
+    """A set's members are numbered by the step that has loaded them. An extension may keep state behind a pointer."""
+    kind: Any = type(value)
+    if kind in (set, frozenset):
+        return sets.follows_addresses(value)
+    if kind.__hash__ is not object.__hash__ or scopes.is_code(value):
+        return False
+    return origins.package_of(instances.native_base_of(kind).__module__) not in _TRANSPARENT
 
 
 def _is_scope(value: Any) -> bool:

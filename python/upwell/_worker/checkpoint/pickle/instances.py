@@ -48,7 +48,7 @@ def way_for(kind: Any) -> Way:
     if issubclass(kind, BaseException):
         is_plain = not any(_is_in_python(kind, name) for name in _REDUCING) and not getattr(kind, "__slots__", None)
         return Way.ERROR if is_plain and _is_in_python(kind, "__init__") else Way.STOCK
-    base = _native_base_of(kind)
+    base = native_base_of(kind)
     is_wrapper = hasattr(kind, "__getattr__") and not hasattr(kind, "__setstate__")
     if (lossy := getattr(getattr(kind, "__getstate__", None), "__qualname__", None)) in _LOSSY_HOOKS:
         return Way.ATTRIBUTES if lossy.startswith("EzPickle") and base in _BASES else Way.HOOKS
@@ -65,7 +65,7 @@ def is_plain(kind: Any) -> bool:
     return (
         way_for(kind) is Way.STOCK
         and bool(kind.__dictoffset__)
-        and _native_base_of(kind) is object
+        and native_base_of(kind) is object
         and not has_hooks(kind)
     )
 
@@ -97,7 +97,7 @@ def _is_in_python(kind: type, method: str) -> bool:
 
 
 @functools.lru_cache(_CACHED_CLASSES)
-def _native_base_of(kind: Any) -> Any:
+def native_base_of(kind: Any) -> Any:
     """The class that says what an instance has beside its attributes."""
     while kind.__flags__ & (_HEAP_TYPE | _IMMUTABLE_TYPE) == _HEAP_TYPE and not _is_extension(kind):
         kind = kind.__base__
@@ -106,7 +106,7 @@ def _native_base_of(kind: Any) -> Any:
 
 def _base_of(obj: Any) -> Any:
     kind: Any = type(obj)
-    return _native_base_of(kind)
+    return native_base_of(kind)
 
 
 def _is_extension(kind: type) -> bool:
@@ -158,7 +158,7 @@ def reduce_plain(obj: Any) -> Any:
 
 
 def _blank(kind: Any, arguments: tuple[Any, ...]) -> Any:
-    base = _native_base_of(kind)
+    base = native_base_of(kind)
     obj = base.__new__(kind)
     if arguments:
         base.__init__(obj, *arguments)
