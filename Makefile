@@ -1,6 +1,6 @@
 # Needs Python, Rust and a C compiler. Packages are fetched into .venv.
 # `make test` also needs Debian or Ubuntu, and root: it installs programs, and makes namespaces.
-# It needs 35 GB of free disk, and micromamba on the path, with which it fetches other Pythons.
+# It needs 40 GB of free disk, and micromamba on the path, with which it fetches other Pythons.
 
 PYTHON ?= python3
 BIN := .venv/bin
@@ -24,15 +24,16 @@ build: .venv/built
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 PYTEST = $(BIN)/python -m pytest -ra
 CORES := $(shell nproc)
-# Three builds run at once.
+# Several builds run at once.
 test check: export CARGO_BUILD_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 # With less disk free than a node keeps in reserve, tests would fail.
 test check: export CARGO_INCREMENTAL ?= 0
 
 # What only computes runs side by side. Each stage with real nodes has the machine to itself.
 test: micromamba
-	$(SIDE_BY_SIDE) test-tools lint test-rust site test-wheel
-	$(MAKE) --no-print-directory --keep-going test-together test-heavy test-deployment test-alone chaos test-pythons
+	$(SIDE_BY_SIDE) test-tools python-tools lint test-rust site test-wheel
+	$(MAKE) --no-print-directory --keep-going --assume-old=python-tools \
+		test-together test-heavy test-deployment test-alone chaos test-pythons
 
 # The linters and the quick tests. It needs no root.
 QUICK_TESTS := $(patsubst %,tests/test_%.py,actors cancel errors generators objects placement_groups replay retries tasks) \

@@ -8,7 +8,6 @@ An open one goes on with `# Symptom: "text"`, a line for each way in which its b
 if it prints one of those texts.
 """
 
-import fcntl
 import os
 import re
 import subprocess
@@ -41,6 +40,8 @@ def programs():
             marks.append(pytest.mark.alone)
         if "\n# It needs spare cores.\n" in source:
             marks.append(pytest.mark.heavy)
+        if "\n# It takes gigabytes of disk.\n" in source:  # Side by side they would fill it.
+            marks.append(pytest.mark.xdist_group("disk"))
         if "\n# It needs cgroup v1.\n" in source and not Path("/sys/fs/cgroup/memory").is_dir():
             marks.append(pytest.mark.skip(reason="It needs the memory controller of cgroup v1"))
         if state != "fixed":
@@ -48,15 +49,6 @@ def programs():
                 pytest.mark.xfail(reason=f"{bug} is a known issue", raises=SymptomShown, strict=state == "open")
             )
         yield pytest.param(path, id=f"{bug}-{path.parent.name}/{path.stem}", marks=marks)
-
-
-@pytest.fixture(autouse=True)
-def turn_at_the_disk(program):
-    """Side by side, those that take gigabytes would fill it, and fail every other test."""
-    with open(__file__) as lock:
-        if "\n# It takes gigabytes of disk.\n" in program.read_text():
-            fcntl.flock(lock, fcntl.LOCK_EX)
-        yield
 
 
 @pytest.mark.timeout(300, func_only=True)  # The harness ends a program sooner.
