@@ -1,4 +1,5 @@
 # Bug O1118: fixed.
+# It needs spare cores.
 # It takes a minute or so.
 """ray-libraries.md: when your program dies "the run ends", and you start it again. B2, B9.
 

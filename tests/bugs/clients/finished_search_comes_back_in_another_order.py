@@ -1,4 +1,5 @@
 # Bug O1117: fixed.
+# It needs spare cores.
 # It takes a minute or so.
 """B5, D28, D31: a submitted script outlives its machine, and its answers are right.
 

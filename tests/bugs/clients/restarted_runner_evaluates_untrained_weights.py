@@ -1,4 +1,5 @@
 # Bug G1120: fixed.
+# It needs spare cores.
 # It takes a minute or so.
 """B5, ray-libraries.md: an RLlib env runner "starts again elsewhere, and is given the current weights", and you need
 do nothing.

@@ -1,4 +1,5 @@
 # Bug O1117: fixed.
+# It needs spare cores.
 # It takes a minute or so.
 """B5, D28, ray-libraries.md: a submitted script's search "goes on with the run that it had begun", as after
 `Tuner.restore`.

@@ -1,4 +1,5 @@
 # Bug O1118: fixed.
+# It needs spare cores.
 # It takes a minute or so.
 """D1, D28, B3, ray-libraries.md: a submitted script is replayed, and Train's `fit` goes on with the run that it had
 begun.

@@ -1,4 +1,5 @@
 # Bug G1119: fixed.
+# It needs spare cores.
 # It takes a minute or so.
 """D18, B5: on SIGTERM a node hands over its work, and programs go on.
 

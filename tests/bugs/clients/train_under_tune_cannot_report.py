@@ -1,4 +1,5 @@
 # Bug G1121: fixed.
+# It needs spare cores.
 # It takes a minute or so.
 """D31, ray-libraries.md: Tune and Train run unchanged. No fault.
 

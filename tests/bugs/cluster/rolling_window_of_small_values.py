@@ -1,4 +1,5 @@
 # Bug S1208: fixed.
+# It needs spare cores.
 """A script keeps only its latest 5,000 frames of 25 kB, which is 125 MB, on three 500 MB disks. It gets OutOfDiskError.
 Right: it runs to the end, as it does with a tenth as many frames of ten times the size."""
 
