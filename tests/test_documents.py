@@ -82,6 +82,8 @@ def test_every_open_bug_is_a_known_issue_and_every_bug_is_in_the_journal():
     issues = (ROOT / "docs/known-issues.md").read_text()
     shown = {bug for cell in re.findall(r"^\| (\w\d.*?) \|", issues, re.MULTILINE) for bug in cell.split(", ")}
     assert {bug for bug in shown if not bug.endswith("*")} == {bug for bug, state in headings if state == "open"}
+    summary = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    assert set(re.findall(r"\b[A-Z]\d+\b", summary)) == {bug.rstrip("*") for bug in shown}
     index = (ROOT / "journal/README.md").read_text()
     stories = [path.name for path in ROOT.glob("journal/bugs/*.md")]
     assert [name for name in stories if f"(bugs/{name})" not in index] == []
