@@ -184,7 +184,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1301](bugs/F1301-snapshot-cut-a-write-short.md): a snapshot cut a blocking write short.
 - [F1500](bugs/F1500-compound-changes.md): a move or a copy was logged as one change, and a recovery guessed how far it had come.
 - [F1501](bugs/F1501-copy-reads-a-later-source.md): a replay copied its source as that was by then.
-- [F1502](bugs/F1502-rebuilt-dates-and-links.md): files that were put back lost the order of their dates, and their hard links.
+- [F1502](bugs/F1502-rebuilt-dates-and-links.md): files that were put back lost the order of their dates, and their hard links. **Still open, in whole or in part.**
 - [F1503](bugs/F1503-stale-files-on-a-former-disk.md): an actor that came back to a disk found what it had since removed.
 - [F1504](bugs/F1504-native-code-reads-its-own-later-writes.md): native code read its own later writes from a file that Python had opened.
 - [F1505](bugs/F1505-lines-in-a-local-log.md): a job's lines in a log on a lost disk were gone.

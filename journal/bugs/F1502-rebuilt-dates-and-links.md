@@ -10,7 +10,9 @@
 
 **Tests.** `training/rotation_by_ctime_drops_the_newest.py` and `listed/hard_link_is_lost.py`.
 
-**Cost.** Up to 4 ms for each file that is made again. A restore waits so only for the thousand oldest and the thousand newest, and neighbours among the rest may tie.
+**Cost.** Up to 8 ms for each file that is made again. A restore waits so only for the thousand oldest and the thousand newest, and neighbours among the rest may tie.
 
 **Tried.** To wait only if the clock had not ticked since the last opening. The file's writes could then tie with the next file.
 The test then still failed now and then. A checkpoint marked every file as the job's, in the order of a set, and so shuffled their dates with no fault at all. It now marks only those that lack the mark, in order.
+
+**Still open.** It failed once more in a whole run, and the cause is unknown. A guess is that Linux dates a file by the fine clock, which the coarse one trails by more than a tick. The wait now allows for that, but 600 plain files showed no tie with the shorter wait.

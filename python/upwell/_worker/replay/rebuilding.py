@@ -41,7 +41,8 @@ def keep_order(path: str) -> None:
 
 
 def await_later_date() -> None:
+    """Since Linux 6.13 a file may be dated by the fine clock, which the coarse one trails by more than a tick."""
     with unrecorded():
-        date_ns = disks.date_ns()
-        while disks.date_ns() == date_ns:
+        now_ns = time.time_ns()
+        while disks.date_ns() <= now_ns <= time.time_ns():  # The clock may be set back.
             time.sleep(0.0005)
