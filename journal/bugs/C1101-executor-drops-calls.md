@@ -13,3 +13,5 @@
 **Cost.** Those waits.
 
 **Rejected.** Submitting all waiting calls at once needs no wait, but breaks `max_workers`.
+
+**Missed at first,** and found by review of the fix: on a private node, calls that an exit handler made were dropped. Executors are now waited for again after the handlers (`clients/executor_in_exit_handler_drops_calls.py`).

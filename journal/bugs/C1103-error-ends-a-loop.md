@@ -13,3 +13,5 @@
 **Cost.** `except StopIteration` around `get` no longer catches it, as it does on Ray.
 
 **Rejected.** Looking whether the caller's code names the class would keep such programs, but is a guess.
+
+**Missed at first,** and found by review of the fix: a chunk of `Executor.map` took the error for its own end (`clients/chunked_map_drops_results.py`).

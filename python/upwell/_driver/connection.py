@@ -394,7 +394,11 @@ def _at_exit() -> None:
     _has_exited = not process.is_worker
     if _driver and not hasattr(sys, "ps1"):  # At a prompt, the last exception need not be why the process is ending.
         _driver._say_what_becomes_of_work(getattr(sys, "last_value", None))
-    shutdown()
+    try:
+        for wait in ending.before_exit:
+            wait()
+    finally:
+        shutdown()
 
 
 def _forget_parent() -> None:

@@ -7,6 +7,8 @@ from collections.abc import Callable
 
 before_disconnect: list[Callable[[], None]] = []
 """Each waits until the work that a helper has accepted, and still keeps in this process, has been submitted."""
+before_exit: list[Callable[[], None]] = []
+"""Each waits until such work is done, since an exit handler may have added some."""
 
 
 class _Last:

@@ -202,6 +202,7 @@ def _finish(*, only_with_backlog: bool = False) -> None:
 
 
 ending.before_disconnect.append(functools.partial(_finish, only_with_backlog=True))
+ending.before_exit.append(_finish)
 os.register_at_fork(after_in_child=_in_use.clear)
 with contextlib.suppress(RuntimeError):  # An exit handler has imported this.
     threading._register_atexit(_finish)  # type: ignore[attr-defined]
@@ -228,4 +229,4 @@ def _apply(*call: Any, **kwargs: Any) -> Any:
 
 
 def _apply_to_each(function: Callable[..., T], calls: list[tuple[Any, ...]]) -> list[T]:
-    return list(itertools.starmap(function, calls))
+    return [function(*call) for call in calls]  # An iterator would take a `StopIteration` for its end.

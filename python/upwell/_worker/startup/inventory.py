@@ -43,13 +43,20 @@ def is_whole(folder: Path) -> bool:
         return True
     try:
         with open(os.open(f"{folder}{_LIST}", os.O_RDONLY | os.O_NOATIME), "rb") as file:
-            for name in file.read().split(b"\0"):
-                os.lstat(b"%b/%b" % (bytes(folder), name))
-    except OSError:
-        if not os.path.exists(f"{folder}{_EDITED}"):
+            paths = [b"%b/%b" % (bytes(folder), name) for name in file.read().split(b"\0")]
+            listed_ns = os.fstat(file.fileno()).st_mtime_ns
+        if not all(map(os.path.lexists, paths)) and not _is_edited(folder, paths, listed_ns):
             return False
+    except OSError:
+        return False
     _next_look_s[folder] = began_s + (time.monotonic() - began_s) * _REST_PER_LOOK
     return True
+
+
+def _is_edited(folder: Path, paths: list[bytes], listed_ns: int) -> bool:
+    """Native code that has changed one file may have removed another, as a database does its journal."""
+    is_changed = any(os.path.isfile(path) and os.stat(path).st_mtime_ns > listed_ns for path in paths)
+    return is_changed or os.path.exists(f"{folder}{_EDITED}")
 
 
 def watch_for_removals(folders: Collection[Path]) -> None:
