@@ -466,8 +466,11 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times. **Still open, in whole or in part.**
 - [F1535](bugs/F1535-contended-hdf5-task-fails.md): a task that contends for an HDF5 file may fail after several deaths. **Still open, in whole or in part.**
 - [C1415](bugs/C1415-replay-misses-its-interrupt.md): a task that was cancelled while it was evicted got no `KeyboardInterrupt`.
+- [C1611](bugs/C1611-class-has-another-versions-attributes.md): an instance can show the class attributes of another version. **Still open, in whole or in part.**
+- [C1613](bugs/C1613-child-after-shutdown-starts-a-node.md): a child that is started after `shutdown()` submits to a private node. **Still open, in whole or in part.**
 - [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
 - [G1610](bugs/G1610-parallel-iterator-raises.md): `ray.util.iter` raises at the end of a shard. **Still open, in whole or in part.**
+- [G1612](bugs/G1612-working-dir-forgets-changes.md): a `working_dir` forgets what tasks have changed in it. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
