@@ -29,8 +29,9 @@ MAIN = """
 
 
 def main():
+    address = up(3, 1)
     folder = project({"main.py": MAIN})
-    is_accepted, deadline = last_line(folder, up(3, 1), CONTROL) == "accepted", time.time() + 8
+    is_accepted, deadline = last_line(folder, address, CONTROL) == "accepted", time.time() + 8
     while is_accepted and not (folder / "done").exists() and time.time() < deadline:
         time.sleep(0.1)
     return differs("lost" if is_accepted and not (folder / "done").exists() else "run or refused", "run or refused")
