@@ -469,6 +469,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1611](bugs/C1611-class-has-another-versions-attributes.md): an instance can show the class attributes of another version. **Still open, in whole or in part.**
 - [C1613](bugs/C1613-child-after-shutdown-starts-a-node.md): a child that is started after `shutdown()` submits to a private node. **Still open, in whole or in part.**
 - [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
+- [F1614](bugs/F1614-threads-lose-appends.md): threads that shared a descriptor lost appends, with no fault.
 - [G1610](bugs/G1610-parallel-iterator-raises.md): `ray.util.iter` raises at the end of a shard. **Still open, in whole or in part.**
 - [G1612](bugs/G1612-working-dir-forgets-changes.md): a `working_dir` forgets what tasks have changed in it. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.

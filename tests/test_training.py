@@ -41,7 +41,6 @@ def declaration(request):
     return request.param
 
 
-@pytest.mark.heavy  # On crowded cores an episode outlasts the four seconds that are measured.
 def test_answers_are_right_and_every_call_is_timed_without_a_fault(declaration):
     result = train(*declaration)
     assert result["fault"] is None

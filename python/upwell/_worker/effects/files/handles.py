@@ -477,8 +477,10 @@ class Handle:
                 count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)
                 if is_line:
                     markers.note_line(self._name)
-            self._logged_bytes, self._written_at = self._total_bytes + count, time.monotonic()
+            self._written_at = time.monotonic()
             self._note_lines(self.inode, count)
+            # Both counts rise with no call between, or another thread would take its own bytes for logged.
+            self._logged_bytes = self._total_bytes + count
         self._total_bytes += count
         return count
 
