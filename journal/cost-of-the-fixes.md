@@ -112,3 +112,17 @@ The main job takes no cut, so it pays little. Each mechanism's entry has what ot
 
 The same comparison at `1a8bdf0` found a hang (K512) in one run of three, and a stall of 9.5 s in another, whose cause is not known. Every test of the main job had passed there:
 they last four seconds, and kill a node before most simulators have an image. The wider tests need a run of twenty.
+
+## Since the second release
+
+`373dfbb1` has most of the fixes to plain use, saved values, files and inputs, but not those that give scripts their cuts. Three runs each, in turn, on a quiet machine of 32 cores; every answer was right.
+The last three rows are means of 300 calls, one at a time, on three nodes.
+
+| | `9dd278cd` | `373dfbb1` |
+|---|---|---|
+| Main job, useful utilisation | 48.1% (46.6–48.5) | 46.2% (45.8–46.6) |
+| Task p99, ms | 10.9 (10.1–11.9) | 12.8 (12.5–13.0) |
+| Actor call p99, ms | 12.5 (12.0–20.8) | 15.8 (15.8–18.2) |
+| An empty task, ms | 0.59 (0.56–0.69) | 0.63 (0.57–0.64) |
+| A threaded actor's call, ms | 4.8 (4.6–5.0) | 4.9 (4.9–5.6) |
+| A task that writes 1 kB to a new file, ms | 3.1 (2.9–3.6) | 3.4 (2.7–3.6) |

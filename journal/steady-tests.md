@@ -85,3 +85,16 @@ The next whole run failed for four causes. The first two had passed the wide que
 | The chaos checker found two holders of one bundle | Twice in 599 notes | The checker was wrong: a replay had noted the same stay again, to the nanosecond | The same records pass |
 
 So repeat the old tests near a change, and not only its new ones. Why no earlier chaos run had shown the last one is not known.
+
+## Hundreds of repeats
+
+Two tests had each failed once, and then passed 36 times. It took hundreds of runs on a busy machine to see them again, and both were the engine's: [R863](bugs/R863-task-outlives-its-failed-call.md) and [K1602](bugs/K1602-joined-thread-refuses-a-restore.md).
+A third failure was put down to load, and was [lost data](bugs/F1614-threads-lose-appends.md). Running the last release beside it would have shown that at once.
+
+| Not explained | Seen |
+|---|---|
+| `test_a_restored_process_asks_again…` kept its savepoint, and took no snapshot | Once, at a load of 115. An idle actor may not be asked again after an image has failed |
+| `test_trees[Loader]` on Python 3.10 and 3.14, `meta_learning`, and five tests of Ray's libraries ran out of time | At loads of about 100 or more |
+| `test_trees[Pool]`, R22, R114 and R40 | Not repeated this time |
+
+Older copies of two programs stop before a verdict. X4's expects one socket for each node, which now has two. N1's raises if a simulator never answers, which is [N861](bugs/N861-actor-never-answered.md): ours did so at a load of over 100.

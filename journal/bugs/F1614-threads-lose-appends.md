@@ -4,6 +4,6 @@
 
 **Cause.** A handle leaves a write out while the log is ahead of it. After a live write it raised the log's count, and then its own. The fix for F1505 put a system call between the two, so another thread could run there.
 
-**Fix.** Both rise with no call between them (`_worker/effects/files/handles.py`). The release read the clock at that place, which is a far narrower window.
+**Fix.** Both rise with no call between them (`_worker/effects/files/handles.py`).
 
 **Test.** `tests/bugs/files/threads_lose_appends_to_one_descriptor.py`.
