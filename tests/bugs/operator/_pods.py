@@ -74,6 +74,7 @@ class Pods:
             python -c 'import os; os.setxattr("upper/tmp", "trusted.overlay.opaque", b"y")'
             mount -t overlay overlay -o lowerdir=/,upperdir=upper,workdir=work{self.overlay} root
             cd root; mkdir -p data key home/upwell old
+            mkdir -p .{CHECKOUT}; mount --bind -o ro {CHECKOUT} .{CHECKOUT}
             mount --bind {volume} data; mount --bind {volume}/var-tmp var/tmp
             mount --bind -o ro {WORK}/key key; mount --bind {WORK}/hosts etc/hosts
             mount -t proc proc proc; mount --rbind /dev dev

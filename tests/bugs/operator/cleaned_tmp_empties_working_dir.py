@@ -32,7 +32,7 @@ def main():
     assert last_line(execute(sys.executable, "program.py", cluster.address)[1]) == "100"
     cluster.down()
     if not CONTROL:
-        subprocess.run(["find", "/tmp", "-type", "f", "-delete"], check=True)  # this case's own
+        subprocess.run(["find", "/tmp", "-xdev", "-type", "f", "-delete"], check=True)  # this case's own
     rows = last_line(cluster.up().script("print(ray.get(ray.get_actor('service').count.remote()))", 40))
     print(f"expected 100 rows, got: {rows}")
     return rows != "100"
