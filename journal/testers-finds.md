@@ -13,6 +13,8 @@ The testers are models that had not written the code. A row counts programs, and
 
 Whole runs of the tests found five more that fixes had brought: a hang beside memory maps ([F1300](bugs/F1300-extension-lost-the-gil.md)), lost appends ([F1614](bugs/F1614-threads-lose-appends.md)), the return of F250 and of C2, and [tasks that failed after falling back from a chain](one-door.md).
 
+**No tester has run anything against** the fixes numbered 1300 to 1311 (output snapshots), 1210 to 1218 (drains and displaced work), 1117 to 1127 (Ray's libraries and jobs) or 1600 to 1604, nor any other that came after `19f26a59`.
+
 ## The promise check at `9dd278cd`
 
 Only the first run lasted until every fault had struck.
@@ -39,3 +41,6 @@ Upgrades held through 18 kills. `upwell retry` is still untested, since no shard
 - A generator with `retry_exceptions` mixes two attempts' items, with a warning.
 - A deterministic result that depends on `get_node_id()` is left to lineage.
 - `upwell stop` may signal a reused PID in a restarted pod. A node that is taken for dead during a drain exits with 0.
+- `effects/machine.py` records no errors, and forgives another machine's cores only during a replay.
+- An output waits for memory without limit, even if its own worker has taken it all.
+- Any command turns off the repair of a `working_dir` that has lost only some files.
