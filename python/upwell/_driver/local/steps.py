@@ -80,7 +80,7 @@ class Recipe:
 class Step:
     """It has what the runtime context and a `TaskRun` read of a `Run`."""
 
-    finished = False
+    finished = replaying = False
     deterministic = True
     """As for a declared step, nothing is recorded."""
 
