@@ -37,7 +37,16 @@ class Blocked:
         return dict(self.faults)
 
 
+def assert_undisturbed(checks, calls):
+    upwell.get((blocked := Blocked.remote()).begin.remote(checks, calls))
+    until(lambda: len(upwell.get(blocked.tell.remote())) == len(calls))
+    assert upwell.get(blocked.tell.remote()) == dict.fromkeys(calls)
+
+
 def test_each_call_ends_as_it_would_have_with_no_snapshots(testbed, checks):
-    upwell.get((blocked := Blocked.remote()).begin.remote(checks, CALLS))
-    until(lambda: len(upwell.get(blocked.tell.remote())) == len(CALLS))
-    assert upwell.get(blocked.tell.remote()) == dict.fromkeys(CALLS)
+    assert_undisturbed(checks, [call for call in CALLS if call != "io_getevents"])
+
+
+def test_so_does_a_wait_for_the_kernels_ring_which_makes_every_snapshot_fail(testbed, checks):
+    assert_undisturbed(checks, ["io_getevents"])
+    assert [text for text in testbed.warnings() if "its mapping of /[aio]" not in text] == []
