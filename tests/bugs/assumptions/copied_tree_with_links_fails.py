@@ -13,7 +13,7 @@ def copy(source, target):
 def main():
     start()
     os.mkdir(source := f"{DIR}/template")
-    for number in range(600):
+    for number in range(2000):
         Path(source, f"file{number}").write_text("x")
         Path(source, f"link{number}").symlink_to(f"file{number}")
     ref = copy.remote(source, target := f"{DIR}/experiment")
@@ -24,7 +24,7 @@ def main():
         got = get(ref, 90)
     except Exception as error:
         got = type(error).__name__, "File exists" in str(error)
-    return differs(got, 1200)
+    return differs(got, 4000)
 
 
 run(main)

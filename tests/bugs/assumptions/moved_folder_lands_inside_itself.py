@@ -16,7 +16,7 @@ def main():
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100m", "none", scratch], check=True)
     start()
     os.mkdir(source := f"{scratch}/staged")
-    for number in range(1500):
+    for number in range(5000):
         Path(source, f"shard{number}").write_bytes(b"x" * 1000)
     ref = publish.remote(source, target := f"{DIR}/published")
     wait_until(lambda: os.path.exists(target))
@@ -25,7 +25,7 @@ def main():
     got = answer(ref, 90)
     subprocess.run(["umount", "--lazy", scratch], check=True)
     os.rmdir(scratch)
-    return differs(got, (1500, False))
+    return differs(got, (5000, False))
 
 
 run(main)

@@ -16,9 +16,8 @@ def main():
     window = collections.deque(maxlen=KEPT)
 
     def stream():
-        for _ in range(TOTAL // 50):
-            with ray.batch():
-                window.extend(ray.put(bytes(SIZE)) for _ in range(50))
+        for _ in range(TOTAL):
+            window.append(ray.put(bytes(SIZE)))
         return "done"
 
     ending = attempt(stream, 150)

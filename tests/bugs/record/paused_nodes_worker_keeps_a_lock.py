@@ -26,7 +26,7 @@ def main():
     time.sleep(0.7)
     if not CONTROL:
         os.kill(_pids[place.node_id], signal.SIGSTOP)
-    ray.wait([ref], timeout=10)
+    ray.wait([ref], timeout=15)
     os.kill(_pids[place.node_id], signal.SIGCONT)
     try:
         result = get(ref)

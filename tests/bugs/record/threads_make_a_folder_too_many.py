@@ -35,7 +35,7 @@ def make_folders(counter, folder):
 
 def main():
     start()
-    for attempt in range(4):
+    for attempt in range(12):
         counter, folders = Counter.remote(), [f"{DIR}/out{attempt}-{number}" for number in range(2)]
         refs = [make_folders.remote(counter, folder) for folder in folders]
         until(lambda: get(counter.add.remote()) >= 2 + attempt % 6)

@@ -27,7 +27,7 @@ def main():
     kill_machine(first := holder("metrics.jsonl"))
     get([trainer.log.remote(step) for step in (2, 3)])
     CONTROL or boot(first)
-    end = time.monotonic() + 6
+    end = time.monotonic() + 10
     while time.monotonic() < end:
         get(trainer.learn.remote())
     ready()

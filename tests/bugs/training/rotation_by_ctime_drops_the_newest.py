@@ -26,7 +26,7 @@ def main():
     machines()
     trainer = Trainer.remote()
     get([trainer.save.remote(step) for step in range(7, 11)])
-    end = time.monotonic() + 6
+    end = time.monotonic() + 10
     while time.monotonic() < end:
         get(trainer.learn.remote())
     kill_machine(holder("10.npy"))

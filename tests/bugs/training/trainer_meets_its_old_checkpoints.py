@@ -32,7 +32,7 @@ def main():
     kill_machine(first := holder("staging/1.npy"))
     get(calls)
     CONTROL or boot(first)
-    end = time.monotonic() + 6
+    end = time.monotonic() + 10
     while time.monotonic() < end:
         get(trainer.learn.remote())
     ready()
