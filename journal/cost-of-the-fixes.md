@@ -126,3 +126,14 @@ The last three rows are means of 300 calls, one at a time, on three nodes.
 | An empty task, ms | 0.59 (0.56–0.69) | 0.63 (0.57–0.64) |
 | A threaded actor's call, ms | 4.8 (4.6–5.0) | 4.9 (4.9–5.6) |
 | A task that writes 1 kB to a new file, ms | 3.1 (2.9–3.6) | 3.4 (2.7–3.6) |
+
+`8d909223` has them all. It was measured in the same way, at another time.
+
+| | `9dd278cd` | `8d909223` |
+|---|---|---|
+| Main job, useful utilisation | 46.9% (44.3–47.1) | 45.8% (44.5–47.2) |
+| Task p99, ms | 11.1 (10.8–13.6) | 12.7 (11.4–14.1) |
+| Actor call p99, ms | 13.0 (12.8–18.4) | 15.4 (14.4–17.7) |
+| An empty task, ms | 0.58 (0.56–0.60) | 0.58 (0.55–0.61) |
+| A threaded actor's call, ms | 5.5 (5.2–5.9) | 5.2 (4.6–5.9) |
+| A task that writes 1 kB to a new file, ms | 3.2 (3.0–3.4) | 3.4 (3.2–3.6) |

@@ -44,3 +44,7 @@ Upgrades held through 18 kills. `upwell retry` is still untested, since no shard
 - `effects/machine.py` records no errors, and forgives another machine's cores only during a replay.
 - An output waits for memory without limit, even if its own worker has taken it all.
 - Any command turns off the repair of a `working_dir` that has lost only some files.
+- M1215's move looks at a machine's total resources, not its free ones. In one trial no move was made at all.
+- A node that has a copy of any waiting shard may end at SIGTERM without handing over its healthy ones (O1210).
+- Calls that are held back for a checkpoint may hang if its copy stalls. A long inherited backlog may starve groups (M1218).
+- `forget --all` forgets a voter that is only slow to boot (O1213).
