@@ -78,7 +78,9 @@ _MAX_FIRST_DELTA_BYTES = 4 << 20
 """Beyond that, the next task has a base of its own."""
 _MAX_STORED_LINKS, _MAX_INHERITED_DELTAS = 8, 64
 """A task with so few leaves its deltas to the next, until there are so many. That one then has little to compare."""
-_MEMORY_TICK_S = 0.2
+_MEMORY_TICK_S, _NOTABLE_SHORTAGE_S = 0.2, 10.0
+_LASTING_SHORTAGE_S = 60.0
+"""A large process may never have room for an image in memory, which its secrets need."""
 _FORBIDDEN = "it may have no cuts"
 _NOT_KEPT = "its node has not kept the last one"
 _SHIM_PACKAGES = "upwell._worker.replay.", "upwell._worker.effects.", "upwell._worker.concurrency."
@@ -92,6 +94,12 @@ class _LeftToHistory(Declined):
 
 class _ShortOfMemory(_LeftToHistory):
     """Outputs wait for that to end."""
+
+    max_wait_s = float("inf")
+
+
+class _NoRoomForSecrets(_ShortOfMemory):
+    max_wait_s = _LASTING_SHORTAGE_S
 
 
 class _NotKept(_LeftToHistory):
@@ -240,7 +248,7 @@ class Cuts:
     def _serve(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         TaskContext(self._session).act_for(NO_STEP)
-        failures, delay_s, lasting, rests_until_s = 0, 0.0, "", 0.0
+        failures, delay_s, lasting, rests_until_s, waited_s = 0, 0.0, "", 0.0, 0.0
         with unrecorded(), contextlib.suppress(SessionLost):
             while True:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S), delay_s)
@@ -254,8 +262,10 @@ class Cuts:
                     continue
                 with self._lock:
                     refusal = self._try_cut(has_chain)
-                if isinstance(refusal, _ShortOfMemory) and self.gate.is_awaited():
-                    self._await_memory()
+                if not isinstance(refusal, _ShortOfMemory):
+                    waited_s = 0.0
+                elif self.gate.is_awaited() and waited_s < refusal.max_wait_s:
+                    waited_s = self._await_memory(waited_s)
                     continue
                 self.is_refused, failures = refusal is not None, failures + 1
                 if refusal is None:
@@ -272,11 +282,12 @@ class Cuts:
                     if not isinstance(refusal, _NotKept):
                         self._leave_to_history(lasting)
 
-    def _await_memory(self) -> None:
-        if work_item := self.task or process.actor:
+    def _await_memory(self, waited_s: float) -> float:
+        if waited_s >= _NOTABLE_SHORTAGE_S and (work_item := self.task or process.actor):
             text = f"{self._subject()} waits, since its machine has too little free memory for a snapshot."
-            self._session.warn_once(work_item.driver, f"no memory for a cut:{self._subject()}", text)
+            self._session.warn_once(work_item.driver, f"waiting:memory:{self._subject()}", text)
         time.sleep(_MEMORY_TICK_S)
+        return waited_s + _MEMORY_TICK_S
 
     def _leave_to_history(self, reason: str) -> None:
         if reason != _FORBIDDEN:
@@ -390,7 +401,9 @@ class Cuts:
         if is_on_disk and not memory.has_room_for_image_on_disk(0):
             raise _ShortOfMemory("its machine has too little free memory for an image of it")
         if is_on_disk and is_secret:
-            raise _LeftToHistory("its machine has too little free memory to keep an image of its secrets off the disk")
+            raise _NoRoomForSecrets(
+                "its machine has too little free memory to keep an image of its secrets off the disk"
+            )
         self._cutter.end()
         self._stored, self._inherited = None, []
         with contextlib.ExitStack() as stack:
