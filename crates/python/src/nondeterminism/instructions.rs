@@ -3,8 +3,9 @@
 //! No system call shows `rdtsc` or `rdrand`, so each gets a breakpoint. The first that is reached removes them all, and
 //! the process is taken to run such code all the time from then on.
 
-use std::ffi::{CStr, c_int, c_void};
-use std::os::unix::fs::FileExt;
+use std::ffi::{CStr, OsStr, c_int, c_void};
+use std::os::unix::{ffi::OsStrExt, fs::FileExt};
+use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::{fs, mem, slice};
@@ -59,7 +60,19 @@ unsafe extern "C" fn search(library: *mut libc::dl_phdr_info, _: usize, loaded: 
 }
 
 fn is_users(path: &CStr) -> bool {
-    path.to_bytes().contains(&b'/') && !upwell_interpose::is_in_installation(path)
+    path.to_bytes().contains(&b'/') && !upwell_interpose::is_in_installation(path) && !is_in_target(path)
+}
+
+/// Whether it is in a package that `pip --target` has put outside the installation, beside the record of that.
+fn is_in_target(path: &CStr) -> bool {
+    let path = Path::new(OsStr::from_bytes(path.to_bytes()));
+    let has_record = |package: &Path| {
+        let prefix = format!("{}-", package.file_stem()?.to_str()?);
+        let mut names =
+            fs::read_dir(package.parent()?).ok()?.flatten().filter_map(|it| it.file_name().into_string().ok());
+        names.find(|name| name.starts_with(&prefix) && name.ends_with(".dist-info"))
+    };
+    upwell_interpose::exempt(|| path.ancestors().skip(1).find_map(has_record).is_some())
 }
 
 /// Their bytes turn up within other instructions too, so each function that has them is decoded.
