@@ -94,7 +94,7 @@ A third failure was put down to load, and was [lost data](bugs/F1614-threads-los
 | Not explained | Seen |
 |---|---|
 | `test_a_restored_process_asks_again…` kept its savepoint, and took no snapshot | Once, at a load of 115. An idle actor may not be asked again after an image has failed |
-| `test_trees[Loader]` on Python 3.10 and 3.14, `meta_learning`, and five tests of Ray's libraries ran out of time | At loads of about 100 or more |
+| `test_trees[Loader]` on Python 3.10 and 3.14, `meta_learning`, and three tests of Ray's libraries ran out of time | At loads of about 100 or more |
 | `test_trees[Pool]`, R22, R114 and R40 | Not repeated this time |
 
 Older copies of two programs stop before a verdict. X4's expects one socket for each node, which now has two. N1's raises if a simulator never answers, which is [N861](bugs/N861-actor-never-answered.md): ours did so at a load of over 100.

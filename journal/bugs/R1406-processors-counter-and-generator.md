@@ -18,3 +18,5 @@ To put a jump in an instruction's place is unsafe once a library has started its
 **What is left.** Installed packages are not searched, since OpenBLAS and its like have `rdtsc` for their idle threads. Nor is code that is compiled as the program runs.
 
 `listed/installed_rdtsc_kills_its_actor.py` shows what is still open.
+
+**It brought a slowdown,** which CI found. Arrow had been installed by `pip --target`, and so counted as the user's own code. A search of Tune took twice as long. A package beside its own `dist-info` now counts as installed.

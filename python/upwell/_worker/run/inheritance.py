@@ -7,6 +7,7 @@ compared with that.
 from __future__ import annotations
 
 import contextlib
+import dis
 import sys
 from collections.abc import Iterable
 from types import FunctionType, ModuleType
@@ -96,8 +97,9 @@ def _survey(path: Path, owner: Any, found: Fingerprints, *, is_known: bool = Tru
 
 
 def _literals_of(module: Any) -> list[Any]:
-    code = module.__loader__.get_code(module.__name__)
-    return [it for inner in bytecode.with_inner(code) for it in inner.co_consts]
+    codes = list(bytecode.with_inner(module.__loader__.get_code(module.__name__)))
+    small = [it.argval for code in codes for it in dis.get_instructions(code) if it.opname == "LOAD_SMALL_INT"]
+    return small + [it for code in codes for it in code.co_consts]
 
 
 def _is_in_source(value: Any, literals: list[Any]) -> bool:
