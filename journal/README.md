@@ -563,3 +563,4 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice. **Still open, in whole or in part.**
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine. **Still open, in whole or in part.**
 - [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted. **Still open, in whole or in part.**
+- [O1615](bugs/O1615-report-loses-a-callbacks-lines.md): a submitted script's report lost what Tune's callbacks had written. **Still open, in whole or in part.**

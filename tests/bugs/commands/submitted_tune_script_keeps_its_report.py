@@ -1,4 +1,5 @@
-# Bug O9: fixed.
+# Bug O1615: open, now and then.
+# Symptom: "got (0, ['charged 10'], ['before', 'after', 'last']), expected"
 # It takes a minute or so.
 # It needs spare cores.
 """A submitted script charges an account, and writes a compressed report before, during and after a search. It loses its
