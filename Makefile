@@ -15,11 +15,13 @@ PINS := tests/requirements.txt
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build check test test-tools lint lint-imports test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary
+.PHONY: build check test test-tools lint lint-imports test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
 .PHONY: first-release second-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
+# Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
 build: .venv/built
 	@ls $(EXTENSION) $(BIN)/upwell > /dev/null 2>&1 || $(MAKE) --no-print-directory --what-if=Cargo.toml .venv/built
+	@$(BIN)/python -m compileall -q python benchmarks chaos tests
 
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 PYTEST = $(BIN)/python -m pytest -ra
@@ -86,7 +88,7 @@ python-tools: .venv/dev-tools $(OTHER_PYTHONS:%=build/pythons/%/bin/python)
 	env -u PYO3_PYTHON CARGO_PROFILE_RELEASE_DEBUG=false CARGO_PROFILE_RELEASE_LTO=off $(BIN)/maturin build --release \
 		--locked --target-dir target/pythons --out build/pythons/wheels --interpreter $(filter build/%,$^)
 	for version in $(OTHER_PYTHONS); do $(BIN)/uv pip install --quiet --python build/pythons/$$version/bin/python \
-		--constraint $(PINS) --reinstall-package upwell build/pythons/wheels/*-cp$$(echo $$version | tr -d .)-*.whl \
+		--compile-bytecode --constraint $(PINS) --reinstall-package upwell build/pythons/wheels/*-cp$$(echo $$version | tr -d .)-*.whl \
 		$(RECOVERY_PACKAGES) || exit; done
 
 # PyPI's PyTorch would take 5 GB for each.
@@ -136,6 +138,13 @@ chaos: build
 # Ordinary programs, each through the deaths of nodes and workers: see docs/testing.md. It needs root.
 ordinary: build .venv/dev-tools system-tools
 	$(BIN)/python -m chaos.ordinary $(ORDINARY_FLAGS)
+
+# Each kind of change to files, interrupted at each of its system calls: see docs/testing.md. It needs root.
+SWEEP_KINDS ?= $(shell cd tests/bugs && ../../$(BIN)/python -Bc "from file_changes import *; print(*(it.__name__ for it in ALL))")
+sweeps: build .venv/dev-tools system-tools
+	for program in $$(grep --files-with-matches traced_sweep tests/bugs/*/*.py); do for kind in $(SWEEP_KINDS); do \
+		printf "$$program $$kind %s\n" task actor snapshots; done; done | \
+		PYTHONPATH=$(CURDIR)/tests/bugs xargs --max-procs 4 --max-lines=1 $(CURDIR)/$(BIN)/python
 
 # See docs/testing.md. Each target's corpus grows from one run to the next, in build/fuzz.
 FUZZ_RUNS ?= 1000000
@@ -195,6 +204,7 @@ endurance: build .venv/plot-tools
 	$(call ENDURE,crowd,--calls 10000)
 	$(call ENDURE,history,--calls 100000)
 	$(call ENDURE,checkpoints,--seconds 6)
+	$(call ENDURE,soak,--minutes 1 --fault-every-s 15)
 	$(call ENDURE,queue)
 	$(call ENDURE,producer)
 	$(call ENDURE,spill)

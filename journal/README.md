@@ -26,7 +26,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [sick machines](sick-machines.md) · [where copies go](copysets.md) ·
 [broken links](broken-links.md) · [draining](draining.md) · [how a driver follows its shard](driver-failover.md)
 
-**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
+**Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [native code's files](native-files.md) · [a fault at every system call](sweeps.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no output without one](no-output-without-a-cut.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
@@ -57,7 +57,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [what a panic costs](panics.md) · [pinning the formats](formats.md) · [opening what a release has stored](upgrades.md)
 
 **How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) · [real libraries](library-workloads.md) ·
-[failures that came and went](failures-that-came-and-went.md) · [a steady suite](steady-tests.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md) · [the promises, from outside](audits.md) · [the last check](last-check.md) · [what testers found](testers-finds.md) · [changed tests, read again](changed-tests.md) · [a short manual](a-short-manual.md) · [layers in the Python package](python-layers.md)
+[failures that came and went](failures-that-came-and-went.md) · [a steady suite](steady-tests.md) · [tests on a starved machine](tests-on-a-starved-machine.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md) · [the promises, from outside](audits.md) · [the last check](last-check.md) · [what testers found](testers-finds.md) · [leads in plain use](leads-in-plain-use.md) · [Python's own tests](pythons-own-tests.md) · [changed tests, read again](changed-tests.md) · [a short manual](a-short-manual.md) · [layers in the Python package](python-layers.md)
 
 **Measurements of earlier engines.** [Against Ray](first-comparison.md) · [2,000 simulated nodes](first-scale-runs.md) · [the first climb to 1,968 real ones](first-climb.md) · [the next, with images](full-size-runs.md) · [long runs](long-runs.md)
 
@@ -184,7 +184,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1301](bugs/F1301-snapshot-cut-a-write-short.md): a snapshot cut a blocking write short.
 - [F1500](bugs/F1500-compound-changes.md): a move or a copy was logged as one change, and a recovery guessed how far it had come.
 - [F1501](bugs/F1501-copy-reads-a-later-source.md): a replay copied its source as that was by then.
-- [F1502](bugs/F1502-rebuilt-dates-and-links.md): files that were put back lost the order of their dates, and their hard links. **Still open, in whole or in part.**
+- [F1502](bugs/F1502-rebuilt-dates-and-links.md): files that were put back lost the order of their dates, and their hard links.
 - [F1503](bugs/F1503-stale-files-on-a-former-disk.md): an actor that came back to a disk found what it had since removed.
 - [F1504](bugs/F1504-native-code-reads-its-own-later-writes.md): native code read its own later writes from a file that Python had opened.
 - [F1505](bugs/F1505-lines-in-a-local-log.md): a job's lines in a log on a lost disk were gone.
@@ -198,6 +198,53 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1530](bugs/F1530-actor-beside-its-twin.md): an actor that was recovered beside its twin shared that one's files.
 - [F1531](bugs/F1531-missing-file-comes-back-empty.md): a file that a recovery lacked came back empty.
 - [F1532](bugs/F1532-replaced-container.md): a container that replaced another was taken to have its disk.
+- [F2655](bugs/F2655-restored-threads-fork.md): a thread's fork stored to a map twice, if its task went on from a cut.
+- [F2650](bugs/F2650-upload-times-out-as-one-piece.md): an upload by httpx timed out, since its pieces were sent as one.
+- [R2652](bugs/R2652-slow-tasks-cuts-begin-afresh.md): on a slow machine each task's cuts began afresh, and an actor was falsely said to lag.
+- [F2100](bugs/F2100-pwrite-and-pread.md): threads' `os.pwrite` wrote to the wrong places, and `os.pread` was not recorded.
+- [F2101](bugs/F2101-copy-of-a-placeholder.md): writes to a copy of a descriptor were lost after a replay.
+- [F2102](bugs/F2102-script-is-run-again-whole.md): a script of SQL that had committed in part was run again whole.
+- [F2103](bugs/F2103-torn-appends.md): a power cut left zeros in a log.
+- [F2104](bugs/F2104-death-just-after-a-native-write.md): a death just after a native write made it pass for another's.
+- [F2105](bugs/F2105-native-sync-fails-in-silence.md): a sync that failed after a native change was ignored.
+- [F2106](bugs/F2106-own-link-passes-for-anothers.md): a symbolic link from an earlier attempt passed for another's.
+- [F2107](bugs/F2107-reader-keeps-its-replays-copy.md): a recovered reader never saw what was changed in place.
+- [F2108](bugs/F2108-subinterpreter-confuses-the-gil.md): a worker crashed in a native write once it had made a subinterpreter.
+- [F2190](bugs/F2190-forkpty-beside-a-snapshot.md): on Python 3.14, `pty.fork` could hang beside a snapshot.
+- [F2109](bugs/F2109-cut-between-a-look-and-its-change.md): "if it is missing, make it" raised inside `unrecorded`.
+- [F2112](bugs/F2112-database-in-a-given-folder.md): an actor died if its database lay in a folder that the next machine lacked.
+- [F2450](bugs/F2450-upgrade-with-a-new-disk.md): an upgrade together with a new disk lost SQLite rows.
+- [F2451](bugs/F2451-unusual-sql-is-misread.md): a statement behind a byte-order mark passed for a read.
+- [F2452](bugs/F2452-restored-database.md): an actor died if its database was restored from a backup.
+- [F2453](bugs/F2453-recovered-transaction-is-stale.md): a recovered transaction undid another's commit. **Still open, in whole or in part.**
+- [F2113](bugs/F2113-read-only-map-misses-replayed-writes.md): a read-only map does not follow a replay's writes.
+- [F2400](bugs/F2400-database-parted-from-its-journal.md): a restore put a SQLite file back apart from its journal.
+- [F2700](bugs/F2700-commit-changes-the-cache-size.md): a commit to a WAL changed the file's suggested cache size. **Still open, in whole or in part.**
+- [F2701](bugs/F2701-childs-map-stops-the-first-cut.md): a child's map kept its parent from having any output snapshot.
+- [F2702](bugs/F2702-finished-transaction-is-replayed-for-ever.md): an actor's replay began again without end.
+- [F2703](bugs/F2703-lock-freed-during-the-save.md): a recovered task was refused the lock file that it had created.
+- [F2704](bugs/F2704-ended-actor-leaves-broken-archives.md): an actor that ended in good order left its HDF5 file, shelf or gzip stream unreadable. **Still open, in whole or in part.**
+- [F2705](bugs/F2705-worker-spins-in-a-pending-call.md): a worker with a profiler spun for ever.
+- [F2706](bugs/F2706-rebuilt-file-has-another-inode.md): work that had moved could not release its soft lock.
+- [F2707](bugs/F2707-vacuumed-copy-is-nobodys.md): a copy made by `VACUUM INTO` was lost with its disk, or came back stale.
+- [F2708](bugs/F2708-claim-waits-for-a-cut.md): an actor that opened an HDF5 file and then made a call never replied.
+- [F2709](bugs/F2709-replay-from-an-image-writes-over-a-later-version.md): a replay from an image made native writes again, in a later version of the file. **Still open, in whole or in part.**
+- [F2850](bugs/F2850-append-passes-for-anothers.md): an appended line was lost if another's had the same bytes.
+- [F2851](bugs/F2851-equal-line-in-the-write.md): an equal line passes for one whose write was cut short. **Still open, in whole or in part.**
+- [F2900](bugs/F2900-forks-store-twice-after-a-blackout.md): an async actor's forks stored twice after a blackout. **Still open, in whole or in part.**
+- [F2852](bugs/F2852-closed-file-has-another-inode.md): a rebuilt file that was not open is taken for another. **Still open, in whole or in part.**
+- [F2401](bugs/F2401-rewritten-file-begins-from-nothing.md): a replay was told that a file which it had read and rewritten did not exist.
+- [F2402](bugs/F2402-remounted-folder-loses-lines.md): a replay put a command's logs back over the very same files.
+- [F2114](bugs/F2114-neighbours-share-a-local-file.md): two actors that take turns at one local file lose updates when their machine dies. **Still open, in whole or in part.**
+- [K2111](bugs/K2111-restore-with-a-child-hangs.md): a restore with a child process hung if a file had been displaced.
+- [R2110](bugs/R2110-reply-names-its-core.md): an actor dies in its replay if a reply depended on `sched_getcpu`.
+- [K2356](bugs/K2356-restore-remakes-an-earlier-tasks-file.md): a task's recovery brought back a folder that the driver had removed.
+- [R2350](bugs/R2350-hashes-and-groups-in-replies.md): a reply with `hash(int)`, nested sets of classes or `os.getpgid` killed its actor.
+- [R2351](bugs/R2351-machines-error-is-not-replayed.md): a question about the machine raised in a replay.
+- [R2352](bugs/R2352-log-filter-drops-its-own-lines.md): a log filter on `record.process` dropped every line after a recovery.
+- [R2353](bugs/R2353-upgrade-reruns-child-given-a-traceback.md): an upgrade ran a finished child again, if that had been given a traceback.
+- [K2354](bugs/K2354-descriptors-in-a-list.md): descriptors in a list gave `EBADF` after a recovery from a pickle. **Still open, in whole or in part.**
+- [R2355](bugs/R2355-sleeps-lose-their-turns.md): a young async actor died in its replay, after its thread had mapped a file.
 - [F1306](bugs/F1306-native-send-showed-a-draw.md): a native send showed a draw that was then lost.
 - [F1307](bugs/F1307-change-beside-the-gil.md): a thread's change had no cut while an extension computed with the GIL.
 - [G1](bugs/G1-pinned-job-dies-of-a-pause.md): a pause of over ten seconds killed what was pinned to that node.
@@ -241,6 +288,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G1120](bugs/G1120-runner-has-untrained-weights.md): a restarted runner evaluated untrained weights.
 - [G1121](bugs/G1121-train-under-tune.md): Train could not report to Tune.
 - [G1122](bugs/G1122-joblib-keeps-an-old-array.md): joblib's calls got the first value of a large array.
+- [G1610](bugs/G1610-parallel-iterator-raises.md): `ray.util.iter` raised at the end of a shard.
+- [G1612](bugs/G1612-working-dir-forgets-changes.md): a `working_dir` forgot what tasks had changed in it.
+- [G1702](bugs/G1702-scripts-tasks-run-other-code.md): a submitted script's tasks ran other code than it did.
+- [G1705](bugs/G1705-spawned-child-names-its-script.md): a spawned child's task could not call the script's functions.
+- [G2455](bugs/G2455-spawned-childs-enum-differs.md): a spawned child's enum was unequal to its parent's in an actor. **Still open, in whole or in part.**
+- [G1711](bugs/G1711-imap-waits-for-its-input.md): `imap` hangs on an input that follows its results. **Still open, in whole or in part.**
+- [G2458](bugs/G2458-half-read-imap-hangs-a-script.md): a submitted script with a half-read `imap` never ended.
+- [G1714](bugs/G1714-stand-ins-differ.md): five stand-ins differed from their originals.
 - [K1](bugs/K1-checkpoints-need-files.md): history was dropped for a checkpoint that needs a file or folder which can change. **Still open, in whole or in part.**
 - [K2](bugs/K2-snapshot-fits-no-machine.md): a snapshot that fitted no remaining machine left its job waiting for ever. **Still open, in whole or in part.**
 - [K3](bugs/K3-checkpoint-does-not-load.md): a checkpoint saved but could not be loaded, and its actor died for good. **Still open, in whole or in part.**
@@ -248,6 +303,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K5](bugs/K5-pickle-changes-identity.md): even a pickle of plain data changed answers.
 - [K6](bugs/K6-frames-resumed-by-line.md): frames were resumed by line number, which is not where they were.
 - [K7](bugs/K7-pickling-harms-the-actor.md): pickling harmed the living actor. **Still open, in whole or in part.**
+- [K2901](bugs/K2901-locals-were-unbound.md): a running function's variables were unbound.
 - [K8](bugs/K8-locals-emptied.md): the engine emptied the user's `locals()`.
 - [K9](bugs/K9-alarm-swallowed.md): the snapshot code swallowed what a signal handler raised.
 - [K10](bugs/K10-writer-known-by-its-id.md): an actor stopped taking images.
@@ -296,7 +352,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [L6](bugs/L6-hogwild.md): a threaded parameter server with no lock died for good.
 - [L7](bugs/L7-stored-process.md): a stored `psutil.Process()` raised after a restore. **Still open, in whole or in part.**
 - [L70](bugs/L70-executors-loops-given-early-turns.md): a threaded actor whose executor's jobs ran their own loops hung in its replay.
-- [M1](bugs/M1-small-values.md): small values that are put kill nodes. **Still open, in whole or in part.**
+- [M1](bugs/M1-small-values.md): small values that are put kill nodes.
 - [M2](bugs/M2-small-calls.md): the calls since a checkpoint kill nodes. **Still open, in whole or in part.**
 - [M3](bugs/M3-checkpoint-kills.md): a checkpoint kills a large actor. **Still open, in whole or in part.**
 - [M4](bugs/M4-large-value.md): one large value kills smaller machines.
@@ -305,14 +361,14 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M7](bugs/M7-get-beyond-the-store.md): a `get` of more than the store holds is quadratic.
 - [M8](bugs/M8-fit-alone.md): tasks that each fit in memory kill one another.
 - [M9](bugs/M9-producers-first.md): all producers run before any consumer.
-- [M10](bugs/M10-wide-task.md): a wide task starves. **Still open, in whole or in part.**
+- [M10](bugs/M10-wide-task.md): a wide task starves.
 - [M11](bugs/M11-no-descriptors.md): a node without descriptors tells no script.
 - [M12](bugs/M12-one-thread.md): reserved cores get one thread.
 - [M13](bugs/M13-leaking-actor.md): a leaking actor crashes for ever.
 - [M14](bugs/M14-pinned-actor.md): a pinned actor is waited for without a word.
 - [M15](bugs/M15-second-program.md): a second program waits for the first.
 - [M16](bugs/M16-process-group.md): a `torch.distributed` group hangs after a death. **Still open, in whole or in part.**
-- [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
+- [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good. **Still open, in whole or in part.**
 - [O1](bugs/O1-script-exit.md): a submitted script ended without Python's exit.
 - [O2](bugs/O2-interrupted-up.md): `upwell up` erased a cluster whose first `up` was interrupted.
 - [O3](bugs/O3-replay-touches-files.md): `upwell replay` emptied the task's files, or put old contents over new.
@@ -434,9 +490,19 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K1310](bugs/K1310-many-open-files.md): a snapshot ran into the program's limit of descriptors.
 - [M860](bugs/M860-lock-holder-among-a-crowd.md): tasks that share a lock piled up on a crowded machine.
 - [N970](bugs/N970-constructor-stands-still.md): on a large cluster a task or actor can stall for a minute. **Still open, in whole or in part.**
-- [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others. **Still open, in whole or in part.**
+- [M770](bugs/M770-pending-groups.md): a script that ended while it awaited a group kept its others.
 - [M1114](bugs/M1114-store-exceeds-address-space.md): under `ulimit -v` no node started.
-- [N861](bugs/N861-actor-never-answered.md): a new actor never answered. **Still open, in whole or in part.**
+- [N861](bugs/N861-actor-never-answered.md): a new actor never answered.
+- [F2551](bugs/F2551-ended-actor-loses-its-buffers.md): an actor that ended in good order lost what its files had buffered.
+- [U2651](bugs/U2651-snapshot-takes-a-wrong-wall-clock.md): a snapshot took its new machine's wrong wall clock for monotonic time.
+- [U2552](bugs/U2552-corrected-clock-moves-monotonic-time.md): a wall clock that was set later moved monotonic time.
+- [U2653](bugs/U2653-founders-wrong-clock-is-kept.md): a founder's clock that was corrected sets monotonic time back at the next power cut. **Still open, in whole or in part.**
+- [U2654](bugs/U2654-suspended-founder-lags.md): a suspended founder's monotonic time stays behind. **Still open, in whole or in part.**
+- [U2553](bugs/U2553-slow-clock-wins-after-a-power-cut.md): one slow clock set monotonic time back after a power cut.
+- [M2554](bugs/M2554-rank-catches-a-lost-peers-error.md): a rank that caught a lost peer's error parted from its group.
+- [F2555](bugs/F2555-two-create-one-lock-file.md): two tasks were both told that they had created one file.
+- [R2556](bugs/R2556-pickled-busy-loop-dies.md): a pickled actor with a busy event loop died in its replay, once. **Still open, in whole or in part.**
+- [K2550](bugs/K2550-restored-waiter-keeps-a-mutex.md): a restored waiter for LMDB's lock could never give it up.
 - [N1600](bugs/N1600-pauses-add-up.md): every pause held up writes for as long as all earlier ones together.
 - [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call.
 - [R932](bugs/R932-futures-and-wakeups-wait.md): a replay of coroutines that await refs stood still, and raised.
@@ -458,20 +524,46 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
 - [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.
 - [K1409](bugs/K1409-pickle-misses-a-registry.md): a pickle missed what its actor had changed in a library's registry.
+- [K1700](bugs/K1700-pickle-with-working-dir.md): no actor with a `working_dir` could be pickled.
+- [K1713](bugs/K1713-own-logger-is-lost.md): a pickled actor lost a logger that `getLogger` had not made.
 - [R1520](bugs/R1520-fork-inherits-hooks.md): a fork used its worker's turns and snapshots.
 - [U1410](bugs/U1410-deadlines-follow-the-uptime.md): timeouts ended early, or a day late, on a machine with another uptime.
 - [R1411](bugs/R1411-uncommon-clocks.md): uncommon clocks, and the standard library's dates, were not recorded.
 - [R1412](bugs/R1412-initial-seed-is-false.md): an actor's `torch.initial_seed()` did not give its numbers again.
-- [U1413](bugs/U1413-wrong-wall-clock.md): a wrong wall clock moves monotonic time. **Still open, in whole or in part.**
+- [U1413](bugs/U1413-wrong-wall-clock.md): a wrong wall clock moves monotonic time.
+- [K2002](bugs/K2002-deepcopy-ignores-its-memo.md): after a pickle, `deepcopy` ignored its memo.
+- [R2003](bugs/R2003-fork-dies-of-a-breakpoint.md): a forked child died of a breakpoint.
+- [R2004](bugs/R2004-limit-counts-the-engines-frames.md): a traceback with a limit lacked its innermost frame.
+- [R2005](bugs/R2005-standard-library-reads-unrecorded.md): an actor died of what the standard library had read for it.
+- [R2006](bugs/R2006-nan-orders-a-set.md): a set's order rested on a NaN's address.
+- [W2007](bugs/W2007-evicted-task-notices.md): an evicted task saw its gauges fall.
+- [G2008](bugs/G2008-retry-mixes-two-draws.md): a generator's retry after an exception mixes two attempts' items. **Still open, in whole or in part.**
+- [R2009](bugs/R2009-fingerprints-crash-and-miss.md): the search for inherited state crashed, was slow, and missed some.
+- [X2000](bugs/X2000-variables-reach-the-disks.md): secrets in environment variables reached the disks.
+- [R2001](bugs/R2001-dead-machines-variables.md): a replay went on with a dead machine's scratch folder and token.
 - [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times. **Still open, in whole or in part.**
-- [F1535](bugs/F1535-contended-hdf5-task-fails.md): a task that contends for an HDF5 file may fail after several deaths. **Still open, in whole or in part.**
+- [F1535](bugs/F1535-contended-hdf5-task-fails.md): a task that contends for an HDF5 file may fail after several deaths.
 - [C1415](bugs/C1415-replay-misses-its-interrupt.md): a task that was cancelled while it was evicted got no `KeyboardInterrupt`.
+- [C1611](bugs/C1611-class-has-another-versions-attributes.md): an instance showed the class attributes of another version.
+- [C2457](bugs/C2457-classes-merge-by-guesses.md): the merging of a class's versions gave stale attributes, and broke upgrades. **Still open, in whole or in part.**
+- [C2459](bugs/C2459-tasks-ignore-chdir.md): tasks did not follow their driver's `chdir`.
+- [O2750](bugs/O2750-stop-saved-each-task.md): `upwell stop` took minutes for a long queue.
+- [R2752](bugs/R2752-fork-of-a-warm-worker.md): a fork of a warm worker raised `SessionLost` as it changed a file.
+- [O2753](bugs/O2753-stop-missed-a-waiting-shard.md): `upwell stop` reported success while a shard had no living copy.
+- [R2751](bugs/R2751-each-load-searched-every-library.md): each library that a worker loaded had all earlier ones searched again.
+- [G2460](bugs/G2460-imap-yields-errors.md): `Pool.imap` yields a call's error as a value. **Still open, in whole or in part.**
+- [C1613](bugs/C1613-child-after-shutdown-starts-a-node.md): a child that was started after `shutdown()` submitted to a private node.
+- [C1701](bugs/C1701-scripts-executor-drops-calls.md): a submitted script ended before its executor's late calls had run.
+- [C1703](bugs/C1703-interrupted-get-loses-an-item.md): an interrupted `Queue.get` lost its item.
+- [C1704](bugs/C1704-fork-of-a-busy-executor.md): the forked child of a busy executor hung.
+- [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
 - [C1611](bugs/C1611-class-has-another-versions-attributes.md): an instance can show the class attributes of another version. **Still open, in whole or in part.**
 - [C1613](bugs/C1613-child-after-shutdown-starts-a-node.md): a child that is started after `shutdown()` submits to a private node. **Still open, in whole or in part.**
-- [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
+- [C1708](bugs/C1708-forked-child-cannot-use-refs.md): a driver's forked child could not use the refs that it inherited. **Still open, in whole or in part.**
+- [C2456](bugs/C2456-removed-working-dir.md): first use after `shutdown` raised if the `working_dir` had been removed.
+- [C1716](bugs/C1716-daemon-keeps-script-alive.md): a daemon thread's executor kept its script from ending.
+- [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short.
 - [F1614](bugs/F1614-threads-lose-appends.md): threads that shared a descriptor lost appends, with no fault.
-- [G1610](bugs/G1610-parallel-iterator-raises.md): `ray.util.iter` raises at the end of a shard. **Still open, in whole or in part.**
-- [G1612](bugs/G1612-working-dir-forgets-changes.md): a `working_dir` forgets what tasks have changed in it. **Still open, in whole or in part.**
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
 - [S3](bugs/S3-second-cluster.md): a founder with a damaged file founded a second cluster.
@@ -527,10 +619,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M1204](bugs/M1204-unbounded-lineage.md): lineage kept dropped inputs, and had no end behind a boxed ref.
 - [N983](bugs/N983-restoring-actor-looks-idle.md): an actor that was loading its checkpoint was called idle. **Still open, in whole or in part.**
 - [N1603](bugs/N1603-drivers-list-of-nodes-goes-stale.md): a driver and its children lost a cluster that was well.
-- [N1605](bugs/N1605-reset-link-expels-a-node.md): one link that resets connections gets a node declared dead, over and over. **Still open, in whole or in part.**
-- [N1606](bugs/N1606-values-take-no-detour.md): a large value waits behind a link that takes no new connections. **Still open, in whole or in part.**
-- [N1607](bugs/N1607-one-shard-holds-up-all.md): a shard that is down holds up programs that never used it. **Still open, in whole or in part.**
-- [N1608](bugs/N1608-member-with-few-links.md): a node with few working links stays a member, and its work stands still. **Still open, in whole or in part.**
+- [N1605](bugs/N1605-reset-link-expels-a-node.md): one link that resets connections gets a node declared dead, over and over.
+- [N1606](bugs/N1606-values-take-no-detour.md): a large value waits behind a link that takes no new connections.
+- [N1607](bugs/N1607-one-shard-holds-up-all.md): a shard that is down holds up programs that never used it.
+- [N1608](bugs/N1608-member-with-few-links.md): a node with few working links stays a member, and its work stands still.
 - [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
 - [O1604](bugs/O1604-status-calls-dead-voters-ready.md): `upwell status` passed off an old view as the present.
 - [M1116](bugs/M1116-ended-programs-workers-stay.md): an ended program's workers kept their memory.
@@ -547,10 +639,19 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1305](bugs/R1305-threads-reports-were-dropped.md): what a task's thread said of its replay was dropped.
 - [R1308](bugs/R1308-reply-in-short-memory.md): a reply left with no cut while memory was short.
 - [S1205](bugs/S1205-copies-ignore-room.md): copies were placed with no regard to room.
+- [S2461](bugs/S2461-put-needs-room-at-home.md): small values are refused if their own node's disk is small. **Still open, in whole or in part.**
 - [S1206](bugs/S1206-lone-copy-frees-nothing.md): a shard with one copy could not drop its values.
 - [S1207](bugs/S1207-full-disk-strands-work.md): work waited for a node with a full disk, and nothing said so.
 - [S1609](bugs/S1609-majority-waits-for-a-voter.md): after every node was killed, a majority waits for the last voter. **Still open, in whole or in part.**
+- [S2200](bugs/S2200-copies-that-leave-no-trace.md): folders that were copied without a trace go on without the last voter. **Still open, in whole or in part.**
 - [S1208](bugs/S1208-rolling-window.md): a rolling window of small values was refused on disks with room.
+- [O1800](bugs/O1800-sigterm-beside-a-waiting-shard.md): a node with a copy of a waiting shard handed nothing over at SIGTERM.
+- [O1801](bugs/O1801-forget-all-forgets-a-booting-voter.md): `upwell forget --all` forgot a voter that was only slow to boot.
+- [O1802](bugs/O1802-drain-on-full-disks.md): a drain on full disks lasted five minutes, and ended as a crash.
+- [M1803](bugs/M1803-stalled-checkpoint-holds-calls.md): calls waited for ever for a checkpoint that had stalled.
+- [R1804](bugs/R1804-reply-waits-for-its-own-memory.md): an output waited for ever for memory that its own worker had.
+- [M1805](bugs/M1805-removed-groups-are-kept.md): a node kept every placement group that a script had removed.
+- [M1806](bugs/M1806-restart-gives-room-to-waiting-work.md): a restart gave the cores of actors with state to waiting ones.
 - [O1210](bugs/O1210-commands-destroy-last-copies.md): `declare-lost` and `drain` destroyed the last copies of a waiting shard.
 - [O1211](bugs/O1211-second-node-hands-nothing-over.md): the second node of two left without handing its shard over. **Still open, in whole or in part.**
 - [O1212](bugs/O1212-last-node-drains-for-minutes.md): the last node of a cluster that was being stopped drained for five minutes.
@@ -560,7 +661,51 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O1216](bugs/O1216-resume-ends-too-soon.md): `upwell resume` said that the cluster had gone on while it still waited.
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.
 - [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted.
+- [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice.
+- [F1907](bugs/F1907-rest-of-a-message-lost-its-descriptor.md): the rest of an interrupted `recvmsg` lost its descriptors. **Still open, in whole or in part.**
+- [F1906](bugs/F1906-partial-cut-was-never-turned-to.md): beside something that no snapshot holds, native code made its folders twice.
+- [F1905](bugs/F1905-change-beside-the-gil-passed-the-door.md): a change beside a kept GIL went ahead in silence.
+- [R1904](bugs/R1904-obstacle-outlived-its-task.md): a task went without snapshots for what had hindered an earlier one.
+- [O1903](bugs/O1903-second-search-forgot-the-first.md): a death in a script's second search lost what the first one's callbacks had done.
+- [F1902](bugs/F1902-look-for-a-file-was-a-secret.md): after a restart, a task that had polled in `unrecorded` repeated its writes.
+- [O1901](bugs/O1901-failed-run-was-run-again.md): a script's run of Train that had failed was run again.
+- [O1900](bugs/O1900-resumed-search-reseeded-the-script.md): a resumed search gave its script other random numbers.
 - [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice. **Still open, in whole or in part.**
+- [R1908](bugs/R1908-marker-finds-no-waypoint.md): work that leaves a marker and crashes lost all its cuts. **Still open, in whole or in part.**
+- [R2600](bugs/R2600-idle-cut-passed-for-progress.md): a warm task crashed at its marker without end.
+- [R2601](bugs/R2601-base-rested-on-a-freed-image.md): a warm worker's cuts rested on an image that had been freed.
+- [R2300](bugs/R2300-raced-replay-changed-files.md): a replay with threads silently made other files than its first run.
+- [O2302](bugs/O2302-ending-script-gave-up-its-cuts.md): a script that died as it was ending ran again from its start.
+- [R2303](bugs/R2303-logged-port-reset-a-connection.md): a port in a log cost an actor its connection.
+- [O2301](bugs/O2301-live-run-had-free-replays.md): a script that died during a search had its inputs blamed.
+- [F1907](bugs/F1907-rest-of-a-message-lost-its-descriptor.md): the rest of an interrupted `recvmsg` lost its descriptors. **Still open, in whole or in part.**
+- [F1906](bugs/F1906-partial-cut-was-never-turned-to.md): beside something that no snapshot holds, native code made its folders twice.
+- [F1905](bugs/F1905-change-beside-the-gil-passed-the-door.md): a change beside a kept GIL went ahead in silence.
+- [L2206](bugs/L2206-look-at-frames-deadlocks.md): a threaded actor hangs as the engine looks at its threads.
+- [R1904](bugs/R1904-obstacle-outlived-its-task.md): a task went without snapshots for what had hindered an earlier one.
+- [O1903](bugs/O1903-second-search-forgot-the-first.md): a death in a script's second search lost what the first one's callbacks had done.
+- [R1709](bugs/R1709-own-interrupt-ends-the-worker.md): a SIGINT that a task sent itself could end its worker.
+- [R2454](bugs/R2454-childs-interrupt-ends-the-worker.md): a child's SIGINT ended its parent's worker.
+- [R1717](bugs/R1717-uuid1-shifts-random.md): `uuid1` shifts a seeded generator.
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine. **Still open, in whole or in part.**
-- [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted. **Still open, in whole or in part.**
-- [O1615](bugs/O1615-report-loses-a-callbacks-lines.md): a submitted script's report lost what Tune's callbacks had written. **Still open, in whole or in part.**
+- [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.
+- [M2500](bugs/M2500-actors-kill-each-other.md): after a death, actors killed each other for memory, and lost calls.
+- [M2800](bugs/M2800-huge-call-waits-for-a-dead-machine.md): work that fits no machine's memory waits while any machine is away. **Still open, in whole or in part.**
+- [M2801](bugs/M2801-crowded-actors-pause-for-minutes.md): actors that were crowded out paused for minutes beside an empty machine.
+- [M2802](bugs/M2802-displaced-parent-goes-before-its-children.md): a displaced task took the last GPU before its children.
+- [M2803](bugs/M2803-absent-machine-fails-work-by-memory.md): tasks, and any work during a drain, failed for memory that actors took.
+- [M2805](bugs/M2805-crowded-actor-gives-its-reservation-away.md): one kill for memory cost an actor its reservation.
+- [S2804](bugs/S2804-tiny-disk-takes-its-shard-back.md): a node whose disk could never have room takes its shard back every few seconds. **Still open, in whole or in part.**
+- [M2501](bugs/M2501-narrow-actors-go-first.md): narrow displaced actors took the only room that a wide one fitted.
+- [M2502](bugs/M2502-actor-is-never-moved-for-room.md): an actor is never moved to make room. **Still open, in whole or in part.**
+- [N2201](bugs/N2201-group-of-a-lost-shard.md): tasks wait for ever in a group whose shard is lost.
+- [N2202](bugs/N2202-ownerless-task-runs-on.md): a lost shard's task runs on, and cannot be stopped.
+- [N2203](bugs/N2203-lock-of-a-lost-shard.md): a file stays locked for an actor of a lost shard.
+- [N2204](bugs/N2204-node-looks-its-name-up-once.md): a joining node looks its cluster's name up only once.
+- [O1615](bugs/O1615-report-loses-a-callbacks-lines.md): a submitted script's report lost what Tune's callbacks had written.
+- [O1706](bugs/O1706-stop-misses-a-child.md): `upwell stop` missed the work of a child that connected by address.
+- [O1707](bugs/O1707-node-exits-amid-its-drain.md): a node that was taken for dead during a drain exited with 0.
+- [O1710](bugs/O1710-upgrade-kills-a-queues-maker.md): an upgrade killed an actor that had made a `Queue`.
+- [O1712](bugs/O1712-warning-ends-a-slurm-cluster.md): Slurm's warning of a time limit ended the cluster.
+- [O1715](bugs/O1715-taken-id-is-silent.md): a node whose ID was taken waited in silence.
+- [S2205](bugs/S2205-power-cut-as-the-first-nodes-join.md): a power cut just as the first nodes join needs `upwell resume`. **Still open, in whole or in part.**

@@ -137,3 +137,38 @@ The last three rows are means of 300 calls, one at a time, on three nodes.
 | An empty task, ms | 0.58 (0.56–0.60) | 0.58 (0.55–0.61) |
 | A threaded actor's call, ms | 5.5 (5.2–5.9) | 5.2 (4.6–5.9) |
 | A task that writes 1 kB to a new file, ms | 3.2 (3.0–3.4) | 3.4 (3.2–3.6) |
+
+## The main job at `f2387583`
+
+`benchmarks.training --nodes 4 --seconds 15 --seed 1`, on 32 cores, three runs of each in turn. The host was busy during the first three runs, so only the last pair is a fair one.
+
+| | `9dd278cd` | `f2387583` |
+|---|---|---|
+| Useful time, % | 41.7, 42.0, 48.9 | 40.7, 44.4, 44.6 |
+| A task's p99, ms | 15.6, 14.8, 10.2 | 19.6, 17.1, 17.8 |
+| An actor call's p99, ms | 16.5, 16.2, 12.6 | 20.3, 17.3, 18.2 |
+
+Every answer was right. The likeliest cause is the search for inherited state ([R1403](README.md#bugs)), which took an undeclared draw from 26 to 300 µs in one run. That was not isolated.
+
+## The main job at `e4ba784f`
+
+By the same method. The host was busier in the later runs. Every answer was right.
+
+| | `9dd278cd` | `e4ba784f` |
+|---|---|---|
+| Useful time, % | 45.8, 46.2, 39.8 | 43.3, 40.1, 38.1 |
+| A task's p99, ms | 11.8, 12.5, 16.2 | 20.6, 23.0, 23.8 |
+| An actor call's p99, ms | 14.1, 14.2, 18.7 | 24.4, 24.7, 27.0 |
+
+## At `cd0167db`
+
+By the same methods, with bytecode compiled on both sides. Every answer was right.
+
+| | `9dd278cd` | `cd0167db` |
+|---|---|---|
+| Useful time, % | 46.9, 47.2, 45.6 | 42.6, 43.1, 43.1 |
+| A task's p99, ms | 11.9, 11.4, 12.6 | 21.3, 21.6, 21.0 |
+| An actor call's p99, ms | 13.1, 12.9, 14.2 | 19.7, 20.5, 18.9 |
+| An empty task, ms | 0.58, 0.54, 0.57 | 0.65, 0.56, 0.65 |
+| A threaded actor's call, ms | 6.0, 5.2, 5.6 | 5.8, 5.4, 6.1 |
+| A task that writes 1 kB to a new file, ms | 3.8, 4.7, 3.5 | 5.0, 4.8, 5.9 |

@@ -27,6 +27,25 @@ the work of its neighbours, which promise 1 forbids. Such a node is left out of 
 **Whether disks level off.** Five nodes ran 14,000 rounds of puts, lineage, nested refs and actor calls, and dropped their refs, while one was killed and restarted every 40 s. From the second minute to the 24th each folder stayed
 between 63 and 177 MB, and each node under 215 MB of memory (*measured*, in one run).
 
+`python -m benchmarks.endurance soak` adds small values, abandoned generators, threaded actors and placement groups, on four nodes, with a kill, a pause or a drain every 30 s. In 30 minutes at `5b4d25da` all 14,184 rounds were right.
+The last quarter took 0.3% more memory than the second, and 0.2% more disk: about 1.3 GB and 0.8 GB in all (*measured* once, at a load of over 100). Only [removed groups](bugs/M1805-removed-groups-are-kept.md) piled up.
+With that fixed, a second run had 15,402 right rounds, about six work items to the end, and grew by 3% in memory and 4% on disk.
+The promise check's disks do grow, but its clients keep their refs in order to read them at the end.
+
 **A wrong guess.** At first a checkpoint that goes with a reply waited for room, since it may be the only record of what the call read. The first
 test hung on it: an actor had grown to a third of the disk, and three copies would never fit. It was then skipped like any other, which
 [could kill the actor](bugs/L5-skipped-checkpoint.md). So it waits again, and then the call raises.
+
+**In the simulator.** `upwell-sim --tight-disks` gives five to nine machines disks of 12 to 200 blobs. Scripts fill them, machines are destroyed or come back empty or old, and re-runs are crashed.
+No value that has been read may fail or be lost. Once things settle, no shard may lack a copy that would fit, counting others' third copies as room for a second. What is dropped must make room again.
+Seeds 0 to 599 pass. `plant_bugs.py` takes out five fixes in turn (*simulated*):
+
+| Without the fix that | Seeds that fail, of the first 100 |
+|---|---|
+| Retries a re-run that has crashed | 33 |
+| Remembers the first copy to die | 5 |
+| Lets a learner do without dropped blobs | 1 |
+| Places copies by room | 6 |
+| Has third copies give way | 1 |
+
+The third was missed in 300 seeds, until the faults more often left a shard at home beside only small disks.

@@ -40,7 +40,7 @@ when it evens out queues, and lets actors queue where only tasks are in the way.
 A group's owner does the watching from those ages, and tells the nodes that it chooses how long to save. To let every node simply hold a request was simpler. But the group's other bundles would then sit idle, round after round,
 behind a task that never ends.
 
-Only tasks' room counts between nodes, so a sweep of narrow actors or groups still starves a wide one. **A cure was built in `4ae404c2`, and reverted.** There theirs counts too, but only on a node that one of them has left since the watch began.
+While only tasks' room counted between nodes, a sweep of narrow actors or groups starved a wide one. Theirs counts too now, but only on a node that one of them has left since the watch began.
 Otherwise each actor that had just started would look like room that turns over. A global scheduler sends one wide task or actor to wait on such a node. A group that is being saved up for still takes room that comes free elsewhere.
 
 Twenty threads kept two to four nodes of three cores full of actors or groups that lasted half a second. The first column is how long a task, an actor or a group then waited for whole nodes.
@@ -55,10 +55,11 @@ The second is a sweep of 80 groups of one or two cores, on eight, which could ta
 
 In the first version a wide task and a later narrow group could each keep the other out, until the task's time was up. That, and the task's moving on too soon, were found by reading and mended together.
 
-It was reverted because `test_groups_that_each_need_the_whole_cluster_take_turns` hung once in the whole suite, with every core reserved.
+A first cure, `4ae404c2`, was reverted because `test_groups_that_each_need_the_whole_cluster_take_turns` hung once in the whole suite, with every core reserved.
 Repeated on three crowded cores, its body took over 45 s in 13 runs of 81 with the change. Without it, all 433 took under 7 s. We had run that old test only twice, and repeated just the new ones.
 The likely mechanism, from reading: bundles that are granted but not yet open counted as room that turns over.
-So groups saved up for each other's halves while they held their own, and each such wait was longer than the last. Such bundles should not count. Nor should a group keep bundles while it waits for another group's.
+So groups saved up for each other's halves while they held their own, and each such wait was longer than the last. Such bundles no longer count, and a node refuses a group as soon as one is in its way.
+That test's body then took under 4 s in 49 runs of 50 on three crowded cores, and 12.5 s in the first, which started the workers (*measured* at a load of 110).
 
 ## Consumers
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 import upwell
+from admission import await_spare_cores
 from support import CLUSTER_NODES, CPUS, LocalCluster
 from upwell._driver.connection import forget_cluster
 
@@ -36,6 +37,14 @@ def pytest_collection_modifyitems(config, items):
             seconds[groups[item]] += USUAL_TEST_S
             item.add_marker(pytest.mark.xdist_group(groups[item]))
     items.sort(key=lambda item: (-seconds[groups[item]], groups[item]))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """It waits before the test's own time begins."""
+    if worker := getattr(item.config, "workerinput", None):
+        await_spare_cores(int(worker["workerid"].removeprefix("gw")), worker["workercount"])
+    return (yield)
 
 
 @pytest.hookimpl(wrapper=True)

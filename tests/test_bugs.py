@@ -8,6 +8,7 @@ An open one goes on with `# Symptom: "text"`, a line for each way in which its b
 if it prints one of those texts.
 """
 
+import itertools
 import os
 import re
 import subprocess
@@ -30,6 +31,7 @@ def symptoms_of(source):
 
 
 def programs():
+    disk_queues = itertools.cycle(["disk-1", "disk-2"])
     for path in sorted(FOLDER.glob("*/[!_]*.py")):
         source = path.read_text()
         heading = re.match(r"# Bug (\w+): (fixed|open|open, now and then)\.\n", source)
@@ -40,8 +42,8 @@ def programs():
             marks.append(pytest.mark.alone)
         if "\n# It needs spare cores.\n" in source:
             marks.append(pytest.mark.heavy)
-        if "\n# It takes gigabytes of disk.\n" in source:  # Side by side they would fill it.
-            marks.append(pytest.mark.xdist_group("disk"))
+        if "\n# It takes gigabytes of disk.\n" in source:  # All at once they would fill it.
+            marks.append(pytest.mark.xdist_group(next(disk_queues)))
         if "\n# It needs cgroup v1.\n" in source and not Path("/sys/fs/cgroup/memory").is_dir():
             marks.append(pytest.mark.skip(reason="It needs the memory controller of cgroup v1"))
         if state != "fixed":

@@ -194,11 +194,11 @@ def test_an_honest_record_passes(tmp_path):
     assert Run().violations(tmp_path) == []
 
 
-@pytest.mark.parametrize(("second", "is_caught"), [("a", False), ("b", True)])
-def test_only_a_replay_of_the_same_task_may_note_the_same_stay(second, is_caught, tmp_path):
+@pytest.mark.parametrize("second", ["a", "b"])
+def test_no_two_stays_may_overlap_even_if_they_are_of_one_task(second, tmp_path):
     run = Run()
     run.shown.extend([STAY | {"task": "a"}, STAY | {"task": second}])
-    assert bool(run.violations(tmp_path)) == is_caught
+    assert run.violations(tmp_path)
 
 
 @pytest.mark.parametrize("rule", DOCTORED)

@@ -268,3 +268,7 @@ time.sleep(600)
         )
     finally:
         cluster.down()
+
+
+def test_only_its_owner_can_read_a_clusters_settings(shared_cluster):
+    assert Path(shared_cluster.directory, "cluster.json").stat().st_mode & 0o777 == 0o600

@@ -243,6 +243,8 @@ REASONS = {
     "unrecorded": (lambda folder: attempt(folder / "tally"), {}),
     "native write": (write_natively, {}),
     "native read": (read_natively, {}),
+    "gauge": (lambda _: os.times(), {}),
+    "worker's ID": (lambda _: upwell.get_runtime_context().get_worker_id(), {}),
     "no retries": (str, {"max_retries": 0}),
     "resource": (str, {"resources": {"lock": 1}}),
 }

@@ -1,6 +1,7 @@
 """How errors, exits and crashes reach whoever reads a result."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import pickle
@@ -295,3 +296,42 @@ def test_an_error_is_never_taken_for_a_signal_of_pythons(signal):
     ref = upwell.remote(fail).remote()
     error = ref.future().exception()
     assert (type(error), type(error.cause)) == (upwell.exceptions.RayTaskError, signal)
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="its code has no table of handlers")
+def test_a_signal_is_raised_as_such_only_on_its_way_to_a_clause_that_names_it():
+    ref = upwell.remote(lambda: next(iter([]))).remote()
+
+    def fetch():
+        try:
+            return upwell.get([ref], timeout=60)
+        except KeyError:
+            return None
+
+    def by_name():
+        try:
+            with contextlib.nullcontext():
+                return [fetch() for _ in range(2)]
+        except ValueError:
+            return "another error"
+        except (OSError, StopIteration):
+            return "ended"
+
+    def through_native_code():
+        try:
+            return list(map(upwell.get, [ref]))
+        except StopIteration:
+            return "ended"
+
+    def beside_a_clause():
+        try:
+            next(iter([]))
+        except StopIteration:
+            return upwell.get(ref)
+
+    assert by_name() == "ended"
+    with contextlib.suppress(StopIteration):
+        fetch()
+    for read in fetch, through_native_code, beside_a_clause:
+        with pytest.raises(RayTaskError):
+            list(iter(read, None))

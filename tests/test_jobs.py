@@ -4,12 +4,15 @@ import gzip
 import os
 import platform
 import signal
+import subprocess
 import textwrap
 
 import pytest
 
 from support import is_running, run_upwell, until
+from upwell._commands import jobs
 from upwell._commands.script_output import Ending, Follower
+from upwell._core import marks
 
 
 def write(path, source):
@@ -429,3 +432,9 @@ def test_a_follower_skips_only_what_a_second_run_repeats(capfd):
         follower.handle_event(event)
     follower.finish(Ending(b"\0", [b"start\nepoch 2\nend\n", b""], [[], []]))
     assert capfd.readouterr().out == "start\nepoch 1\nepo\nepoch 2\nend\n"
+
+
+def test_stop_does_not_signal_a_process_that_has_taken_the_scripts_pid():
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as bystander:
+        jobs._ask_to_stop(bystander.pid, marks.mark_of("another job"), signal.SIGKILL)
+    assert bystander.returncode == 0

@@ -1,5 +1,7 @@
 """What a program has submitted stays on its cluster, through `shutdown()` and until Python has ended."""
 
+import pytest
+
 from support import run_script, until
 
 
@@ -33,16 +35,18 @@ def test_the_earliest_exit_handler_is_served_and_a_later_finalizer_is_refused():
     assert run_script(source).stdout == "7\nrefused"
 
 
-def test_shutdown_waits_until_an_executors_calls_are_saved(shared_cluster, tmp_path):
+@pytest.mark.parametrize("ending", ["pass", "raise KeyError"])
+def test_shutdown_waits_until_an_executors_calls_are_saved(ending, shared_cluster, tmp_path):
     source = """
-        import os, sys, upwell
+        import contextlib, os, sys, upwell
         from upwell.util.executor import Executor
-        with upwell.init(sys.argv[1]):
+        with contextlib.suppress(KeyError), upwell.init(sys.argv[1]):
             executor = Executor(1)
             for number in range(10):
                 executor.submit(os.mkdir, f"{sys.argv[2]}/{number}")
+            exec(sys.argv[3])
     """
-    run_script(source, shared_cluster.address, tmp_path)
+    run_script(source, shared_cluster.address, tmp_path, ending)
     until(lambda: len(list(tmp_path.iterdir())) == 10)
 
 

@@ -4,7 +4,7 @@ import pytest
 
 from chaos.ordinary.__main__ import LIMIT_S, PASSING, all_programs, try_program
 
-HEAVY = {"loader_processes", "memoised_features", "piped_commands", "rotated_checkpoints"}
+HEAVY = {"loader_processes", "memoised_features", "piped_commands", "rotated_checkpoints", "scratch_folder_loop"}
 
 
 @pytest.mark.program(seconds=20)

@@ -207,7 +207,7 @@ def test_the_calls_that_a_failure_left_undone_are_not_mixed_into_joblibs_next(on
         assert parallel([joblib.delayed(abs)(7)]) == [7]
 
 
-def test_join_finishes_each_imap_whether_it_is_read_kept_or_dropped(tmp_path):
+def test_join_finishes_each_imap_whether_it_is_read_kept_or_dropped(on_cluster, tmp_path):
     def touch(name):
         (tmp_path / name).touch()
         return name
@@ -225,7 +225,7 @@ def test_join_finishes_each_imap_whether_it_is_read_kept_or_dropped(tmp_path):
     assert list(kept) == list(names("kept")) and {first, *half_read} == set(names("half"))
 
 
-def test_an_input_that_fails_during_join_raises_for_its_reader():
+def test_an_input_that_fails_during_join_raises_for_its_reader(on_cluster):
     pool = Pool(1)
     values = pool.imap(abs, (1 // (5 - number) for number in range(10)))
     pool.close()
@@ -235,7 +235,7 @@ def test_an_input_that_fails_during_join_raises_for_its_reader():
         next(values)
 
 
-def test_an_error_in_the_input_of_imap_comes_after_the_results_before_it():
+def test_an_error_in_the_input_of_imap_comes_after_the_results_before_it(on_cluster):
     def numbers():
         yield from (-1, -2, -3)
         raise KeyError
@@ -244,3 +244,16 @@ def test_an_error_in_the_input_of_imap_comes_after_the_results_before_it():
     with Pool(2) as pool, pytest.raises(KeyError):
         seen.extend(pool.imap(abs, numbers()))
     assert seen == [1, 2, 3]
+
+
+def test_one_parallel_may_run_inside_the_block_of_another(on_cluster):
+    register_ray()
+    calls = [joblib.delayed(abs)(-number) for number in range(3)]
+    with joblib.parallel_config(backend="ray"), joblib.Parallel(2) as outer:
+        assert [outer(calls), joblib.Parallel(2)(calls), outer(calls)] == [[0, 1, 2]] * 3
+
+
+def test_a_chunk_of_imap_that_fails_whole_gives_an_error_for_each_of_its_calls(on_cluster):
+    with Pool(1) as pool:
+        results = pool.imap(lambda number: number or threading.Lock(), range(4), chunksize=3)
+        assert [isinstance(it, Exception) for it in results] == [True, True, True, False]

@@ -78,7 +78,7 @@ def test_a_read_that_is_cancelled_at_any_moment_loses_nothing(on_cluster):
     assert asyncio.run(read_all()) == [0, 1, 2]
 
 
-def test_a_producer_that_is_cancelled_has_put_just_what_it_counted():
+def test_a_producer_that_is_cancelled_has_put_just_what_it_counted(on_cluster):
     shared, counted = Queue(), []
 
     async def produce():
@@ -96,3 +96,12 @@ def test_a_producer_that_is_cancelled_has_put_just_what_it_counted():
 
     assert asyncio.run(cancel_producer())
     assert shared.get_nowait_batch(shared.qsize()) == counted
+
+
+def test_a_batch_that_is_given_back_keeps_its_order(on_cluster):
+    queue = Queue()
+    queue.put_nowait_batch(range(5))
+    with pytest.raises(KeyboardInterrupt), queue._taking(takes_first=False) as taking:
+        taking.append(queue.actor.get_nowait_batch.remote(3))
+        raise KeyboardInterrupt
+    assert queue.get_nowait_batch(5) == list(range(5))

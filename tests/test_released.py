@@ -1,9 +1,11 @@
 """What a release has stored opens after `upwell down`, `pip install` and `upwell up`, and its work ends rightly."""
 
+import hashlib
 import importlib
 import json
 import operator
 import os
+import pkgutil
 import re
 import shutil
 import subprocess
@@ -17,6 +19,7 @@ import pytest
 
 import upwell
 from support import PATIENCE_S, LocalCluster, until
+from upwell._remote.interface import Interface
 
 PROGRAMS = Path(__file__).with_name("released")
 PACKAGE = Path(upwell.__file__).parent
@@ -295,3 +298,17 @@ def test_every_function_that_is_pinned_in_call_sites_is_where_its_pin_says():
         path = path.joinpath(*module.split("."))
         source = (path / "__init__.py" if path.is_dir() else path.with_suffix(".py")).read_text()
         assert [it for it in re.findall(r'\("(\w+)"', pins) if f"def {it}(" not in source] == [], module
+
+
+def test_our_own_actors_have_the_interfaces_with_which_they_were_released():
+    """A replay compares them. A method that is added goes in `_LATER_METHODS`."""
+    released = {
+        "util.gymnasium:_Host": "2d1ccad94641cc30",
+        "util.multiprocessing.pool:PoolActor": "1da8e11e3d48a37f",
+        "util.queue:_QueueActor": "6905e887dfc6e1f8",
+        "testing:_Probe": "26c4aac762f9e22f",
+        "_commands.script:SubmittedScript": "dda9dc6a2da04ba6",
+        "_as_ray.key_value:KeyValueStore.__ray_actor_class__": "592e9e4184d5d35d",
+    }
+    interfaces = {name: Interface.of(pkgutil.resolve_name(f"upwell.{name}")).encoded for name in released}
+    assert {name: hashlib.sha256(it).hexdigest()[:16] for name, it in interfaces.items()} == released

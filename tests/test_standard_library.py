@@ -1,9 +1,13 @@
 """Runs Python's own tests of the modules that a worker patches, inside a task."""
 
+import asyncio
 import importlib
 import importlib.util
 import io
 import os
+import subprocess
+import threading
+import time
 import unittest
 
 import pytest
@@ -21,6 +25,7 @@ MODULES = {
     "glob": [],
     "hash": [],
     "httplib": [],
+    "importlib.source.test_file_loader": [],
     "mmap": [],
     "os": ["test_unpickable", "test_resource_warning"],
     "pathlib": [],
@@ -61,3 +66,35 @@ def test_a_patched_module_passes_its_own_tests(node, module, tmp_path):
         pytest.skip("this version of Python has no such tests")
     task = upwell.remote(max_calls=1, max_retries=0)(failures_in)
     assert upwell.get(task.remote(module, MODULES[module], tmp_path)) == []
+
+
+def test_a_command_without_its_words_is_a_type_error(node):
+    with pytest.raises(TypeError):
+        upwell.get(upwell.remote(lambda: subprocess.Popen(shell=True)).remote())
+
+
+@pytest.mark.parametrize("name", ["wait", "as_completed"])
+def test_asyncio_refuses_one_future_in_place_of_several(node, name):
+    async def misuse():
+        waiting = getattr(asyncio, name)(asyncio.Future())
+        return await waiting if name == "wait" else list(waiting)
+
+    with pytest.raises(TypeError, match="futures"):
+        upwell.get(upwell.remote(lambda: asyncio.run(misuse())).remote())
+
+
+def test_an_actors_thread_is_dead_in_a_fork_and_has_reported_its_error_once_joined(node):
+    @upwell.remote
+    class Host:
+        def run(self):
+            release, reports = threading.Event(), []
+            threading.excepthook = lambda failure: reports.append(time.sleep(0.2) or failure.exc_type)
+            (thread := threading.Thread(target=lambda: release.wait() / 0)).start()
+            if not (child := os.fork()):
+                os._exit(thread.is_alive())
+            status = os.waitpid(child, 0)[1]
+            release.set()
+            thread.join()
+            return status, reports[:]
+
+    assert upwell.get(Host.remote().run.remote()) == (0, [ZeroDivisionError])

@@ -7,7 +7,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import actors, hour, limits
+from . import actors, hour, limits, soak
 
 MEASUREMENTS = {
     "ages": actors.measure_ages,
@@ -18,6 +18,7 @@ MEASUREMENTS = {
     "producer": limits.measure_producer,
     "spill": limits.measure_spill,
     "hour": hour.measure,
+    "soak": soak.measure,
 }
 
 

@@ -5,6 +5,7 @@ import random
 import statistics
 import threading
 import time
+from collections.abc import Callable, Sequence
 
 import psutil
 
@@ -27,10 +28,20 @@ ALLOWED_GROWTH = 0.1
 
 
 class Watch:
-    """Kills nodes and takes samples. It keeps one level for each period, and no samples beyond that."""
+    """Strikes nodes with each fault in turn, and takes samples.
 
-    def __init__(self, cluster: clusters.UpwellCluster, period_s: float, seed: int, progress: Progress):
-        self._cluster, self._period_s, self._progress = cluster, period_s, progress
+    It keeps one level for each period, and no samples beyond that.
+    """
+
+    def __init__(
+        self,
+        cluster: clusters.UpwellCluster,
+        period_s: float,
+        seed: int,
+        progress: Progress,
+        faults: Sequence[Callable[[clusters.Node], None]] = (clusters.kill,),
+    ):
+        self._cluster, self._period_s, self._progress, self._faults = cluster, period_s, progress, faults
         self._random = random.Random(seed)
         # One node is never killed, since restarts would hide a leak.
         self._elder = self._random.choice(cluster.nodes()).id
@@ -44,7 +55,8 @@ class Watch:
     def _pass_period(self) -> None:
         self._sleep_until(0.5)
         victim = self._random.choice([node for node in self._cluster.nodes() if node.id != self._elder])
-        clusters.kill(victim)
+        fault = self._faults[len(self.levels) % len(self._faults)]
+        fault(victim)
         self._sleep_until(0.5 + DOWN_SHARE)
         self._cluster.revive()
         self._sleep_until(1 - LEVEL_SHARE)
@@ -54,7 +66,7 @@ class Watch:
             samples.append(self._sample())
         level = {name: round(statistics.fmean(sample[name] for sample in samples), 1) for name in samples[0]}
         self.levels.append({"minute": round((len(self.levels) + 1) * self._period_s / 60, 2), **level})
-        self._progress.say(f"node {victim.id} was killed and restarted; {self.levels[-1]}")
+        self._progress.say(f"node {victim.id} is back from a {fault.__name__}; {self.levels[-1]}")
 
     def _left_s(self, share: float) -> float:
         return self._began_s + (len(self.levels) + share) * self._period_s - time.monotonic()

@@ -71,7 +71,8 @@ def build(estate: Estate) -> dict:
 
 def forget_runs(notes: Notes) -> None:
     """Once everything is built, so that only what is run again is counted."""
-    notes.take("runs", RUN)
+    runs = notes.take("runs", RUN)
+    notes.append("runs", np.delete(runs, np.unique(runs, return_index=True)[1]))
 
 
 def inherit(estate: Estate, refs: dict) -> tuple[list[int], float, float]:

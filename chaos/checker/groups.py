@@ -11,7 +11,6 @@ def check(history: History) -> Iterator[Violation]:
     """A node that is cut off cannot know of its successor, so each life of a node is judged alone.
 
     A group's bundles are strictly spread and each task takes a whole one, so in one life no two of them overlap.
-    A replay is given its first attempt's clocks and worker ID, so it may write the very same note in another diary.
     """
     stays = defaultdict(list)
     for note in itertools.chain.from_iterable(history.notes.values()):
@@ -21,5 +20,5 @@ def check(history: History) -> Iterator[Violation]:
                 yield Violation("placement", "a task ran in the wrong environment", str(note))
     for alike in stays.values():
         for earlier, later in itertools.pairwise(sorted(alike, key=lambda stay: stay["began"])):
-            if later["began"] < earlier["ended"] and later != earlier:
+            if later["began"] < earlier["ended"]:
                 yield Violation("placement", "one reservation had two holders", f"{earlier}, and {later}")

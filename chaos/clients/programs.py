@@ -106,9 +106,10 @@ def show(folder: Path, rollout: str, step: int, action: str, reply: list) -> Non
 @task
 def seated(name, size, group_name, folder):
     """A seeded task that writes down when it had its bundle, and in which life of which node."""
-    began, life = time.monotonic(), upwell.get_runtime_context().get_worker_id()[:LIFE_DIGITS]
-    time.sleep(0.02)
-    found = {"life": life, "variable": os.environ.get("GROUP"), "began": began, "ended": time.monotonic()}
+    with upwell.unrecorded(saves=False):  # A replay holds the bundle too.
+        began, life = time.monotonic(), attached().session.caller_id[:LIFE_DIGITS]
+        time.sleep(0.02)
+        found = {"life": life, "variable": os.environ.get("GROUP"), "began": began, "ended": time.monotonic()}
     diary(folder).note("stayed", task=name, group=group_name, **found)
     return _combine(name, size, [])
 

@@ -79,7 +79,11 @@ BUGS = {
         "shard_log.defer(Mark::Saved, shard_log.appended(), Deferred::Acknowledge",
         "shard_log.defer(Mark::Saved, Default::default(), Deferred::Acknowledge",
     ),
-    "reserve-what-is-taken": ("scheduler/src/local/mod.rs", "!self.load.free.covers(&all)\n            ||", ""),
+    "reserve-what-is-taken": (
+        "scheduler/src/local/mod.rs",
+        "!self.has_room_for_group(group, &all)\n            ||",
+        "",
+    ),
     "open-a-bundle-twice": (
         "node/src/shard/placement/bundle_slots.rs",
         "=> local.open(bundle_slots(group, &due)),",
@@ -239,9 +243,37 @@ AHEAD_BUGS = {
         " && matches!(&request.op, Op::Submit { spec, .. } if spec.runs_ahead));",
     ),
 }
+DISK_BUGS = {
+    "break-a-result-whose-rerun-fails": (
+        "node/src/shard/upkeep/blob_replicator.rs",
+        "(Failure::Diverged { .. } | Failure::Expired)",
+        "(Failure::Diverged { .. } | Failure::Expired | Failure::WorkerCrashed { .. })",
+    ),
+    "forget-the-first-copy-to-die": (
+        "coordinator/src/plan/shards.rs",
+        "let could_save = proceeds && ",
+        "let could_save = ",
+    ),
+    "copy-what-has-been-dropped": (
+        "node/src/shard/upkeep/blob_replicator.rs",
+        "if blob.owner() == shard_log.shard && self.is_unused(shard_log, blob) {",
+        "if false {",
+    ),
+    "place-copies-with-no-regard-to-room": (
+        "coordinator/src/plan/capacity.rs",
+        "self.reports.insert(from, usage);",
+        "",
+    ),
+    "keep-third-copies-in-the-way-of-second-ones": (
+        "coordinator/src/plan/capacity.rs",
+        "config.backups.len() > 1 && config.backups.contains(&peer)",
+        "false",
+    ),
+}
 FLAGS = {name: ["--memory"] for name in MEMORY_BUGS} | {name: ["--run-ahead"] for name in AHEAD_BUGS}
 FLAGS["take-the-first-disk-to-return"] = ["--outage"]  # It needs an old disk to come back first.
-BUGS |= MEMORY_BUGS | AHEAD_BUGS
+FLAGS |= {name: ["--tight-disks"] for name in DISK_BUGS}
+BUGS |= DISK_BUGS | MEMORY_BUGS | AHEAD_BUGS
 
 
 def copy_workspace(to: Path) -> None:

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing waited for the calls that were not yet tasks.
 
-**Fix.** The exit waits for every executor, where it does for Python's own. `shutdown()` on a cluster waits until the waiting calls are saved. If an exception is being handled it does not, and their futures raise `SessionLost`.
+**Fix.** The exit waits for every executor, where it does for Python's own. `shutdown()` on a cluster waits until the waiting calls are saved. After a Ctrl-C it does not, and their futures raise `SessionLost`. At first any exception had that effect, until a tester pointed out that nobody need read those futures.
 
 **Test.** `clients/executor_drops_calls_at_exit.py`. `tests/test_leaving.py`.
 

@@ -1,7 +1,9 @@
-# C1613: a child that is started after `shutdown()` submits to a private node
+# C1613: a child that was started after `shutdown()` submitted to a private node
 
 **Found by** review of the fix for [C1100](C1100-program-changes-cluster.md), which missed it.
 
-**Cause.** A child is told of its parent's cluster only while the parent is connected (`_core/heritage.py`).
+**Cause.** A child was told of its parent's cluster only while the parent was connected.
 
-**Still open.** No fix has been tried. The test is `tests/bugs/clients/child_after_shutdown_loses_its_task.py`.
+**Fix.** The arguments by which a process would go back to its cluster are plain data in `_core/heritage.py`, and its children get them too. Their paths are absolute, so a change of directory does not matter.
+
+**Test.** `tests/bugs/clients/child_after_shutdown_loses_its_task.py`.

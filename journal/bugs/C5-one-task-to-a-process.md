@@ -22,6 +22,9 @@ callers of one actor would all be started.
 **What failed.** Making the longest blocked task dormant at once: one that read 200 values in turn was replayed for each, and 3 of 400 simulated seeds never ended.
 So a task must have waited ten times as long as it had run. And giving a woken task only the rest of its timeout: it read its clock afresh, and saw the timeout come early.
 
+That grace left no firm bound: about ten tasks for each core waited out theirs, and twice as many when quick runs followed slow ones. CI once counted 41 processes at a bound of 4.
+It now ends at twice the bound and eight more, and the task that is due first goes.
+
 **Tests.** `tests/test_dormancy.py`. Four in five of the simulator's seeds have a bound of 0 or 2. In `tests/bugs/calls`: `blocked_tasks_share_globals.py`, `blocked_tasks_overwrite_results.py`, `task_off_main_thread.py`,
 `crash_fails_blocked_neighbours.py` and `declared_child_overwrites_parents_global.py`. `tests/test_children.py` has a deep tree and a wide one.
 The simulator flags any task that is sent to a busy worker, and the scheduler's own tests have a crowd and a barrier.

@@ -54,3 +54,5 @@ And a new inode would lose the lines of every other process that has the file op
 ## A fork's stores
 
 A worker's fork that inherits a writable map, or makes one in Python, has a fence of its own: a thread renews its timers, whose signal holds it until the lease is back (`listed/thawed_child_stores_over_a_later_value.py`). A command, or a process that is spawned, still has none.
+
+For those, timers do not outlast `exec`, and a guard in another process races with the store at the thaw. It would take a library of the engine's in every child, which static programs would not load. That was not built.

@@ -19,3 +19,6 @@ opened after its step had ended. Nothing has been tried for those.
 **The later fix.** [The file counts what the thread has appended](../native-files.md#a-librarys-thread) (`tensorboard_points_written_twice.py`). A thread that adds the time itself, or rotates its file, still repeats lines (`thread_of_a_library_stamps_its_lines.py`).
 
 **Such a thread's changes now [wait for cuts](../covered-changes.md),** whatever their bytes. What is left where there can be none is not fixed, and is merged into [F13](F13-native-readers.md).
+
+**A task's points were split over two files,** as CI showed. The file is named by a PID, so a replay gives it the new one. That replay then turned to its cut in reserve, which went on under the old name.
+The test had passed whenever the two names happened to sort in order, and now counts the files. A replay now turns to any reserve before it renames the file (`effects/files/pid_names.py`). So such work has its connections reset.

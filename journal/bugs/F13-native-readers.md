@@ -38,3 +38,6 @@ That limit has gone. And a library that keeps the interpreter while its thread w
 A job with no cut now fails before it repeats such a write (`job_with_no_cuts_repeats_nothing.py`). That costs a program whose repeat would have been harmless.
 
 **A native thread's appends** to a log are now named in the input log too, and their repeat is warned of (`tests/net/test_uncut_changes.py`). So is each change that no input log has, in a recovered actor that can have no cuts, if it comes between calls.
+
+**Updates to a file that Python had begun,** by native reads and writes, were repeated in silence if there could be no cut. Such a write now leaves an attribute until the file is closed. A replay that finds it sets the file aside, and makes it again from its beginning (`files/gpu_work_counts_in_a_file_twice.py`).
+An actor that had the file open in its pickle still repeats its last call's updates, now with a warning.

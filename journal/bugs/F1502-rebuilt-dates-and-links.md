@@ -15,4 +15,6 @@
 **Tried.** To wait only if the clock had not ticked since the last opening. The file's writes could then tie with the next file.
 The test then still failed now and then. A checkpoint marked every file as the job's, in the order of a set, and so shuffled their dates with no fault at all. It now marks only those that lack the mark, in order.
 
-**Still open.** It failed once more in a whole run, and the cause is unknown. A guess is that Linux dates a file by the fine clock, which the coarse one trails by more than a tick. The wait now allows for that, but 600 plain files showed no tie with the shorter wait.
+It failed once more in a whole run. Linux dates a file that has been looked at by the fine clock, which the coarse one may trail by more than a tick. At a load of 120, 500 plain files had one tie with a wait for the next tick, and none with the present wait for the coarse clock to pass the fine one.
+
+A second cause needed no lost disk. After a restore, a replay marked each of its files again, and so dated them in the order of their making. A file that has its mark now keeps it (`moves/order_of_dates_outlasts_each_recovery.py`).

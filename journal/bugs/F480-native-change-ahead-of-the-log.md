@@ -67,7 +67,12 @@ An `id` now counts as a draw (`file_named_by_id_is_made_twice.py`).
 
 A connection keeps the statements that wrote to its temporary tables, and those that attached a database. A renewed one runs them again, as a replay does, and is given its hooks and extensions. Connections that share a file are renewed together (`listed/temporary_table_kills_its_actor.py`).
 
+A connection that had ever opened a blob, or been backed up, was never renewed. SQLite is now asked whether a blob is open (`listed/blob_kills_its_actor.py`).
+
+A half-read query is closed with its connection, and run again as in a replay (`listed/half_read_query_kills_its_actor.py`). Exclusive locking mode is renewed too, since a replay would lack its lock just the same (`listed/exclusive_database_kills_its_actor.py`). That mode keeps its journal open, under the name that a commit's proof had given it, so no cut could be restored. The journal is now moved back.
+
 ## Still open
 
-A connection is not renewed if it has had over 64 MB of statements on temporary tables, or has a blob, an exclusive lock for life, a query of over 1 MB half read or a transaction of over 64 MB. Nor is it while another thread waits for that file's lock, or on Python 3.10, where only its own thread can close it.
+Python's `Blob` holds a pointer into its connection, so an open one cannot be renewed (`listed/open_blob_kills_its_actor.py`).
+A connection is not renewed if it has had over 64 MB of statements on temporary tables, or has a transaction of over 64 MB. Nor is it while another thread waits for that file's lock, or on Python 3.10, where only its own thread can close it.
 A replay that differs then warns, or its actor dies.

@@ -36,3 +36,11 @@ from its thirtieth if room was kept for checkpoints.
 
 **A task no longer mixes two versions.** Once it has read a file that differs, it fails if any call differs too, or if logged changes lie ahead. A file that a library's thread reads is known for that by its size and date.
 A savepoint in place of a refused file was weighed and not built. An image needs the same room, and each try would hold an output up for seconds.
+
+**That savepoint was then tried,** behind every recorded file of over 16 MB, and made `file_that_fits_no_disk_changes.py` right. So the guess about room was wrong: an image may use what a node keeps for checkpoints.
+It was not kept in that form, since it would cost every task that reads such a file an image. The worker has yet to be told which file was refused.
+
+**The worker now asks.** Once it has kept 1 MB of files, it reads them back ahead of its next call, item or change (`nondeterminism/recorded_files.rs`). If one was refused, its outputs wait for cuts as a precaution, so no step fails for
+lack of room. `file_that_fits_no_disk_changes.py` is right. The cost is one more save ahead of such an output, which was not measured. To ask ahead of a reply too was tried and undone: that has a checkpoint already if one is smaller than its inputs, and the cuts took its room.
+
+**Still open,** for a file of under 1 MB, and where no cut fits either: `file_and_snapshot_fit_no_disk.py`.

@@ -61,7 +61,39 @@ since its threads may have made them between its calls (`tests/net/test_uncut_ch
 
 A map whose file was still open had begun no stretch, so a replay's child had no view. A fork now begins one (`record/childs_store_to_a_map_is_made_twice.py`).
 Such a child kept its view after its parent had gone back to the file. It now stands still while the parent publishes, and goes back too (`record/replays_child_keeps_a_private_map.py`). A recovery waits a second for a child that has ended.
+Work with cuts now begins a stretch at every fork, since a restored process has the file itself (`listed/childs_store_after_a_cut_is_made_twice.py`).
+A parent could also go back to the file before its new child had stored anything. It now waits, for up to 5 s, while a child lives and bytes are in doubt.
 
 ## Threads that race
 
-`listed/racing_threads_store_twice.py` shows a lost attempt's stores stay. No fix has been built. Private stores until the next cut would break a counter that processes share under a semaphore. A cut at each handover of the GIL would cost 10 ms for each, and would still need the restored thread to run first.
+Threads that shared out their jobs otherwise after a recovery left the lost attempt's stores in place (`listed/racing_threads_store_twice.py`). Private stores until the next cut would break a counter that processes share under a semaphore.
+
+A thread that takes the GIL from another now closes the blocks, so the next store has a cut. A restored process lets no thread do that until its views have ended, so the one that was storing makes the same stores (`files/protected/preemption.rs`).
+That costs a cut for each such turn, which therefore lasts 50 ms and not 5. Not timed.
+
+A thread that gives the GIL up by itself closes nothing. Otherwise threads that fill a map by NumPy would need a cut for every row.
+
+## Forks of an actor with threads or coroutines
+
+The promise check found 17 stores for 13 calls. Such an actor left its maps to cuts, and no fork's store waits for one (`listed/async_actors_child_stores_twice.py`, `moves/threaded_actors_forks_share_its_map.py`).
+
+From its first fork on it has copies too, at each turn and each fork, as one with no cuts does. That costs a search and a save for each turn. Four more things were needed.
+
+- A process that goes on from a cut between the copy and the fork is given a view.
+- No copy is made while a fork lives, and cuts are then kept in reserve. Either might have that fork's store or not.
+- A view stays for as long as a fork shares it, and exchanges its changes with the file at each turn. To end it left a long-lived reader with stale bytes.
+- For 5 s that exchange leaves out what the file held at the fork. Without this it gave the child its own earlier store, in 10 runs of 16. The limit is a guess, as it is for a plain actor.
+
+**A task's other threads** began no stretch at a fork (`listed/threads_child_stores_twice.py`). Such a fork now counts as a store to all of each small map, so its cut has their twins. Later cuts wait up to 2 s for that fork to end, as they do for the main thread's.
+One that lives longer may silently repeat what it has stored since the last snapshot (`files/long_lived_forks_store_is_repeated.py`, from the tester of this fix).
+
+## Switches that closed nothing
+
+**Found by** a whole run of the tests: `listed/racing_threads_store_twice.py` counted 3 jobs twice. On a crowded machine one kill in 17 then did the same to 14. No later fix had caused it.
+
+**Cause.** The blocks were closed by the thread that was *woken* after a request for the GIL. But another may take it first, as its own wait times out. A request could also outlast the opening of the blocks.
+And in a restored process the engine's threads could still ask, after which any of the program's might have it.
+
+**Fix.** The request itself closes the blocks. Nobody may make one between a store's cut and its opening, or in a restored process that has yet to catch up, unless a store waits for a cut.
+
+**Cost.** A thread that keeps the GIL through one long store now has a cut for each turn. A turn lasts as long as its cut took, from 50 to 250 ms, so that a slow machine does not spend all its time on them.

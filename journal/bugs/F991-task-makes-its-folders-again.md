@@ -10,3 +10,7 @@ Some workers of those runs traced "No cut: the image could not be written: anoth
 These were all right: a plain kill of the worker or the node; one after the task had lost a node while it was queued or asleep; one beside two frozen nodes; and kills in crowded or reused workers.
 
 [R1305](R1305-threads-reports-were-dropped.md) mended a likely cause: a savepoint that failed, as one may just after a death, forgot the draw. The check has not been run since.
+
+[R1904](R1904-obstacle-outlived-its-task.md) and [F1906](F1906-partial-cut-was-never-turned-to.md) were two more ways to the same end, and are fixed. The first would explain the traces, since 128 failed tries also take seconds.
+
+A new load then ran such tasks on five nodes for two minutes, with a node killed or frozen every few seconds, and workers killed in between. All 101 were right. But so were all 86 on `9dd278cd`, so that load proves nothing, and the bug stays listed.

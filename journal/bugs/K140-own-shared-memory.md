@@ -29,3 +29,8 @@ To have every user carry a copy was weighed. The newest has all that was acknowl
 **Still open.** A process that stays on the old machine, such as the driver, keeps the old segment, and is now warned. A maker with no cuts saves others' stores only with its own replies. A user that does not find its maker in eight nodes, or whose maker has ended, dies.
 
 **A maker with no cuts** now says so, when another first stores to its segment. It cannot wait for a recovery to do that: what showed that others had stored goes with the machine.
+
+**A maker that asks for pickles** now has cuts too, as one does whose pickle fails (`listed/pickled_maker_loses_finished_stores.py`). Its stores then cost what any maker's do. One with a GPU, or with `__upwell_save__`, is as before.
+To have each user call the maker, so that a pickle went with the reply, would deadlock a maker that waits for that user.
+
+**After a drain** two machines cannot share the memory, so the best would be an error in the process that stays (`listed/drain_splits_shared_memory.py`). Python cannot take a buffer back from an array that has it, and to unmap it would crash the script. That was not built.

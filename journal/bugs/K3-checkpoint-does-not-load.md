@@ -29,4 +29,6 @@ To keep the calls behind such a pickle until it has been loaded once has not bee
 
 **Still open.** Beside a GPU there is no trial, since a fork cannot use one.
 
-`checkpoints/native_object_rejects_its_pickle.py` shows what is still open.
+**Fourth fix.** A built-in error whose class refuses its present arguments is saved by its fields (`checkpoints/native_object_rejects_its_pickle.py`). That needs no fork. An extension's objects are what is left.
+
+`checkpoints/pickle_beside_a_gpu_does_not_load.py` shows that, with a stand-in for PyTorch. A trial in the actor itself was weighed, and not tried: the copy's `__del__` could free what the original still uses.

@@ -53,7 +53,7 @@ A database in WAL mode was not tried. A restored connection would trust an index
 
 ## Still open
 
-An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. One is a namespace that it has registered with `ElementTree`: `pickled_actor_loses_a_private_table.py`. [K1409](K1409-pickle-misses-a-registry.md) has public tables.
+An actor that [has pickles](../../docs/checkpoints.md) can still meet this, and K5 to K7. One is a format that it has registered with `shutil`: `pickled_actor_loses_a_registered_function.py`. [K1409](K1409-pickle-misses-a-registry.md) has public tables, and private ones are now saved too if they hold only text (`pickled_actor_loses_a_private_table.py`).
 No list will be whole. Such an actor is one with a GPU, a writable map or a database in WAL mode, one with a socket or a child
 process once it has worked for some twenty seconds, and one with threads for the call that could not be replayed. [K11](K11-actors-on-real-libraries.md) took open files, other databases and HTTP connections off that list.
 The rest have state outside the process, which no image holds, so the only other choice is to keep all of their calls for ever.

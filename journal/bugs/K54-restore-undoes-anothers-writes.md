@@ -53,3 +53,6 @@ Without the copy the actor is ended, and both earlier rows stay. To hide the nam
 
 **No system could help if the holder's machine is lost, and the other process runs none of its code.** The file server frees the lock, and no other machine could have held it too. The other then commits on top of half of what the holder does under one lock.
 No run without a failure has that order. To undo the other loses confirmed data, and to go on with a stale memory damages the file. So the holder fails, and a task now raises where it had written again.
+
+**To hold a command's `flock`** for as long as another work item has that lock reserved was tried. A command that waited through the holder's death then wrote last, and the actor lived.
+But no signal ends a held call, so `flock -w 1` did not give up, with no failure at all. So it was not kept. The worker would have to refuse or restart such a call, and to look again once the kernel had granted the lock.

@@ -34,3 +34,9 @@ To put the attributes back afterwards was rejected: a hook that flushes a buffer
 **Fourth fix.** An actor's own `__getstate__` is passed over unless it has a hook that loads too, and that program is right. [Only a GPU](K4-pickle-is-trusted.md#no-pickle-that-was-not-asked-for) now brings a pickle that nobody asked for.
 
 **Still open** beside a GPU. To run the remaining hooks in a fork was weighed. A fork cannot use the GPU, and a hook that flushes a buffer there would have it written twice.
+
+**Fifth fix.** At each pickle, the own hooks of an actor with a GPU are first asked in a fork that can write nothing. If they change the instance there, its attributes are saved instead (`checkpoints/actors_own_pair_of_hooks_harms_it.py`).
+That costs such an actor a fork for each reply (not measured). Hooks that fail in the fork, as those that use the GPU will, are run as before.
+
+**Sixth fix.** Those are now passed over too, unless the attributes cannot be pickled (`checkpoints/hook_that_writes_a_file_harms_its_actor.py`). So a GPU's pickle may hold what such a hook had left out, and be larger.
+`checkpoints/hook_beside_a_socket_harms_its_actor.py` shows what is still open.

@@ -37,3 +37,10 @@ So that was taken out. A restore would have to make one new file and point all o
 It cannot beyond 768 MB. And a command that then kills its own worker has the job replayed, so the older program is still open.
 
 A hard link would keep any file at no cost. But one that outlasts `rm -r` of every folder above also outlasts a cluster that is killed, and would then hold gigabytes unseen.
+
+## A command that then kills its worker
+
+A child's signal to its worker gave up the cuts, since a restored child would send it again. But only those had the file.
+Once a child has removed a map's file, its signal is now a change like any other: a cut goes ahead of it, and a restored child is told that it has been sent (`large_map_is_removed_as_its_actor_dies.py`).
+
+**Still open** for an actor with no cuts (`pickled_actor_loses_its_maps_file.py`), and beyond 768 MB.

@@ -10,4 +10,7 @@
 
 **Tests.** `tests/bugs/limits/wide_task_starves_beside_rollouts.py`, `tests/test_fairness.py` and `crates/scheduler/src/local/tests/turns.rs`.
 
-**Still open.** Room that narrow actors or groups keep taking from each other is not saved up. [A cure](../who-runs-next.md) was reverted, since groups could then block each other.
+Room that narrow actors or groups keep taking from each other [is saved up too](../who-runs-next.md#between-nodes): `listed/narrow_groups_starve_a_wide_task.py`. That needs a new message between nodes.
+
+Inside one placement group that was not done, since a global scheduler does not know a bundle's size. A node now reports what actors hold of the groups that one has left, so the wide work is queued there (`listed/narrow_actors_starve_a_task_in_their_bundle.py`).
+At first that left out actors under 50 ms old, as it does tasks. But a report is sent just as one starts, so the sum seldom came to the whole bundle, and the task waited from 5 s to over 30.

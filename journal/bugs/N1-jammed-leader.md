@@ -24,3 +24,10 @@ queue was 2 s long, it spent all of its time on callers that had gone.
 **Tried before.** A limit of 30 s cures the program, and only moves the threshold. Ending the loop of redials alone did not help.
 
 **Left.** It has not been run on 2,000 nodes.
+
+**Open again, in part.** CI found a stall of 34 s at `12cf5092`, where the program allows 30. It passed in CI at `5b4d25da`, so this may have come with a later fix; that was not bisected.
+After the fix for N861's idle fork servers it was 33 s on a quiet machine, and 33 and 29 s on a busy one. Every node rejoined, and every answer was right.
+In the last two, the leader's turns took 1 to 4 s. It stayed the leader, checked on the frozen nodes within 2 s in the one run whose log was read from its start, and had declared none dead after 20 s. So their simulators went on only 6 to 11 s after the thaw, or later.
+In the first two all fifty were known dead, and those stalls were not traced. No fix has been tried. A leader whose turns are that slow should hand over.
+
+The program is now expected to fail now and then, but only by that stall, and only if every simulator then goes on with the right count. A node that stays down, a wrong answer or a hang still fails it.

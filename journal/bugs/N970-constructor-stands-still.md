@@ -33,10 +33,11 @@ Neither bounds a burst that comes within that time: even with 50 ms, one of 720 
 With that fix, a run on 250 machines still had a stall of 65 s. The largest pile from a frozen node was 287 tasks. But a node that was cut off at 48 s turned out to hold 1,292 work items, and 14 of the 15 whose owners were logged came from other nodes.
 Its shard had not saved from 12 to 17.7 s, since one of its backups had frozen.
 
-**The likely cause,** from reading, and not reproduced. A task that waits for a save gives its core back. So the node reports a free core, promptly, and is granted again and again.
+**Cause.** A task that waits for a save gives its core back. So the node reports a free core, promptly, and is granted again and again.
 That may explain the eight simulators above just as well. 153 shards paused so, for 4.4 s at the median, and a pile on a node that lived left no trace in the logs.
 
-**Still open.** A node should count such tasks as queued in its reports, and a global scheduler should not grant a free core that has a queue before it.
+**Fix.** A node whose save has taken 400 ms reports no cores until that ends. Nor is a free core granted while 32 such tasks for each core are queued beside it.
+In `tests/bugs/core/node_that_cannot_save_looks_idle.py` such a node kept 203 tasks of 300, and now keeps ten at most (*measured* once). The cost: where every save is that slow, work spreads later. The main job has not been run again at that size.
 
 ## Steps waited for images
 
@@ -49,7 +50,9 @@ On 250 machines, one section's constructor had not ended after 100 s. At first i
 Its machine's nodes had started about 45 s late. While 160 simulators started beside the constructor, half of its time went to the kernel, and its free memory fell at a steady 60 MB/s, where another's fell at 200.
 That suggests slow page faults in the hypervisor. We found no wait of the engine's there, but have no stack to rule one out.
 
-**Still open.** A node that is known to be slow keeps its work, and is given more.
+A node that is marked as ten times slower is now granted only work that has waited 100 ms and found no other room (`a_very_slow_machine_gets_no_new_actor_while_others_have_room`).
+
+**Still open.** It keeps the work that it has, and may be given bundles. And only slow saves earn the mark.
 
 ## The end of the run is not this bug
 

@@ -12,4 +12,4 @@
 
 **Cost.** A claim to a name for each such actor.
 
-**Limits.** If the driver's whole machine dies, it cannot be told from one that is cut off. Its trials then run until their next report.
+**Limits.** If the driver's whole machine dies, it cannot be told from one that is cut off. Its trials then run until their next report: `clients/trials_outlive_their_drivers_machine.py`, where the core was still held after 100 s. No fix has been tried. Ending them after some silence would end the runs of drivers that are only cut off.

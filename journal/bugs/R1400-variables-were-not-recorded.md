@@ -14,6 +14,6 @@ To set the old values in the replaying process would leave later tasks with anot
 
 **Tests.** `operator/restart_from_another_shell_changes_actors.py`, and `tests/recovery/test_surroundings.py`.
 
-**Cost.** A read takes about 9 µs and not 0.7, on a busy machine, and some 30 bytes for each variable in each step. A variable that is read outside `unrecorded` now reaches the disks.
+**Cost.** A read takes about 9 µs and not 0.7, on a busy machine, and some 30 bytes for each variable in each step. It brought [X2000](X2000-variables-reach-the-disks.md) and [R2001](R2001-dead-machines-variables.md).
 
 **Limits.** Native code that walks `environ`, and the C library's own reads, such as of `TZ`, see the new node's. So does a child that a replay starts again.

@@ -15,8 +15,10 @@ To put a jump in an instruction's place is unsafe once a library has started its
 
 **Cost.** A snapshot for each output, even if the library only times itself. So it is for later tasks of that worker.
 
-**What is left.** Installed packages are not searched, since OpenBLAS and its like have `rdtsc` for their idle threads. Nor is code that is compiled as the program runs.
+**Second fix.** Installed packages are searched too, unless they are known (`listed/installed_rdtsc_kills_its_actor.py`). OpenBLAS and its like have `rdtsc` only for their idle threads.
 
-`listed/installed_rdtsc_kills_its_actor.py` shows what is still open.
+**What is left.** The system's libraries, those that a wheel brings along, one with over 16 MB of code or a function that cannot be decoded, and code that is compiled as the program runs.
 
 **It brought a slowdown,** which CI found. Arrow had been installed by `pip --target`, and so counted as the user's own code. A search of Tune took twice as long. A package beside its own `dist-info` now counts as installed.
+
+`listed/compiled_rdtsc_kills_its_actor.py` shows what is left. To count all anonymous executable memory as such an instruction was weighed, and not tried: `ctypes`, Numba and JAX would then have a snapshot for each output.

@@ -12,8 +12,11 @@
 
 **Cost.** A short task that starts a thread and then makes a call takes tens of times as long as it did.
 
-**Still open** for a task's threads that only wait for refs, as the main job's do. If it shows their order, its replay now raises.
+**It stayed open** for a task's threads that only wait for refs, as the main job's do. If it shows their order, its replay now raises.
 
 To close that was weighed again. The main job's waiters really race: they append to lists, and read clocks that its result shows. So no narrower rule tells them from a program's whose order matters.
 Their order alone would not be enough either, since a replay would need the main thread's place at each wake-up. That leaves cuts for the main job, or turns for tasks. Neither was built.
-`waiting_threads_fail_their_task.py` shows it.
+
+**Second fix.** The exemption is narrower. A waiter must have taken its work from a `SimpleQueue`, and have a held lock at hand by which to pass the result on. Any other thread that waits for a ref brings cuts (`waiting_threads_fail_their_task.py`).
+
+**Still open** for a waiter that also shares its order in another way: `listed/waiters_with_locks_share_their_order.py`.

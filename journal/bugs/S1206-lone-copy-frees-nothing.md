@@ -11,3 +11,5 @@
 **Test.** `core/lone_copy_cannot_drop_its_values.py`.
 
 **Cost.** None. Values of up to 32 kB are in the log, which a second copy must still take whole.
+
+A script that is waiting for a save, or that must first attach to another node, cannot drop anything. It waits for room, and is told so if it is attached.

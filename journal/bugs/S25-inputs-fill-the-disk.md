@@ -30,19 +30,19 @@ We tried keeping room for a checkpoint, and ordering one ahead of the next call.
 Where nodes share a disk, several may write their logs again at once. In this test the free room has fallen to 1 MB for a moment, though no node stopped.
 
 **A call that others have seen** cannot be failed in that way. Where calls overlap, a reply may have shown what an open call has done so far, and no replay could give that reply without it. So such a call now asks for room before
-it is given 1 MiB or more of entropy, or of the output of `subprocess.run`. If there is none after ten seconds, that read raises inside the call, and the error is recorded in its place. The worker and its other calls go on.
+it is given 1 MiB or more of entropy, or of the output of `subprocess.run`. If there is none after two seconds, as for a `put`, that read raises inside the call, and the error is recorded in its place. The worker and its other calls go on.
 The test is `admitted/seen_call_is_refused_a_large_input.py`. The cost is a new request, and a round trip to the node for each such read (not measured).
 
-**Still open.** A seen call that reads too much in small pieces, or in other ways, waits for room, with a warning, and each newer one raises (`admitted/seen_call_waits_for_room_for_ever.py`). So does a call that was open when its worker died.
-We tried asking once for each megabyte of smaller draws and outputs, and took that out:
+**In small pieces** such a call still read too much, and waited for room (`admitted/seen_call_waits_for_room_for_ever.py`). It now asks once for each megabyte of draws and outputs over 1 kB. We tried three amounts:
 
 - To ask for the next draw and a margin of up to 16 MB changed nothing. A worker holds its inputs back until its next output, so the disks still looked empty.
 - To ask for those held back too made the call raise. But they were then written, the log was written again beside them, and the reply waited for room.
 - To ask for twice as much cured the program, in three runs of three. But on the same disk a call that read 9 MB then raised, in two runs of two, and it succeeds without the change.
 
-The node would have to keep the room that it had promised. That was not tried, nor was raising at other reads. A socket's or a stream's bytes have been taken by then, so code that caught the error and read on would miss them in silence, which is worse than the wait.
+The last is built in, for up to 64 MB of the call's earlier inputs. Like any data in the log, they may so use half of the room. The error itself was then refused as data, and waited. An error may now use the reserve.
 
 To fail the seen call and have it unwound, as one that keeps crashing is, takes ten lines. It was run twice and not kept: once the call was answered, and once the shard panicked over a hold, which was not explained.
-The call is now often answered without that change too. That is no cure: it leaves 3 to 5 MB of the log's reserve of 64, and the next call of five bytes is refused (four runs of four). Why its inputs are let in was not found.
+
+**Still open.** A seen call that reads too much in other ways waits for room, with a warning. A socket's or a stream's bytes have been taken by then, so code that caught an error and read on would miss them in silence, which is worse than the wait.
 
 **A large file's contents** are a value of their own. If that does not fit, [the file is not recorded](F5-half-live.md). [Other large inputs](S70-large-input-left-out.md) wait, and raise.

@@ -6,6 +6,11 @@
 
 **Cause.** Machines are tied to [the founder's clock](U3-monotonic-clocks-disagree.md) by their wall clocks alone (`crates/client/src/inputs/timeline.rs`).
 
-**Still open.** Nothing has been tried. A worker cannot tell a wrong clock from a long outage. A node could measure its offset from a member's clock as it joins, and give that in each worker's welcome.
+**Fix.** Two nodes exchange readings as they connect (`crates/runtime/src/net/shared_clock.rs`). If their wall clocks differ by more than the round trip and 100 ms, the one whose clock has been kept for less time takes the other's. A node on the founder's boot never gives way.
+The node corrects the founder's boot in each welcome, so a worker of any release gets the right time with no change of its own.
+
+**Rejected.** A reading with no answer: one that has lain in the socket of a paused node would pass for a wrong clock.
+
+**Cost.** A new message between nodes, four times for each connection. After every machine has rebooted, only a wall clock can say how long that took. A script under `upwell run` still goes by its own machine's.
 
 **Test.** `moves/wrong_wall_clock_moves_monotonic_time.py`.

@@ -42,6 +42,9 @@ step, `refs` are already held on its lease. The engine's own `Value::done()` rea
 def main(argv: list[str], launcher: str) -> int:
     """Runs the `upwell` command and returns its exit status. `argv[0]` is the program's name. See `_launch`."""
 
+def current_frames() -> dict[int, FrameType]:
+    """As `sys._current_frames`, which can deadlock if it starts a collection."""
+
 def make_private_folder(folder: str) -> None:
     """Raises `OSError` if another user has any control of it."""
 
@@ -102,6 +105,9 @@ class Leftovers:
 
 def die_with_children() -> None:
     """Kills this process if it has a child that does not ignore SIGTERM."""
+
+def trap_interrupt() -> None:
+    """Has a child's SIGINT raise `KeyboardInterrupt`. Any other still ends the process."""
 
 def trap_termination() -> None:
     """Has SIGTERM call `die_with_children` at once, until another handler is set."""
@@ -612,6 +618,18 @@ class ProtectedMaps:
         """Each that is made of this file from now on is protected. With no path, none is."""
 
     @staticmethod
+    def note_read_map(path: str) -> None:
+        """The engine has mapped this file for reading, on the program's behalf."""
+
+    @staticmethod
+    def note_change(path: str) -> None:
+        """Ahead of one to this file. If it is mapped for reading, a cut goes ahead of the next save."""
+
+    @staticmethod
+    def admit_fork(address: int, size_bytes: int) -> None:
+        """Waits for a save, as a store to all of that map would."""
+
+    @staticmethod
     def fence_fork() -> None:
         """From now on this child of a worker's stands still whenever its node's write lease has run out."""
 
@@ -693,12 +711,28 @@ class OwnFiles:
         """Whether native code's uses of files are in the input log of the calling thread's step."""
 
     @staticmethod
+    def suspend_logging() -> None:
+        """As a claim does. It may wait for a cut."""
+
+    @staticmethod
     def set_rebuilt(places: list[str]) -> None:
         """A restore has made these again, so native code's logged changes to and within them are made again too."""
 
     @staticmethod
     def keep_inodes(rebuilt: list[tuple[tuple[int, int], tuple[int, int]]]) -> None:
         """Native code is told the first device and inode of each pair in place of the second."""
+
+    @staticmethod
+    def find_append(path: str, size_bytes: int, data: bytes) -> int | None:
+        """Where one is that was begun when the file had this size. It is mended if a power cut has torn it."""
+
+    @staticmethod
+    def restore_append(path: str, position: int, data: bytes) -> None:
+        """Makes one again that was made there, if a power cut has torn it or dropped it."""
+
+    @staticmethod
+    def keep_journal(journal: str, proof: str, is_wanted: bool) -> None:
+        """Has the call that ends this rollback journal of SQLite's move it to the other name, or calls that off."""
 
     @staticmethod
     def take_written() -> list[str]:
@@ -746,6 +780,12 @@ class OwnFiles:
 class Races:
     @staticmethod
     def note() -> None: ...
+    @staticmethod
+    def has_any() -> bool:
+        """Since the task or the actor began."""
+
+    @staticmethod
+    def set_has_any(has_any: bool) -> None: ...
     @staticmethod
     def follow_thread() -> None:
         """The one that calls, which must call `end_thread` before it ends."""
@@ -823,8 +863,17 @@ class Nondeterminism:
         """The same function or method, whose thread has at least that excuse while it runs."""
 
     @staticmethod
+    def flag_next_folder_change(flags: list[str], /) -> bool:
+        """Links are made at these paths before native code next changes a folder. Returns whether the last ones were
+        still to be made."""
+
+    @staticmethod
     def mark_as_recorded(descriptor: int, with_writes: bool, /) -> None:
         """Native code's reads of this file are not noted from now on, nor `with_writes` its writes."""
+
+    @staticmethod
+    def mark_as_unrecorded(descriptor: int, /) -> None:
+        """They are noted again."""
 
     @staticmethod
     def watch_id(is_users: Callable[[str], bool], /) -> None:
@@ -867,6 +916,10 @@ class Nondeterminism:
     @staticmethod
     def before_first_output(listener: Callable[[], object]) -> None:
         """It is called once, ahead of the running step's next call, item or change, if there is any."""
+
+    @staticmethod
+    def trust_packages(_names: list[str]) -> None:
+        """Their native code is not searched for `rdtsc` and its like."""
 
     @staticmethod
     def note_new_library() -> None:
@@ -917,8 +970,14 @@ class Nondeterminism:
     @staticmethod
     def watch_for_secrets(is_beginning: bool) -> None: ...
     @staticmethod
+    def suspend_watch(is_suspended: bool) -> None: ...
+    @staticmethod
+    def must_read_afresh() -> bool:
+        """Whether it may have secrets, or has looked for a file in the user's `unrecorded`."""
+
+    @staticmethod
     def may_have_secrets() -> bool:
-        """Whether a thread has read anything but clocks while it was watched, since the last reply."""
+        """Whether a thread may have read one while it was watched, since the last reply."""
 
     @staticmethod
     def take_at_reply() -> bool:
@@ -974,6 +1033,10 @@ class Variables:
     @staticmethod
     def read(name: bytes, present: bytes | None, is_input: bool) -> bytes | None:
         """The value that this step is to see. It is recorded if it `is_input`."""
+
+    @staticmethod
+    def has_shown_former() -> bool:
+        """Whether a replay has been shown a value that is not this process's."""
 
     @staticmethod
     def note_change(name: bytes, is_programs: bool) -> None: ...
@@ -1035,6 +1098,10 @@ class Recorder:
         """Its entries say only that a change was made, and give the code nothing that it could die of."""
 
     @staticmethod
+    def discount_input() -> None:
+        """The thread's latest does not count for `watch_cache_fills`."""
+
+    @staticmethod
     def has_inputs() -> bool:
         """Whether the thread's input stream has any, beyond those that lie aside."""
 
@@ -1059,6 +1126,10 @@ class Recorder:
     @staticmethod
     def save(*, waits: bool = True, has_marker: bool = False, follows_up: bool = False) -> None:
         """Sends the step's inputs so far to the log, and `waits` until they would outlive its machine."""
+
+    @staticmethod
+    def doubt_new_change() -> None:
+        """For one that the log lacks. If logged ones lie ahead, the work item goes on from any cut in reserve."""
 
     @staticmethod
     def send() -> None:
@@ -1175,6 +1246,11 @@ class Gate:
     def open(self) -> None:
         """Lets all outputs out without a cut until `arm`."""
 
+    def open_for_exit(self) -> None:
+        """As `open`, but the last cut stays good unless the history goes on after all."""
+    def open_past_reserve(self) -> None:
+        """The same, but a cut in reserve stays there until a step makes an output."""
+
     def pass_inexact(self, reason: str) -> None:
         """Lets out all that is held with no cut. If that has an output, its node saves the reason and warns."""
     def give_up(self) -> None:
@@ -1259,6 +1335,9 @@ class Holdings:
     def ranges(self) -> list[tuple[int, int]]: ...
     def refs(self) -> list[ObjectRef[Any]]: ...
 
+def watch_cache_fills(listener: Callable[[Any, Any, bool], object]) -> None:
+    """It is given a `functools.cache`, a new result, and whether any input was read for that."""
+
 def hash_none_by_constant() -> None: ...
 def number_plain_objects(older: list[Any]) -> None:
     """Has instances of the classes that are made from now on hashed by a number that a replay repeats."""
@@ -1303,6 +1382,9 @@ class TaskContext:
     @staticmethod
     def say_last_words() -> None:
         """Tells the node that the calling thread is about to end the process."""
+    @staticmethod
+    def set_outside_history(is_outside: bool) -> None:
+        """While it is, a crash is not blamed on what the step has read."""
     def report_restored(self) -> None: ...
     def wake(self) -> None:
         """Has `Session.next_order` give None, ahead of any order."""
@@ -1329,6 +1411,7 @@ class TaskContext:
     def keep_recording(self, name: str) -> None:
         """This thread's step has raised. Its node keeps what it would take to run it again, for `upwell replay`."""
 
+    def expect_farewell(self) -> None: ...
     def report_outdated(self) -> None: ...
     def retire(self) -> None: ...
 
@@ -1360,6 +1443,9 @@ class Session:
     @property
     def node_id(self) -> str:
         """The node that this process is attached to now, in hex."""
+
+    def inherit_refs(self, parent: Session, /) -> None:
+        """Lets a forked process use the refs that it has from its parent, whose session was on the same cluster."""
 
     @property
     def contacts(self) -> list[str]:

@@ -49,7 +49,7 @@ class RayTaskError(RayError):
 
         It is also itself if the cause is one of Python's own signals, which would end its reader's loop in silence.
         """
-        if isinstance(self, (_Blended, type(self.cause))) or _is_signal(self.cause):
+        if isinstance(self, (_Blended, type(self.cause))) or _is_signal(type(self.cause)):
             return self
         try:
             return _blend(self)
@@ -57,9 +57,9 @@ class RayTaskError(RayError):
             return self
 
 
-def _is_signal(cause: BaseException) -> bool:
+def _is_signal(kind: type) -> bool:
     cancellation = getattr(sys.modules.get("asyncio.exceptions"), "CancelledError", ())  # It is slow to import.
-    return isinstance(cause, (StopIteration, StopAsyncIteration, GeneratorExit, cancellation))
+    return issubclass(kind, (StopIteration, StopAsyncIteration, GeneratorExit, cancellation))
 
 
 class _Blended(RayTaskError):

@@ -178,6 +178,7 @@ def _node_id() -> str:
 
 def _worker_id() -> str:
     _own_run()
+    Recorder.note_unrecorded()  # An eviction would change it.
     return attached().session.caller_id
 
 

@@ -5,6 +5,7 @@ import ctypes
 import itertools
 import multiprocessing
 import os
+import socket
 import sqlite3
 import subprocess
 import threading
@@ -120,7 +121,10 @@ class Program(NamedTuple):
         has_cluster = self.runner != "child" or OUTPUTS[self.output][1] is not told
         return has_cluster and (self.runner != "script" or self.option == "default")
 
-    def step(self, folder, ledger, number):
+    def step(self, folder, ledger, number, server=None):
+        """A connection to a `server` is left open, so that a replay is tried before any snapshot."""
+        if server:
+            socket.create_connection(server).detach()
         key = f"{number}-{SOURCES[self.source]()}"
         if (number, self.moment) == (1, "before"):
             pause_once(folder)

@@ -11,6 +11,7 @@
 #include <sys/time.h>
 #include <time.h>
 #include <ucontext.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 long raw(long number, long a, long b, long c) {
@@ -229,3 +230,18 @@ void change_in_handler(void) {
 }
 
 long outcome_of_change(void) { return total; }
+
+static const char *folder_to_make;
+
+static void *make_folder(void *is_done) {
+    usleep(200000);
+    mkdir(folder_to_make, 0700);
+    *(volatile int *)is_done = 1;
+    return 0;
+}
+
+void make_folder_in_thread(const char *path, int *is_done) {
+    pthread_t thread;
+    folder_to_make = path;
+    pthread_create(&thread, 0, make_folder, is_done);
+}

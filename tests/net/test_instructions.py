@@ -1,7 +1,9 @@
 """The breakpoints that notice `rdtsc` cannot be noticed themselves."""
 
+import _ctypes
 import ctypes
 import os
+import shutil
 import signal
 import subprocess
 
@@ -54,3 +56,16 @@ def test_a_library_costs_nothing_until_it_reaches_the_instruction(testbed, count
         return [(function(), Nondeterminism.take())[1] for function in (library.plain, library.count)]
 
     assert upwell.get(is_noted_after_each.remote()) == [False, True]
+
+
+def test_a_library_that_takes_the_place_of_an_unloaded_one_is_searched(testbed, counter):
+    @upwell.remote
+    def is_noted():
+        _ctypes.dlclose(ctypes.CDLL(counter)._handle)
+        count = ctypes.CDLL(copy).count
+        Nondeterminism.take()
+        count()
+        return Nondeterminism.take()
+
+    copy = shutil.copy(counter, counter + ".copy")
+    assert upwell.get(is_noted.remote())

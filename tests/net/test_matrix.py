@@ -5,6 +5,7 @@ These cover every pair of choices. `make test-matrix` runs all.
 
 import functools
 import os
+import socket
 import subprocess
 
 import cloudpickle
@@ -16,6 +17,11 @@ from net import matrix
 from support import here, on_node, until
 
 PROGRAMS = matrix.everything() if os.environ.get("WHOLE_MATRIX") else matrix.covering_pairs()
+BESIDE_A_CONNECTION = (
+    [it for it in PROGRAMS if it.option == "default" and it.runner not in ("script", "child")]
+    if os.environ.get("WHOLE_MATRIX")
+    else [matrix.Program("task", "default", "race", it, "after") for it in ("append", "file", "native", "row")]
+)
 SCRIPT = "import pickle, sys, upwell; upwell.init(); print(*pickle.loads(bytes.fromhex(sys.argv[1]))())"
 
 
@@ -45,21 +51,27 @@ def start(testbed, program, step):
     return finish
 
 
-def with_marks(program):
-    is_open = (program.source, program.output) == ("unrecorded", "file")
-    known = pytest.mark.xfail(is_open, reason="R1313 is a known issue", raises=AssertionError, strict=False)
-    return pytest.param(program, id="-".join(program), marks=known)
-
-
-@pytest.mark.program(seconds=4)
-@pytest.mark.parametrize("program", [with_marks(it) for it in PROGRAMS])
-def test_it_ends_with_the_keys_that_it_has_shown(testbed, folder, program, matrix_by_value):
+def check(testbed, folder, program, step):
     (folder / "shown").mkdir()
     ledger = matrix.Ledger.options(**on_node(here(), soft=True)).remote()
-    finish = start(testbed, program, functools.partial(program.step, folder, ledger))
+    finish = start(testbed, program, functools.partial(step, folder, ledger))
     until((folder / "pid").is_symlink)
     ancestors = {it.pid for it in psutil.Process(int(os.readlink(folder / "pid"))).parents()}
     testbed.kill_node(next(node["id"] for node in testbed.cluster.nodes() if node["pid"] in ancestors))
     (folder / "killed").touch()
     keys = finish()
     assert len(keys) == matrix.KEYS and keys == program.shown(folder, ledger)
+
+
+@pytest.mark.program(seconds=4)
+@pytest.mark.parametrize("program", PROGRAMS, ids="-".join)
+def test_it_ends_with_the_keys_that_it_has_shown(testbed, folder, program, matrix_by_value):
+    check(testbed, folder, program, program.step)
+
+
+@pytest.mark.program(seconds=4)
+@pytest.mark.parametrize("program", BESIDE_A_CONNECTION, ids="-".join)
+def test_so_it_does_if_its_snapshots_are_partial(testbed, folder, program, matrix_by_value):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        check(testbed, folder, program, functools.partial(program.step, server=server.getsockname()))
+    assert [it for it in testbed.warnings() if "a connection to" not in it] == []

@@ -15,7 +15,7 @@ LIST = ROOT / "tests/net/patched.txt"
 HEADING = """\
 # All that a worker replaces, on Python 3.11 with the tests' packages. tests/net/test_patched.py writes it.
 # It leaves out what only an actor's turns or a script replace, and what lies in built-in types: `datetime.now`,
-# `FileIO`'s methods, `ndarray.tofile`, `id`, the hashes and `repr`s of plain objects, and the allocator's `free`.
+# `FileIO`'s methods, `ndarray.tofile`, `id`, `hash`, plain objects' hashes and `repr`s, and the allocator's `free`.
 """
 NATIVE = {
     "crates/python/src/nondeterminism/rebinding.rs": r'(?:stub!\(\s*\w+,\s+|replacement!\(|unchanged!\()c"(\w+)"',

@@ -2,6 +2,7 @@
 
 import ast
 import contextlib
+import ctypes
 import multiprocessing
 import os
 import sqlite3
@@ -151,7 +152,7 @@ def test_a_death_in_the_act_of_committing_inserts_once(testbed, folder, is_commi
     until((folder / "pid").is_symlink)
     testbed.kill_node_of("insert")
     assert upwell.get(ref) == 1 and query(folder / "rows.db", "select n from t") == [(1,)]
-    assert ["about to commit" in warning for warning in testbed.warnings()] == [True] * is_committed
+    assert testbed.warnings() == []
 
 
 def test_an_actor_with_threads_inserts_once(testbed, folder):
@@ -247,3 +248,28 @@ def test_a_connection_keeps_its_locks_when_its_file_is_saved(testbed, folder, by
     query(path, "pragma journal_mode = wal")
     query(path, "create table t (n)")
     assert upwell.get((by_pool if by == "pool" else by_command).remote()) == [(0,), (1,), (2,)]
+
+
+def test_a_child_with_a_wal_open_leaves_a_task_its_first_output_snapshot(testbed, folder):
+    @upwell.remote
+    def work():
+        holder = (
+            "import sqlite3, sys; (it := sqlite3.connect(sys.argv[1])).execute('select n from t'); print(); input()"
+        )
+        with subprocess.Popen(
+            [sys.executable, "-uc", holder, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as child:
+            child.stdout.readline()
+            if not (fork := os.fork()):  # No delta follows that.
+                os._exit(0)
+            os.waitpid(fork, 0)
+            ctypes.CDLL(None).getentropy(key := ctypes.create_string_buffer(4), 4)
+            is_echoed = upwell.get(upwell.remote(lambda it: it).remote(key.raw)) == key.raw
+            child.communicate(b"\n")
+        return is_echoed
+
+    path = str(folder / "rows.db")
+    query(path, "pragma journal_mode = wal")
+    query(path, "create table t (n)")
+    assert upwell.get(work.remote())
+    assert not testbed.warnings()

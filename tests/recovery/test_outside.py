@@ -1340,6 +1340,37 @@ def test_a_long_body_is_sent_by_httpx_once(testbed, sender):
     assert len(posts) == 1
 
 
+@pytest.mark.parametrize("count", [3, 70])
+def test_httpx_has_its_time_limit_for_each_piece_of_a_body(testbed, count):
+    @upwell.remote
+    def upload():
+        import httpcore
+        import httpx
+
+        class Connection(httpcore.AsyncMockStream):
+            async def write(self, buffer, timeout=None):
+                sizes.append(len(buffer))
+
+        class Network(httpcore.AsyncNetworkBackend):
+            async def connect_tcp(self, *args, **options):
+                return Connection([b"HTTP/1.1 204 No Content\r\n\r\n"])
+
+        async def body():
+            for _ in range(count):
+                yield bytes(1 << 20)
+
+        async def post():
+            (transport := httpx.AsyncHTTPTransport())._pool._network_backend = Network()
+            async with httpx.AsyncClient(transport=transport) as client:
+                await client.post("http://127.0.0.1:1", content=body(), headers={"Content-Length": str(count << 20)})
+
+        sizes = []
+        asyncio.run(post())
+        return [size for size in sizes[1:] if size]
+
+    assert upwell.get(upload.remote()) == [1 << 20] * count
+
+
 def test_a_piece_that_has_changed_a_file_and_then_failed_is_not_run_again(testbed, folder):
     def work():
         command = f"echo once >> {folder}/lines; exit 3"
@@ -1368,6 +1399,7 @@ def test_a_pipeline_is_run_once_though_its_source_has_failed_unseen(testbed, fol
     assert (folder / "lines").read_text() == "y\n"
 
 
+@pytest.mark.timeout(600)  # It takes some 800 snapshots. Each reply has its own limit.
 @pytest.mark.parametrize("is_async", [False, True], ids=["threads", "coroutines"])
 def test_overlapping_calls_add_to_a_map_once_and_see_what_others_wrote(testbed, tmp_path, is_async):
     @upwell.remote
@@ -1397,10 +1429,12 @@ def test_overlapping_calls_add_to_a_map_once_and_see_what_others_wrote(testbed, 
     cls = Coroutines if is_async else Threads
     histogram = upwell.remote(max_concurrency=3, num_cpus=0)(cls).remote()
     replies = [histogram.add.remote(number) for number in range(120)]
-    upwell.get(replies[30])
-    testbed.kill_node_of(cls.__name__)
-    upwell.get(replies[70], timeout=50)
-    upwell.kill(histogram, no_restart=False)
-    counts, numbers = zip(*upwell.get(replies, timeout=50), strict=True)
+    for number, reply in enumerate(replies):
+        upwell.get(reply, timeout=50)
+        if number == 30:
+            testbed.kill_node_of(cls.__name__)
+        elif number == 70:
+            upwell.kill(histogram, no_restart=False)
+    counts, numbers = zip(*upwell.get(replies), strict=True)
     assert (sorted(counts), list(numbers)) == (list(range(1, 121)), list(range(120)))
     assert np.fromfile(tmp_path / "bins", np.int64)[:2].tolist() == [120, 120]

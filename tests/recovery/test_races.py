@@ -4,6 +4,7 @@ import _thread
 import asyncio
 import contextlib
 import inspect
+import queue
 import sys
 import threading
 import time
@@ -178,7 +179,10 @@ def test_a_task_whose_threads_only_wait_for_refs_has_no_cuts_and_fails_if_it_dif
     @remote
     def show_twice():
         never = remote(num_cpus=0)(lambda: time.sleep(600)).remote()
-        threading.Thread(target=lambda: get(never), daemon=True).start()
+        work, pending = queue.SimpleQueue(), threading.Lock()
+        pending.acquire()
+        work.put(never)
+        threading.Thread(target=lambda: (get(work.get()), pending.release()), daemon=True).start()
         yield unreplayable()
         pause_once(tmp_path)
         yield None

@@ -389,11 +389,12 @@ def test_a_long_task_goes_on_from_its_middle(testbed, tmp_path):
 
 
 def test_a_submitted_script_goes_on_from_its_middle_with_all_that_it_printed(idle_testbed, tmp_path, monkeypatch):
-    monkeypatch.setenv(*next(iter(OFTEN["env_vars"].items())))
+    monkeypatch.setenv(*next(iter(NOT_YET["env_vars"].items())))
     idle_testbed.start()
     (script := tmp_path / "job.py").write_text(
         "import os, tempfile, time, upwell\n"
         f"with upwell.unrecorded(): os.close(tempfile.mkstemp(prefix='began', dir={str(tmp_path)!r})[0])\n"
+        f"os.environ.update({OFTEN['env_vars']})\n"
         "step = 0\n"
         f"while not os.path.exists({str(tmp_path / 'stop')!r}):\n"
         "    print(upwell.get(upwell.put(step)))\n"
@@ -674,8 +675,10 @@ def test_an_actor_has_snapshots_with_a_database_open_and_none_with_each_reply(te
 
     check_images(testbed, recorder := Recorder.remote(), "Recorder", tmp_path)
     await_origin(testbed, "Recorder", "snapshot")
-    upwell.get(recorder.step.remote())
-    assert testbed.listed("Recorder")[0]["restores_from"] == "snapshot"
+    upwell.get(recorder.__ray_call__.remote(lambda _: os.environ.update(NOT_YET["env_vars"])))
+    for _ in range(3):
+        upwell.get(recorder.step.remote())
+    assert testbed.listed("Recorder")[0]["replay_steps"] >= 3
 
 
 def test_an_actor_has_snapshots_with_a_connection_kept_alive(testbed, tmp_path):

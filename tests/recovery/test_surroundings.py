@@ -37,6 +37,10 @@ def restart(testbed):
     testbed.restart_nodes()
 
 
+def is_stored(testbed, text):
+    return subprocess.run(["grep", "-rqsF", "-D", "skip", text, testbed.cluster.directory]).returncode == 0
+
+
 def in_c():
     (getenv := ctypes.CDLL(None).getenv).restype = ctypes.c_char_p
     return getenv(NAME.encode())
@@ -83,7 +87,7 @@ def test_a_replay_reads_the_variables_that_were_read_and_new_work_reads_the_new(
 
 def test_a_variable_that_the_program_has_not_asked_for_reaches_no_disk(idle_testbed, monkeypatch):
     monkeypatch.setenv(NAME, secret := os.urandom(16).hex())
-    monkeypatch.setenv("SURROUNDINGS_SHOWN", shown := os.urandom(16).hex())
+    monkeypatch.setenv("SURROUNDINGS_SHOWN", shown := f"setting-{int.from_bytes(os.urandom(4), 'big')}")
     idle_testbed.start()
 
     def read():
@@ -91,12 +95,34 @@ def test_a_variable_that_the_program_has_not_asked_for_reaches_no_disk(idle_test
             os.getenv(NAME)
         return len(urllib.request.getproxies()) + len(os.environ["SURROUNDINGS_SHOWN"])
 
-    def is_stored(text):
-        return subprocess.run(["grep", "-rqs", "-D", "skip", text, idle_testbed.cluster.directory]).returncode == 0
-
     upwell.get((notebook := Notebook.remote()).note.remote(read))
-    until(lambda: is_stored(shown))
-    assert not is_stored(secret) and notebook
+    until(lambda: is_stored(idle_testbed, shown))
+    assert not is_stored(idle_testbed, secret) and notebook
+
+
+def test_a_variable_that_may_be_a_secret_reaches_no_disk_though_it_is_read(idle_testbed, monkeypatch):
+    secrets = {
+        NAME: "9f8e7d6c5b4a3210",
+        "PGPASSWORD": "correcthorse",
+        "DB_PW": "batterystaple",
+        "DB": "db://me:tiger@x",
+    }
+    for name, value in secrets.items():
+        monkeypatch.setenv(name, value)
+    idle_testbed.start()
+
+    def read():
+        return [len(os.environ[name]) for name in names], len(in_c()), len(os.environ.copy()[NAME])
+
+    names, notebook = list(secrets), Notebook.remote()
+    note = upwell.get(notebook.note.remote(read))
+    upwell.get(upwell.remote(lambda: upwell.get(notebook.note.remote(len, read()))).remote())
+    assert [it for it in secrets.values() if is_stored(idle_testbed, it)] == []
+    monkeypatch.setenv(NAME, "0a1b2c3d4e5f6789")
+    restart(idle_testbed)
+    assert upwell.get(notebook.all.remote()) == [note, 3]
+    (warning,) = until(idle_testbed.warnings)
+    assert f"variable {NAME} has changed" in warning
 
 
 def test_a_replay_is_told_of_the_first_machine(testbed):

@@ -180,7 +180,7 @@ pub struct Forget {
     /// The node's ID, as `status` shows it
     #[arg(required_unless_present = "all")]
     pub node: Option<NodeId>,
-    /// Every node that is down
+    /// Every node that is down. A voter that the cluster waits for is first given 20 s to start
     #[arg(long, conflicts_with = "node")]
     pub all: bool,
     #[command(flatten)]

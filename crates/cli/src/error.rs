@@ -46,7 +46,8 @@ pub enum Error {
     #[error("too few other machines are left to take over from node {0}; add one first, or end it with SIGTERM")]
     NoSuccessor(NodeId),
     #[error(
-        "node {0} ended before it had handed everything over; its log says why. The cluster treats that as a crash"
+        "node {0} ended, or was taken for dead, before it had handed everything over; its log says why. The cluster \
+         treats that as a crash. If it comes back, drain it again"
     )]
     DrainCutShort(NodeId),
     #[error("node {0} has no shard that is waiting for its copies; `upwell status` shows those that are")]
@@ -72,6 +73,11 @@ pub enum Error {
     NothingToStop(String),
     #[error("the script has been stopped, but some of its work may go on; `upwell list tasks` shows what is left")]
     NotStopped,
+    #[error(
+        "the shard of node {0} has no living copy, so any of the job's work in it will go on when that returns; \
+         the rest has been stopped. Run this again then"
+    )]
+    StopMissedShard(NodeId),
     #[error("there is no recording of {id}: {why}")]
     NoRecording { id: String, why: String },
     #[error("it has no worker to look into. {0}")]

@@ -62,7 +62,7 @@ pub fn wait(Wait { job, target }: &Wait, python: &Python) -> Result<(), Error> {
     Err(driver(python, "wait", target)?.arg(job.to_string()).exec()).at(&python.executable)
 }
 
-/// `work` has the kind and ID of each call, task or actor. The kind of a running script's call is `script:NODE:PID`.
+/// `work` has the kind and ID of each call, task or actor. A running script's call is a `script:NODE:PID:DRIVER`.
 /// If the driver fails, it has said why, and this process exits.
 pub fn stop(target: &Target, work: &[(&str, ObjectId)], python: &Python) -> Result<(), Error> {
     let lines: String = work.iter().map(|(kind, id)| format!("{kind} {id}\n")).collect();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use upwell_client::Viewing;
 use upwell_link::{Address, Fingerprint, KEY_FILE_VARIABLE, Key, tls::Tls};
-use upwell_protocol::{Awaited, ClusterConfig, Durability, PYTHON_LABEL, Resources, SPOT_LABEL, View};
+use upwell_protocol::{Awaited, ClusterConfig, Durability, NodeId, PYTHON_LABEL, Resources, SPOT_LABEL, View};
 use upwell_runtime::{Listening, Options};
 use upwell_watch::Site;
 
@@ -53,7 +53,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     upwell_runtime::check_folder(&dir)?;
     check_welcome(&contacts, &key)?;
     if !upwell_runtime::has_record(&dir) {
-        check_python(&contacts, &key, python)?;
+        check_newcomer(&contacts, &key, python, args.id)?;
     }
     // An empty folder cannot show that there is no cluster yet, but a key can show that there is one.
     let has_lost_its_cluster = founds && !args.found && key.has_founded() && !upwell_runtime::has_record(&dir);
@@ -70,6 +70,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
         advertise,
         found: (founds && !has_lost_its_cluster).then_some(cluster_config),
         contacts,
+        join: args.join.clone(),
         key_file: own_key_file.clone(),
         ..common_options(args, key.clone(), python)
     };
@@ -124,11 +125,15 @@ fn check_welcome(contacts: &[SocketAddr], key: &Key) -> Result<(), Error> {
     refusals.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()).map_or(Ok(()), |refusal| Err(refusal.into()))
 }
 
-/// A folder that has been in the cluster knows its Python itself.
-fn check_python(contacts: &[SocketAddr], key: &Key, python: &Python) -> Result<(), Error> {
+/// A folder that has been in the cluster knows its Python and its ID itself.
+fn check_newcomer(contacts: &[SocketAddr], key: &Key, python: &Python, id: Option<NodeId>) -> Result<(), Error> {
     let tls = Tls::new(key);
     let ask = |contact: &SocketAddr| upwell_client::status(*contact, &tls, Viewing::Always, CONTACT_TIMEOUT).ok();
     let view = contacts.iter().find_map(|contact| ask(contact)?.status.view);
+    if let Some(other) = id.and_then(|id| view.as_ref()?.living(id)) {
+        let (id, address) = (other.peer.node, other.peer.address);
+        eprintln!("upwell: the cluster has a node {id} already, at {address}. This one waits until that has ended");
+    }
     match view.iter().flat_map(View::living_nodes).find_map(|node| node.labels.get(PYTHON_LABEL)) {
         Some(theirs) if *theirs != python.version => {
             Err(Error::OtherPython { theirs: theirs.clone(), ours: python.version.clone() })
@@ -153,6 +158,7 @@ fn common_options(args: &Node, key: Key, python: &Python) -> Options {
         labels,
         found: None,
         contacts: Vec::new(),
+        join: None,
         key,
         key_file: None,
         timeouts: args.timeouts.or_default(),

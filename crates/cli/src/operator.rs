@@ -16,6 +16,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 /// Long enough for a small shard to use up its strikes, if what it panicked at is still there.
 const PROBATION: Duration = Duration::from_secs(2);
+const BOOT_GRACE: Duration = Duration::from_secs(20);
+/// A drain that has taken this long has outlasted the tasks that were running.
+const SLOW_DRAIN: Duration = Duration::from_secs(30);
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 /// Beyond the address's own nodes, which may be the very ones that are leaving.
 const SPARE_CONTACTS: usize = 4;
@@ -90,6 +93,26 @@ impl Console {
         answers.into_iter().find_map(|(_, answer)| answer.ok()?.status.awaited)
     }
 
+    /// Those that the cluster waits for, once it has been some time since any came back. Machines that lost power together
+    /// do not boot together.
+    fn voters_that_stay_away(&mut self) -> Vec<NodeId> {
+        let (mut known, mut since) = (Vec::new(), Instant::now());
+        while since.elapsed() < BOOT_GRACE {
+            match self.awaited() {
+                Some(Awaited::Voters { absent, .. }) if absent != known => {
+                    let names = Vec::from_iter(absent.iter().map(NodeId::to_string)).join(", ");
+                    eprintln!("upwell: nodes {names} may be starting, so they are given {} s", BOOT_GRACE.as_secs());
+                    (known, since) = (absent, Instant::now());
+                }
+                Some(Awaited::Voters { .. }) => {}
+                _ if known.is_empty() || self.view().is_ok() => break,
+                _ => {}
+            }
+            thread::sleep(POLL_PERIOD);
+        }
+        if let Some(Awaited::Voters { absent, .. }) = self.awaited() { absent } else { Vec::new() }
+    }
+
     /// A node that has been running all along has a view even while nothing can be decided.
     fn has_leader(&mut self) -> bool {
         let Ok(view) = self.view() else { return false };
@@ -110,7 +133,7 @@ impl Console {
     }
 }
 
-/// Returns once the node has exited, which it does within a limit of its own unless it cannot be spared.
+/// Returns once the node has exited, which it does only when it has handed everything over.
 pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
     let mut console = Console::open(target)?;
     let view = console.view()?;
@@ -124,6 +147,7 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
     }
     upwell_client::command(peer.address, &console.tls, Command::Drain, ANSWER_TIMEOUT)?;
     let (began, mut was_relieved, mut was_needed) = (Instant::now(), false, false);
+    let mut is_slow = false;
     loop {
         thread::sleep(POLL_PERIOD);
         let is_gone = match upwell_client::status(peer.address, &console.tls, Viewing::Always, ANSWER_TIMEOUT) {
@@ -131,7 +155,9 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
             _ => false,
         };
         let view = console.view()?;
-        was_relieved |= view.duty(*node) == Duty::Leaving && !view.relies_on(*node);
+        // One that has died is in sync nowhere, but may have a shard's only other copy.
+        let is_missed = view.living(*node).is_none() && view.shards.values().any(|config| config.lists(*node));
+        was_relieved |= view.duty(*node) == Duty::Leaving && !view.relies_on(*node) && !is_missed;
         if is_gone || view.living(*node).is_none_or(|info| info.peer != peer) {
             break;
         }
@@ -142,6 +168,10 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
             _ if is_needed && !was_needed => eprintln!(
                 "upwell: too few other machines are left to take over from node {node}, so it stays, with its vote and \
                  its copies. Its drain goes on when another machine joins or returns"
+            ),
+            _ if !is_needed && began.elapsed() > SLOW_DRAIN && !mem::replace(&mut is_slow, true) => eprintln!(
+                "upwell: node {node} stays until other machines have its copies. `upwell status` shows whether their \
+                 disks have room"
             ),
             _ => {}
         }
@@ -177,7 +207,8 @@ pub fn declare_lost(Subject { node, target }: &Subject) -> Result<(), Error> {
 pub fn forget(Forget { node, target, .. }: &Forget) -> Result<(), Error> {
     let mut console = Console::open(target)?;
     let mut nodes = BTreeSet::from_iter(*node);
-    if let (None, Some(Awaited::Voters { absent, .. })) = (node, console.awaited()) {
+    if node.is_none() {
+        let absent = console.voters_that_stay_away();
         absent.iter().for_each(|voter| _ = console.tell_all(Command::Forget(*voter)));
         nodes.extend(absent);
     }

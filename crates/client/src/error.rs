@@ -20,7 +20,7 @@ pub enum Error {
     #[error("{ending}. It is unknown whether {id} was saved: ask for that ID from a new session to find out")]
     OutcomeUnknown { id: ObjectId, ending: Ending },
     #[error(
-        "{0} belongs to an earlier session, or to the process that forked this one; to carry a ref over, write it \
+        "{0} belongs to an earlier session, or to the worker that forked this one; to carry a ref over, write it \
          down with hex() while its session is open"
     )]
     ForeignRef(ObjectId),

@@ -18,7 +18,7 @@ mod worker;
 
 pub use caller::{Arrival, Caller};
 pub use error::{Ending, Error};
-pub use inputs::{Clock, InputFormats, OwnInputLog, Recorder, Site, Usage, stint};
+pub use inputs::{Clock, InputFormats, OwnInputLog, Recorder, Site, Usage, stint, tally};
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::host::{Host, Plain};
 pub use transport::status::{Report, Viewing, command, inquire, local_status, observe, observe_local, status, survey};

@@ -1,9 +1,9 @@
 //! What drivers and workers can both ask for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 use std::thread;
@@ -55,6 +55,10 @@ pub struct Session {
     shards: Mutex<BTreeSet<ShardId>>,
     /// The state's, so that a read need not lock that again.
     has_unshown_warning: Arc<AtomicBool>,
+    /// The leases of the drivers on this cluster from which this process was forked.
+    ancestors: OnceLock<Vec<Arc<Lease>>>,
+    /// Its own hold on each of their objects that it has used.
+    inherited: Mutex<BTreeMap<ObjectId, Ref>>,
 }
 
 impl Session {
@@ -75,7 +79,8 @@ impl Session {
         let exchange = Exchange::new(state, alarm, birthplace);
         let io_thread = Mutex::new(Some(io_thread::spawn(exchange.clone(), roaming)?));
         let submitter = Submitter { exchange, contexts: Contexts::new(), caller: caller.into(), role, saves };
-        Ok(Session { submitter, lease, io_thread, shards: Mutex::new([caller.shard].into()), has_unshown_warning })
+        let (shards, (ancestors, inherited)) = (Mutex::new([caller.shard].into()), Default::default());
+        Ok(Session { submitter, lease, io_thread, shards, has_unshown_warning, ancestors, inherited })
     }
 
     pub fn caller(&self) -> CallerId {
@@ -93,7 +98,22 @@ impl Session {
     }
 
     pub fn id_of(&self, object: &Ref) -> Result<ObjectId, Error> {
-        if object.is_of(&self.lease) { Ok(object.id()) } else { Err(Error::ForeignRef(object.id())) }
+        let id = object.id();
+        if object.is_of(&self.lease) {
+            return Ok(id);
+        }
+        if !self.ancestors.get().into_iter().flatten().any(|lease| object.is_of(lease)) {
+            return Err(Error::ForeignRef(id));
+        }
+        let own = self.hold(id)?;
+        self.inherited.lock().insert(id, own);
+        Ok(id)
+    }
+
+    /// Lets a forked process use the refs that it has from its parent, whose session was on the same cluster.
+    pub fn inherit_refs(&self, parent: &Session) {
+        let leases = parent.ancestors.get().into_iter().flatten().chain([&parent.lease]);
+        self.ancestors.get_or_init(|| leases.cloned().collect());
     }
 
     /// Returns refs to the results, and then to the actor if this makes one.

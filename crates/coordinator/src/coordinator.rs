@@ -120,8 +120,15 @@ impl Coordinator {
     }
 
     /// For a node that knows its file to have all that these incarnations had.
-    pub fn successor_of(mut self, incarnations: &[Incarnation]) -> Self {
+    pub fn successor_of(mut self, incarnations: &[Incarnation], is_sealed: bool) -> Self {
+        self.role.is_sealed = is_sealed;
         self.role.incarnations.extend(incarnations);
+        self
+    }
+
+    /// Gives the Unix time, by which recoveries are dated.
+    pub fn started_at(mut self, unix_s: u32) -> Self {
+        self.clock.set_date(unix_s);
         self
     }
 
@@ -139,15 +146,21 @@ impl Coordinator {
         }
     }
 
-    /// A connection to `address` was refused, so whoever was there has died.
+    /// A connection to `address` was refused, so whoever was there has probably died.
     pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
         let now = self.stir(now);
         let Some(peer) = self.member_at(address) else { return };
-        self.role.handle_gone(now, peer);
+        self.role.handle_refused(now, self.info.peer, peer, &mut self.outbox);
         // Any number of nodes may have been talking to the dead one, but its neighbours were for certain.
         let is_watched = matches!(&self.membership, Membership::Member(watch) if watch.includes(peer));
         if (is_watched || self.role.leader.is_some()) && self.view.is_some() && self.courier.may_report(now, address) {
             self.request(now, Request::Suspect(peer));
+        }
+    }
+
+    pub fn handle_contacts(&mut self, contacts: Vec<SocketAddr>) {
+        if let Membership::Joining(joining) = &mut self.membership {
+            joining.add_contacts(contacts);
         }
     }
 
@@ -548,6 +561,7 @@ impl Coordinator {
                     leader.handle_pong(now, from, &mut self.role.delays);
                 }
             }
+            Body::Refused(peer) => self.role.leader.iter_mut().for_each(|it| it.handle_refused(now, peer, from)),
             Body::Detour { leader, suspect, is_answered } => {
                 self.handle_detour(now, from, leader, suspect, is_answered)
             }
@@ -700,7 +714,7 @@ impl Coordinator {
             (Membership::Joining(joining), Some(state)) => joining.doubters(state),
             _ => Vec::new(),
         };
-        self.role.poll_recovery(now, doubters, &mut self.cluster_state, &mut self.outbox);
+        self.role.poll_recovery(now, self.clock.unix_s(), doubters, &mut self.cluster_state, &mut self.outbox);
         self.role.poll(now, &self.info, &mut self.cluster_state, &mut self.outbox, &mut self.random)
     }
 

@@ -1,16 +1,15 @@
 //! The leader's part in failure detection. A node is dead if a neighbour reports it and it answers the leader
 //! neither directly nor through its `go_betweens`.
 //!
+//! A refused connection may be a firewall's. So it only shortens the wait, once too few ways are left for an answer.
+//!
 //! With one judge, a broken link between two other nodes kills neither. And since joining takes the same round
 //! trip, a node that was declared dead stays out until its fault has healed.
 //!
 //! Congestion may come too suddenly to have been reported. So the voters are pinged along with each suspect, and no
 //! silence convicts until most of them have answered. If they were slow, the suspect may be too.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::coordination::{Body, RaftGroup, State};
 use upwell_protocol::events::{LogEvent, Suspicion};
@@ -39,8 +38,8 @@ struct Case {
     is_needed: bool,
     next_ping: Time,
     widened: bool,
-    /// It has been silent for so long that it is asked through the voters too.
-    takes_detours: bool,
+    /// The voters that it has refused a connection, the leader included.
+    has_refused: BTreeSet<Peer>,
     convicted: Option<Time>,
     /// The nodes that have answered since it was opened, and how soon. Only voters are kept.
     controls: BTreeMap<Peer, Duration>,
@@ -101,9 +100,8 @@ impl FailureProbe {
         if !self.cases.contains_key(&peer) {
             self.unlogged.push(LogEvent::Suspected { suspect: peer, why });
         }
-        let (accused, is_needed, widened, takes_detours, convicted, controls) = Default::default();
-        let case =
-            Case { opened: now, accused, is_needed, next_ping: now, widened, takes_detours, convicted, controls };
+        let (accused, is_needed, widened, has_refused, convicted, controls) = Default::default();
+        let case = Case { opened: now, accused, is_needed, next_ping: now, widened, has_refused, convicted, controls };
         self.cases.entry(peer).or_insert(case)
     }
 
@@ -123,10 +121,21 @@ impl FailureProbe {
         self.answered.insert(peer, now);
     }
 
-    /// A refusal convicts only a node that is already suspect: on its own it may date from before the node started.
-    pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
-        for (peer, case) in self.cases.iter_mut().filter(|(peer, case)| peer.address == address && case.opened < now) {
-            if case.convicted.is_none() {
+    /// A refusal counts only against a node that is already suspect: it may date from before the node started.
+    pub fn handle_refused(&mut self, now: Time, me: Peer, peer: Peer, voter: Peer) {
+        let Some(case) = self.cases.get_mut(&peer).filter(|case| case.opened < now) else { return };
+        if case.has_refused.insert(voter) && voter == me {
+            (case.accused, case.next_ping) = (Some(case.accused.map_or(now, |at| at.min(now))), now);
+        }
+    }
+
+    /// A voter that has refused the leader can bring no answer either.
+    fn convict_by_refusals(&mut self, now: Time, me: Peer, raft_group: &RaftGroup) {
+        let refusing = self.cases.iter().filter(|(_, case)| case.has_refused.contains(&me));
+        let refusing: BTreeSet<_> = refusing.map(|(peer, _)| *peer).collect();
+        for (peer, case) in self.cases.iter_mut().filter(|(peer, _)| refusing.contains(peer)) {
+            let may_answer = |voter: &Peer| !case.has_refused.contains(voter) && !refusing.contains(voter);
+            if case.convicted.is_none() && !go_betweens::are_enough(raft_group, me, *peer, may_answer) {
                 case.convicted = Some(now);
                 self.unlogged.push(LogEvent::Refused { suspect: *peer, after: now - case.opened });
             }
@@ -160,6 +169,7 @@ impl FailureProbe {
         };
         let unreported_limit = timeouts.failure * UNREPORTED_TIMEOUTS;
         self.cases.retain(|_, case| case.matters() || now - case.opened < unreported_limit);
+        self.convict_by_refusals(now, me, raft_group);
         let mut unwatched = Vec::new();
         for (peer, case) in &mut self.cases {
             let (after, voters_took) = (now - case.opened, case.control_time(me, raft_group));
@@ -172,7 +182,6 @@ impl FailureProbe {
                 self.unlogged.push(LogEvent::TimedOut { suspect: *peer, after, max_wait, voters_took });
             }
             let seems_dead = case.accused.is_some_and(|at| now - at >= max_wait / WIDEN_AFTER_ONE_IN);
-            case.takes_detours = case.matters() && after >= timeouts.verdict() / WIDEN_AFTER_ONE_IN;
             if !case.widened && (case.convicted.is_some() || seems_dead) {
                 case.widened = true;
                 unwatched.extend(topology::neighbours(state, peer.node).into_iter().map(|next| (next, peer.node)));
@@ -188,7 +197,9 @@ impl FailureProbe {
         for (peer, case) in self.cases.iter_mut().filter(|(_, case)| now >= case.next_ping) {
             case.next_ping = now + max_wait_with(peer, Duration::ZERO) / PINGS;
             pinged.insert(*peer);
-            for voter in go_betweens::candidates(raft_group, me, *peer).filter(|_| case.takes_detours) {
+            let is_long_silent = case.matters() && now - case.opened >= timeouts.verdict() / WIDEN_AFTER_ONE_IN;
+            let takes_detours = is_long_silent || case.has_refused.contains(&me);
+            for voter in go_betweens::candidates(raft_group, me, *peer).filter(|_| takes_detours) {
                 outbox.send(voter.address, Body::Detour { leader: me, suspect: *peer, is_answered: false });
             }
             if case.control_time(me, raft_group).is_none() {

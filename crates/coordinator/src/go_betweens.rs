@@ -23,14 +23,17 @@ impl GoBetweens {
         });
         let heard = self.0.entry(node).or_default();
         heard.push((voter, now));
-        let (spoken, silent): (Vec<_>, Vec<_>) = candidates(raft_group, leader, node)
-            .partition(|voter_slot| heard.iter().any(|(voter, _)| voter == voter_slot));
-        let is_enough = spoken.len() >= silent.len().max(1);
+        let is_enough = are_enough(raft_group, leader, node, |it| heard.iter().any(|(voter, _)| voter == it));
         if is_enough {
             self.0.remove(&node);
         }
         is_enough
     }
+}
+
+pub(crate) fn are_enough(raft_group: &RaftGroup, leader: Peer, node: Peer, speaks: impl Fn(&Peer) -> bool) -> bool {
+    let (spoken, silent): (Vec<_>, Vec<_>) = candidates(raft_group, leader, node).partition(speaks);
+    spoken.len() >= silent.len().max(1)
 }
 
 pub(crate) fn candidates(raft_group: &RaftGroup, leader: Peer, node: Peer) -> impl Iterator<Item = Peer> {

@@ -53,6 +53,11 @@ impl Joining {
         }
     }
 
+    pub fn add_contacts(&mut self, contacts: Vec<SocketAddr>) {
+        let others = contacts.into_iter().filter(|other| *other != self.info.peer.address);
+        self.contacts = Vec::from_iter(BTreeSet::from_iter(self.contacts.drain(..).chain(others)));
+    }
+
     /// This contact knows of no later state than this node does.
     pub fn note_agreement(&mut self, contact: SocketAddr) {
         self.doubters.retain(|other| *other != contact);

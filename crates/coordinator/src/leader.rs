@@ -2,7 +2,7 @@
 //! since every request is repeated.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{mem, net::SocketAddr};
+use std::mem;
 
 use upwell_protocol::coordination::{Delta, RaftGroup, RaftGroupId, Request, State};
 use upwell_protocol::events::Suspicion;
@@ -133,8 +133,8 @@ impl Leader {
         self.has_news |= self.candidates.contains(&from);
     }
 
-    pub fn handle_refused(&mut self, now: Time, address: SocketAddr) {
-        self.failure_probe.handle_refused(now, address);
+    pub fn handle_refused(&mut self, now: Time, peer: Peer, voter: Peer) {
+        self.failure_probe.handle_refused(now, self.me, peer, voter);
     }
 
     pub fn poll(&mut self, now: Time, state: &State, delays: &Delays, outbox: &mut Outbox) {

@@ -33,6 +33,8 @@ pub(crate) struct Role {
     no_doubt_until: Time,
     /// The earlier incarnations that had nothing which this one lacks.
     pub incarnations: Vec<Incarnation>,
+    /// As in [`upwell_protocol::DiskImage`].
+    pub is_sealed: bool,
     voter_slot: Option<VoterSlot>,
     pub leader: Option<Leader>,
     pub recovery: Option<Recovery>,
@@ -49,6 +51,7 @@ impl Role {
             appeals,
             no_doubt_until,
             incarnations,
+            is_sealed: false,
             voter_slot: None,
             leader: None,
             recovery: None,
@@ -75,13 +78,14 @@ impl Role {
         self.leader.take_if(|_| self.voter_slot.is_none() || state.leader != info.peer);
     }
 
-    /// Nothing listens at the peer's address.
-    pub fn handle_gone(&mut self, now: Time, peer: Peer) {
-        if let Some(voter_slot) = &mut self.voter_slot {
-            voter_slot.handle_gone(now, peer);
-        }
-        if let Some(leader) = &mut self.leader {
-            leader.handle_refused(now, peer.address);
+    /// Nothing listens at the peer's address, as far as this node can tell.
+    pub fn handle_refused(&mut self, now: Time, me: Peer, peer: Peer, outbox: &mut Outbox) {
+        let Some(voter_slot) = &mut self.voter_slot else { return };
+        voter_slot.handle_gone(now, peer);
+        match (&mut self.leader, voter_slot.leader()) {
+            (Some(leader), _) => leader.handle_refused(now, peer, me),
+            (None, Some(leader)) => outbox.send(leader.address, Body::Refused(peer)),
+            (None, None) => {}
         }
     }
 
@@ -146,7 +150,7 @@ impl Role {
         outbox: &mut Outbox,
     ) {
         let Some(recovery) = &mut self.recovery else { return };
-        recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations);
+        recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations, self.is_sealed);
         recovery.handle_message(now, from, position, message, cluster_state, outbox);
         // A node that has promised must leave the Raft group's Raft group for good.
         if cluster_state.promised().is_some() {
@@ -157,13 +161,14 @@ impl Role {
     pub fn poll_recovery(
         &mut self,
         now: Time,
+        unix_s: u32,
         doubters: Vec<SocketAddr>,
         cluster_state: &mut ClusterState,
         outbox: &mut Outbox,
     ) {
         if let Some(recovery) = &mut self.recovery {
-            recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations);
-            recovery.poll(now, doubters, cluster_state, outbox);
+            recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations, self.is_sealed);
+            recovery.poll(now, unix_s, doubters, cluster_state, outbox);
         }
     }
 

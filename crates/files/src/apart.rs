@@ -31,14 +31,18 @@ pub(crate) fn open(path: &Path) -> io::Result<File> {
     open(libc::O_NOATIME).or_else(|_| open(0)) // Only a file's owner may leave none.
 }
 
+/// Any other error of a sync says that the file has gone, or that its file system needs no sync of a folder.
+pub fn is_failure_to_write(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::ENOSPC | libc::EDQUOT))
+}
+
 /// Has these files outlast a power cut, and their names too. One that has gone is passed over.
 pub fn sync(paths: &[PathBuf], claim_thread: fn()) -> io::Result<()> {
     let all: BTreeSet<&Path> = paths.iter().flat_map(|path| path.ancestors().take(2)).collect();
     apart(claim_thread, || {
         for path in all.into_iter().filter(|path| path.is_file() || path.is_dir()) {
-            // Any other error says that it has gone, or that its file system needs no sync of a folder.
             if let Err(error) = open(path).and_then(|file| file.sync_all())
-                && matches!(error.raw_os_error(), Some(libc::EIO | libc::ENOSPC | libc::EDQUOT))
+                && is_failure_to_write(&error)
             {
                 return Err(error);
             }

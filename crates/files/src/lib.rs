@@ -5,11 +5,12 @@
 //! cluster, or of whether a file should be put back.
 
 mod apart;
+pub mod appends;
 pub mod changes;
 pub mod entries;
 mod owned_files;
 mod tracker;
 
-pub use self::apart::{apart, read, sync};
+pub use self::apart::{apart, is_failure_to_write, read, sync};
 pub use self::owned_files::{Disks, OwnedFiles};
 pub use self::tracker::Tracker;

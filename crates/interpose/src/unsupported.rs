@@ -58,10 +58,16 @@ pub fn disarm() {}
 
 pub fn watch_for_secrets(_: bool) {}
 
+pub fn suspend_watch(_: bool) {}
+
 pub fn note_secret() {}
 
 pub fn sends_to_client(_: &crate::Syscall) -> Option<bool> {
     None
+}
+
+pub fn take_look() -> bool {
+    false
 }
 
 pub fn take_secret() -> bool {

@@ -44,11 +44,14 @@ pub fn process_limit() -> Option<u64> {
 
 /// A nameless file for what memory has no room for.
 pub fn disk_file_in(folder: &Path) -> io::Result<File> {
-    let file = tempfile::tempfile_in(folder)?;
-    match rustix::fs::fstatfs(&file)?.f_type {
-        libc::TMPFS_MAGIC => Err(io::Error::other(format!("{} is in memory itself", folder.display()))),
-        _ => Ok(file),
+    match is_in_memory(folder)? {
+        true => Err(io::Error::other(format!("{} is in memory itself", folder.display()))),
+        false => tempfile::tempfile_in(folder),
     }
+}
+
+pub fn is_in_memory(folder: &Path) -> io::Result<bool> {
+    Ok(rustix::fs::statfs(folder)?.f_type == libc::TMPFS_MAGIC)
 }
 
 /// The same, in a temporary folder. The usual one is often in memory.

@@ -13,6 +13,8 @@ const SEARCH_GAP: Duration = Duration::from_millis(200);
 const CHECK_GAP: Duration = Duration::from_secs(1);
 /// How long a search goes on after anyone last cared.
 const SEARCH_ROUNDS: u32 = 8;
+/// After this many rounds without an echo, relays are asked to look for relays of their own.
+const ONE_RELAY_ROUNDS: u32 = 8;
 /// A link that is relayed for less than this is not worth a warning.
 const WARN_AFTER: Duration = Duration::from_secs(3);
 /// A node that has lost one link has often lost many. So it warns once, and again only after this long a calm.
@@ -40,6 +42,7 @@ struct Link {
 pub(crate) struct Probe {
     pub to: Peer,
     pub via: Option<Peer>,
+    pub may_go_onward: bool,
 }
 
 impl Bypasses {
@@ -90,8 +93,9 @@ impl Bypasses {
         for (&to, link) in self.doubted.iter_mut().filter(|(_, link)| link.rounds_left > 0 && link.probe_at <= now) {
             let known = link.relay_route.map(|(via, _)| via);
             let fresh = (link.silent_rounds > 0).then(|| link.next_relay(view, me, to.node)).flatten();
-            probes.push(Probe { to, via: None });
-            probes.extend(known.into_iter().chain(fresh).map(|via| Probe { to, via: Some(via) }));
+            probes.push(Probe { to, via: None, may_go_onward: false });
+            let may_go_onward = link.silent_rounds >= ONE_RELAY_ROUNDS;
+            probes.extend(known.into_iter().chain(fresh).map(|via| Probe { to, via: Some(via), may_go_onward }));
             link.silent_rounds = link.silent_rounds.saturating_add(1);
             (link.rounds_left, link.probe_at) = (link.rounds_left - 1, now + SEARCH_GAP);
         }

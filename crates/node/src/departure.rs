@@ -1,12 +1,12 @@
 //! A node's way out of the cluster: first its work items go, and then its shards, its copies and its roles.
 //!
 //! Exiting on the way is as bad as a crash, which the cluster may not survive if another node has just died. So a node
-//! that is drained by an operator stays for as long as it cannot be spared. One that has been sent a signal must end,
+//! that is drained by an operator stays until it has handed everything over. One that has been sent a signal must end,
 //! and stays only for a limited time, and only if it is a death that has made it needed.
 
 use std::sync::Arc;
 
-use upwell_protocol::{Duration, Duty, NodeId, Time, View};
+use upwell_protocol::{Duration, Duty, NodeId, ShardConfig, Time, View};
 
 /// How often the coordinator is asked again.
 const REPEAT_GAP: Duration = Duration::from_millis(100);
@@ -24,6 +24,7 @@ pub(crate) struct Departure {
     signalled_in: Option<Option<Arc<View>>>,
     /// The last thing that was asked for, and when to ask again.
     asked: (Duty, Time),
+    is_over: bool,
 }
 
 pub(crate) enum Step {
@@ -38,7 +39,14 @@ pub(crate) enum Step {
 
 impl Departure {
     pub fn new(now: Time) -> Self {
-        Departure { began: now, last_led: now, version: 0, signalled_in: None, asked: (Duty::Draining, now) }
+        Departure {
+            began: now,
+            last_led: now,
+            version: 0,
+            signalled_in: None,
+            asked: (Duty::Draining, now),
+            is_over: false,
+        }
     }
 
     pub fn handle_signal(&mut self, view: Option<Arc<View>>) {
@@ -74,10 +82,14 @@ impl Departure {
             self.began = now;
         }
         let waited = now - self.began;
+        let has_vote_to_pass = view.voters.contains(&me) && view.can_spare_vote_of(me);
         let wanted = match duty {
             Duty::Leaving if !view.relies_on(me) => return Step::Exit("it has handed everything over"),
-            Duty::Leaving if must_end && !view.can_spare(me) && !view.relies_on_copies_of(me) => {
-                return Step::Exit("it has handed over all but its vote, which no other node can take");
+            Duty::Leaving if must_end && !has_vote_to_pass && !view.has_in_sync_copy_on(me) => {
+                return Step::Exit(match view.shard_waiting_with(me) {
+                    Some(_) => "it has handed over all but its copy of a shard that is down. Keep its folder",
+                    None => "it has handed over all but its vote, which no other node can take",
+                });
             }
             Duty::Working if !must_end && (!can_spare || waited >= AGREEMENT_LIMIT) => return Step::Stay,
             _ if must_end && !can_spare && !self.stands_in_for_the_dead(me, view) => {
@@ -87,7 +99,7 @@ impl Departure {
             _ if must_end && now - self.last_led >= AGREEMENT_LIMIT => {
                 return Step::Exit("most voters are out of reach, so nobody can take over from it");
             }
-            _ if waited >= HANDOVER_LIMIT => return Step::Exit("its handover took too long"),
+            _ if must_end && waited >= HANDOVER_LIMIT => return Step::Exit("its handover took too long"),
             Duty::Draining if is_drained && can_spare => Duty::Leaving,
             _ => duty.max(Duty::Draining),
         };
@@ -100,6 +112,22 @@ impl Departure {
             Duty::Working if !must_end => Step::AskToDrain,
             _ => Step::Ask(wanted),
         }
+    }
+
+    pub fn finish(&mut self) {
+        self.is_over = true;
+    }
+
+    /// Whether the node exits as its incarnation ends. If an operator's drain is cut short, as when the node is taken
+    /// for dead, it starts again instead, unless all that was left was to give up copies that others have too.
+    pub fn ends_node(&self, me: NodeId, view: Option<&View>) -> bool {
+        let is_only_copy = |config: &ShardConfig| config.in_sync().map(|copy| copy.node).eq([me]);
+        let is_spare = |view: &View| {
+            view.duty(me) == Duty::Leaving
+                && view.shard_waiting_with(me).is_none()
+                && !view.shards.values().any(|it| is_only_copy(it))
+        };
+        self.is_over || self.signalled_in.is_some() || view.is_none_or(is_spare)
     }
 
     /// Whether to ask the voters if they are still there.

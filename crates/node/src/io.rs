@@ -33,8 +33,10 @@ pub enum Input {
     },
     /// A signal has asked the process to end. It drains first, as far as it can.
     Terminate,
-    /// A connection to this address was refused, so no node is listening there. A mere reset or silence is not this.
+    /// A connection to this address was refused, by its machine or by a firewall. A mere reset or silence is not this.
     Refused(SocketAddr),
+    /// Where the names that this node was told to join lead now.
+    Contacts(Vec<SocketAddr>),
     /// That node is alive, but in too long a turn to answer.
     Busy(Peer),
     /// A connection to this address broke, so recent messages may be lost.

@@ -65,7 +65,7 @@ impl Node {
             outbox.push(Output::Log(format!("this disk lacks some of what the node had, so it asks {others:?} first")));
         }
         Node {
-            coordinator: coordinator.successor_of(watermarks.incarnations()),
+            coordinator: coordinator.successor_of(watermarks.incarnations(), disk.is_sealed).started_at(disk.read_at_s),
             global: Global::default(),
             silence: SilenceDetector::default(),
             follower_acks: FollowerAcks::default(),
@@ -104,6 +104,7 @@ impl Node {
             Input::Message { from, message } => self.handle_message(now, from, message),
             Input::Busy(peer) => self.coordinator.handle_busy(now, peer),
             Input::Refused(address) => self.coordinator.handle_refused(now, address),
+            Input::Contacts(contacts) => self.coordinator.handle_contacts(contacts),
             Input::Disconnected(address) => {
                 self.coordinator.handle_disconnected(now, address);
                 self.commons.copies.handle_disconnected(now, address);
@@ -323,16 +324,20 @@ impl Node {
             Message::Dependency(probe) => {
                 self.with_shard(now, probe.destination(), |shard, cx| shard.session_router().handle_probe(cx, *probe))
             }
-            Message::RootKeys(_) => {}
+            Message::RootKeys(_) | Message::Clock(_) | Message::Piece { .. } | Message::PieceReceipt { .. } => {}
             Message::DiskSpace(space) => self.commons.disks.handle_report(from, space),
             Message::RewritingLog => self.commons.disks.handle_rewriting(now, from.node),
             Message::Probe => self.commons.outbox.send(from.address, Message::Echo),
             Message::Echo => self.commons.outbox.bypasses.handle_direct_echo(from),
-            Message::Relayed(relayed) => {
+            Message::Relayed(relayed) if relayed.to == self.commons.outbox.me => {
                 if let Some((from, message)) = relaying::handle(now, &mut self.commons, &mut self.shards, from, relayed)
                 {
                     self.handle_message(now, from, message);
                 }
+            }
+            Message::Relayed(relayed) => relaying::pass_on(&mut self.commons.outbox, relayed, None),
+            Message::RelayedOnward { relayed, relays_left } => {
+                relaying::pass_on(&mut self.commons.outbox, relayed, Some(relays_left))
             }
         }
     }
@@ -579,7 +584,10 @@ impl Node {
             Step::Stay => self.departure = None,
             Step::AskToDrain => self.coordinator.ask_to_drain(now),
             Step::Ask(duty) => self.coordinator.withdraw(now, duty),
-            Step::Exit(outcome) => self.restart(outcome.into()),
+            Step::Exit(outcome) => {
+                departure.finish();
+                self.restart(outcome.into());
+            }
         }
     }
 
@@ -602,10 +610,8 @@ impl Node {
     fn poll_retirement(&mut self) {
         let Stage::Retiring(reason) = &mut self.stage else { return };
         let reason = std::mem::take(reason);
-        self.commons.outbox.push(match self.departure {
-            Some(_) => Output::Exit { outcome: reason },
-            None => Output::Restart { reason },
-        });
+        let exits = self.departure.as_ref().is_some_and(|it| it.ends_node(self.id(), self.commons.view.as_deref()));
+        self.commons.outbox.push(if exits { Output::Exit { outcome: reason } } else { Output::Restart { reason } });
         self.stage = Stage::Over;
     }
 }

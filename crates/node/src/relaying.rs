@@ -3,8 +3,28 @@
 use upwell_protocol::{Message, Peer, Relayable, Relayed, Time};
 
 use crate::bypasses::Probe;
-use crate::context::Commons;
+use crate::context::{Commons, Outbox};
 use crate::shards::Shards;
+
+/// Each member reaches a voter that reaches the leader, so three relays join any two.
+const FURTHER_RELAYS: u8 = 2;
+
+/// A relay looks for ways to both ends only once a search has a count of `relays_left`. Otherwise the doubt of a node
+/// that is merely slow would spread to all.
+pub(crate) fn pass_on(out: &mut Outbox, relayed: Box<Relayed>, relays_left: Option<u8>) {
+    let (from, to) = (relayed.from, relayed.to);
+    if to.address == out.me.address || from == out.me {
+        return;
+    }
+    if relays_left.is_some() && matches!(relayed.message, Relayable::Probe | Relayable::Echo) {
+        [from, to].into_iter().for_each(|end| out.bypasses.doubt(end));
+    }
+    let relays_left = relays_left.unwrap_or(FURTHER_RELAYS).checked_sub(1);
+    match out.bypasses.via(to).filter(|via| *via != from).zip(relays_left) {
+        Some((via, relays_left)) => out.send(via.address, Message::RelayedOnward { relayed, relays_left }),
+        None => out.send(to.address, Message::Relayed(relayed)),
+    }
+}
 
 /// `hop` is the node that it last came from. Returns the message and its first sender, if it is for another part.
 pub(crate) fn handle(
@@ -15,12 +35,6 @@ pub(crate) fn handle(
     relayed: Box<Relayed>,
 ) -> Option<(Peer, Message)> {
     let (out, from, to) = (&mut commons.outbox, relayed.from, relayed.to);
-    if to != out.me {
-        if hop == from {
-            out.send(to.address, Message::Relayed(relayed));
-        }
-        return None;
-    }
     match relayed.message {
         Relayable::Probe => {
             // Acknowledgements and answers will need a way back, and nothing waits for those.
@@ -44,7 +58,12 @@ pub(crate) fn handle(
 
 pub(crate) fn probe(now: Time, commons: &mut Commons) {
     let Some(cx) = commons.lend(now) else { return };
-    for Probe { to, via } in cx.outbox.bypasses.poll(now, cx.outbox.me.node, cx.view) {
-        cx.outbox.send_via(via, to, Relayable::Probe);
+    for Probe { to, via, may_go_onward } in cx.outbox.bypasses.poll(now, cx.outbox.me.node, cx.view) {
+        if let Some(via) = via.filter(|_| may_go_onward) {
+            let relayed = Box::new(Relayed { from: cx.outbox.me, to, message: Relayable::Probe });
+            cx.outbox.send(via.address, Message::RelayedOnward { relayed, relays_left: FURTHER_RELAYS });
+        } else {
+            cx.outbox.send_via(via, to, Relayable::Probe);
+        }
     }
 }

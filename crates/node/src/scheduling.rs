@@ -1,6 +1,8 @@
 //! The node as one of the pool of global schedulers.
 
-use upwell_protocol::{NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
+use std::cell::Cell;
+
+use upwell_protocol::{Class, Duration, NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
 use upwell_scheduler::Global;
 
 use crate::shard::Ticket;
@@ -13,12 +15,29 @@ pub(crate) fn answer(
     message: PlacementMessage,
 ) -> Option<PlacementMessage> {
     let total = |node| view.working(node).filter(|info| info.takes_work()).map(|info| &info.resources);
-    let mut grant = |ticket: u64, want: &Want, overdue: Option<Overdue>| {
+    let mut grant = |ticket: u64, want: &Want, overdue: Option<Overdue>, waited: Duration| {
         // A shard that is away from home may well need the node that is asking on its behalf.
         let asker = Ticket::from(ticket).shard.home();
         let filter = want.shape.constraints.filter(view, &want.shape.resources);
         let suits = |node| !want.shape.constraints.are_selective() || view.living(node).is_some_and(&filter);
-        global.grant(now, asker, (want, overdue), total, suits)
+        // A very slow node gets only work that has waited, and has found no room elsewhere.
+        let has_shunned = Cell::new(false);
+        let is_quick = |node| {
+            let is_slow = view.slowness(node).is_some_and(|how| how.is_grave());
+            let is_shunned = is_slow && (node != asker || want.shape.class != Class::Task);
+            has_shunned.set(has_shunned.get() || is_shunned);
+            !is_shunned
+        };
+        let mut grants = global.grant(now, asker, (want, overdue), total, |node| suits(node) && is_quick(node));
+        if let Some(Overdue { must_leave, .. }) = overdue.filter(|_| grants.is_empty() && has_shunned.get()) {
+            let want = Want { may_queue: want.may_queue && must_leave, ..want.clone() };
+            grants = global.grant(now, asker, (&want, overdue), total, suits);
+        }
+        if let Some(overdue) = overdue.filter(|_| grants.is_empty() && !waited.is_zero()) {
+            let total = |node| total(node).filter(|_| suits(node));
+            grants.extend(global.grant_turnover(now, asker, (want, overdue, waited), total).map(|node| (node, 1)));
+        }
+        grants
     };
     match message {
         PlacementMessage::Report(load) => {
@@ -33,11 +52,15 @@ pub(crate) fn answer(
             (!global.handle_changes(now, from, since, &load, outlook)).then_some(PlacementMessage::ReportAll)
         }
         PlacementMessage::Spillback { ticket, wants } => {
-            let grants = wants.iter().map(|want| grant(ticket, want, None)).collect();
+            let grants = wants.iter().map(|want| grant(ticket, want, None, Duration::ZERO)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
         }
         PlacementMessage::Overdue { ticket, wants } => {
-            let grants = wants.iter().map(|(want, line)| grant(ticket, want, *line)).collect();
+            let grants = wants.iter().map(|(want, line)| grant(ticket, want, *line, Duration::ZERO)).collect();
+            Some(PlacementMessage::Credit { ticket, grants })
+        }
+        PlacementMessage::ShutOut { ticket, wants } => {
+            let grants = wants.iter().map(|(want, line, waited)| grant(ticket, want, *line, *waited)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
         }
         PlacementMessage::Prospect(shard) => {
@@ -47,7 +70,7 @@ pub(crate) fn answer(
             let stuck = global.first_stuck(now, stuck);
             Some(PlacementMessage::Surveyed {
                 ticket,
-                free: global.survey(view),
+                free: global.survey(now, view),
                 stuck,
                 displaced: global.displaced(now, displaced),
             })

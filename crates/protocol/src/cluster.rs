@@ -322,17 +322,20 @@ impl View {
 
     /// Whether the nodes that mean to stay could take over this one's copies and its vote.
     pub fn can_spare(&self, node: NodeId) -> bool {
+        self.can_spare_vote_of(node) && self.shard_waiting_with(node).is_none()
+    }
+
+    /// The same, but for its copies of shards that have no primary.
+    pub fn can_spare_vote_of(&self, node: NodeId) -> bool {
         // The coordinator never gives up its last two voter slots.
         self.successors_of(node).count() >= 2 && self.can_spare_copies_of(node)
     }
 
-    /// Whether they could take over its copies, and still save.
+    /// Whether they could take over its in-sync copies, and still save.
     pub fn can_spare_copies_of(&self, node: NodeId) -> bool {
         let Some(leaver) = self.living(node) else { return false };
         let machines: Set<_> = self.successors_of(node).map(|info| &info.machine).collect();
-        machines.len() >= self.copies_to_save()
-            && machines.iter().any(|machine| **machine != leaver.machine)
-            && self.shard_waiting_with(node).is_none()
+        machines.len() >= self.copies_to_save() && machines.iter().any(|machine| **machine != leaver.machine)
     }
 
     fn successors_of(&self, node: NodeId) -> impl Iterator<Item = &NodeInfo> {
@@ -370,12 +373,11 @@ impl View {
 
     /// Whether the node has a voter slot, or a copy that any shard relies on.
     pub fn relies_on(&self, node: NodeId) -> bool {
-        self.relies_on_copies_of(node) || self.voters.contains(&node)
+        self.has_in_sync_copy_on(node) || self.shard_waiting_with(node).is_some() || self.voters.contains(&node)
     }
 
-    pub fn relies_on_copies_of(&self, node: NodeId) -> bool {
-        let mut in_sync = self.shards.values().flat_map(|config| config.in_sync());
-        in_sync.any(|copy| copy.node == node) || self.shard_waiting_with(node).is_some()
+    pub fn has_in_sync_copy_on(&self, node: NodeId) -> bool {
+        self.shards.values().flat_map(|config| config.in_sync()).any(|copy| copy.node == node)
     }
 }
 

@@ -64,6 +64,9 @@ impl Selector {
 }
 
 impl Conditions {
+    /// The priority of a task that has begun, and must have its GPUs or custom resources back. No option gives it.
+    pub const BEGUN: Reverse<i8> = Reverse(i8::MAX);
+
     /// Which nodes suit a work item with these needs, as the cluster is now.
     pub fn filter<'a>(&'a self, view: &View, needs: &Resources) -> impl Fn(&NodeInfo) -> bool + use<'a> {
         let can_be_met = |selector: &&Selector| {

@@ -58,6 +58,10 @@ pub struct DiskImage {
     pub blobs: BTreeMap<BlobId, u64>,
     /// What the last life left in the machine's memory. It is no part of the disk.
     pub watermarks: Bytes,
+    /// The folder is the very one that the node last served from, and nobody has copied it since.
+    pub is_sealed: bool,
+    /// When all this was read, in Unix time. It only decides which of two forked histories is to stop.
+    pub read_at_s: u32,
 }
 
 /// How much room a node's disk has. The last of it is a *reserve* for the log, without which the node would stop, and
@@ -94,6 +98,8 @@ pub enum Need {
     Data,
     /// Checkpoints, which replace older data, and copies of what has been accepted already.
     Upkeep,
+    /// Submissions that are large only for their refs. They may be about to consume those values, and so free them.
+    Refs,
     /// Submissions that carry next to nothing. A program may need them to let go of what it holds.
     Control,
 }
@@ -107,6 +113,7 @@ impl DiskSpace {
             Need::Data => 2 * reserve_bytes + i128::from(self.queued_bytes),
             Need::Upkeep => reserve_bytes + i128::from(self.queued_bytes),
             // Queued blobs wait rather than use the reserve.
+            Need::Refs => reserve_bytes * 3 / 4,
             Need::Control => reserve_bytes / 2,
         };
         i128::from(self.free_bytes) - kept_bytes

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlobMessage, CallerId, Constraints, DependencyProbe, DiskSpace, Displaced, Duration, GroupId, NodeId, ObjectId,
-    Peer, Resources, ShardId, Value, coordination, replication, session::Notice,
+    Peer, Piece, Resources, ShardId, Value, coordination, replication, session::Notice,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +38,35 @@ pub enum Message {
     RootKeys(Vec<RootKey>),
     /// To the same as [`Message::DiskSpace`], and repeated: the sender is writing a log again, which will free room.
     RewritingLog,
+    /// From one runtime to another: a piece for which no connection of its own could be opened, and its receipt.
+    Piece {
+        ticket: u64,
+        piece: Box<Piece>,
+        bytes: Bytes,
+    },
+    PieceReceipt {
+        ticket: u64,
+        has_arrived: bool,
+    },
+    /// A [`Message::Relayed`] whose relay may need a relay. It may go to this many more.
+    RelayedOnward {
+        relayed: Box<Relayed>,
+        relays_left: u8,
+    },
+    /// From one runtime to another.
+    Clock(ClockReading),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// By the sender's own monotonic clock.
+    pub sent_ns: i64,
+    /// The same of the reading that this answers.
+    pub answers_ns: Option<i64>,
+    /// The cluster's, as the sender has it.
+    pub wall_ns: i64,
+    /// For how long that clock has been kept without a break.
+    pub age_ns: i64,
 }
 
 /// Cuts that may hold a secret are encrypted by keys that are derived from one. It is never stored.
@@ -63,7 +92,7 @@ pub struct Forwarded {
     pub value: Value,
 }
 
-/// A message on its way through a third node. It is the same on both hops.
+/// A message on its way through a third node. It is the same on every hop.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relayed {
     pub from: Peer,
@@ -204,6 +233,11 @@ pub enum PlacementMessage {
     },
     /// From a scheduler that does not have that generation, or that expected a report and has had none.
     ReportAll,
+    /// As `Overdue`, where some must leave. Each comes with how long it has waited without its node saving up for it.
+    ShutOut {
+        ticket: u64,
+        wants: Vec<(Want, Option<Overdue>, Duration)>,
+    },
 }
 
 /// All that a global scheduler knows about a node.
@@ -275,7 +309,7 @@ impl Load {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outlook {
     pub queued: Vec<(Line, u32)>,
-    /// What the tasks hold that have been running for a while, and for how long.
+    /// What work items and placement groups have held for a while, and for how long.
     pub lasting: Vec<(Duration, Resources)>,
     /// What the suspended actors and groups of absent drivers will want back.
     pub on_loan: Resources,
@@ -309,6 +343,24 @@ pub struct Prospect {
     pub capacity: Resources,
     /// See [`Outlook::lasting`].
     pub lasting: Vec<(Duration, Resources)>,
+}
+
+impl Prospect {
+    /// What of the node's `total` is free, or has changed hands in this time.
+    pub fn turnover_within(&self, total: &Resources, length: Duration) -> Resources {
+        let mut room = total.clone();
+        self.lasting.iter().filter(|(age, _)| *age >= length).for_each(|(_, held)| room.subtract(held));
+        room
+    }
+
+    /// Counts this much as held for good.
+    pub fn withhold(&mut self, taken: &Resources) {
+        self.capacity.subtract(taken);
+        match self.lasting.last_mut() {
+            Some((Duration::MAX, held)) => held.add(taken),
+            _ => self.lasting.push((Duration::MAX, taken.clone())),
+        }
+    }
 }
 
 /// Work items of one shape that a node would like to pass on.
@@ -350,6 +402,21 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// What a displaced actor needs of all that it cannot share. The widest is placed first, since the others fit in
+    /// more places. GPUs count first, and memory last, since its unit is so small.
+    pub fn displaced_width(&self) -> [i64; 3] {
+        let mut width = [0_i64; 3];
+        for (name, amount) in self.resources.other.iter().filter(|_| self.class == Class::DisplacedActor) {
+            let kind = match name {
+                _ if name.starts_with("GPU") => 0,
+                _ if name.starts_with("memory") => 2,
+                _ => 1,
+            };
+            width[kind] = width[kind].saturating_add(*amount);
+        }
+        width
+    }
+
     pub fn gpus(&self) -> i64 {
         self.constraints
             .bundle_slot

@@ -170,7 +170,8 @@ impl fmt::Display for Awaited {
                 f,
                 "These nodes have stopped: they went on from old disks, and node {node} knows another history of the \
                  cluster. To keep that one, start these with --join and empty folders. To keep this one, do so with \
-                 the other's nodes, and run `upwell resume`. Whichever is not kept is lost."
+                 the other's nodes, and run `upwell resume`. Whichever is not kept is lost, and either may be the right \
+                 one, so copy its folders first."
             ),
             Awaited::Cluster => write!(
                 f,

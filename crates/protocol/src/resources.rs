@@ -42,6 +42,14 @@ impl Resources {
         Resources { cpu: if needs.cpu > 0 { self.cpu } else { 0 }, ..self.among(needs.other.keys()) }
     }
 
+    pub fn at_most(mut self, limit: &Resources) -> Resources {
+        self.cpu = self.cpu.min(limit.cpu);
+        self.other
+            .iter_mut()
+            .for_each(|(name, amount)| *amount = limit.other.get(name).map_or(0, |it| *it).min(*amount));
+        self
+    }
+
     pub fn add(&mut self, more: &Resources) {
         self.add_times(more, 1);
     }

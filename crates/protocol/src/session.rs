@@ -256,6 +256,8 @@ pub enum Op {
     KeepInputs,
     /// A task's replay has read a cancellation. If that has spread from its own, this is where it had been waiting.
     ReadCancellation,
+    /// The actor has come to need [a last step](TaskId::farewell), though its class may have no hooks.
+    ExpectFarewell,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -274,7 +276,7 @@ pub struct Cut {
     pub begun: Vec<TaskId>,
     /// A replay may do better, so this is used only if that differs.
     pub is_reserve: bool,
-    /// Nothing is known to make a replay differ, so the outputs need not wait for room for it.
+    /// It is only a precaution. If no room for it comes, the outputs leave without it and their steps do not fail.
     pub is_optional: bool,
 }
 
@@ -345,6 +347,16 @@ impl Op {
         )
     }
 
+    /// Whether it shows nothing to other work, so that a process may go back to a cut from before it.
+    pub fn is_quiet(&self) -> bool {
+        match self {
+            Op::Turns(_) | Op::Put { kind: PutKind::Input | PutKind::File, .. } => true,
+            Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => false,
+            Op::Checkpoint { state: Some(_), .. } => false,
+            _ => !self.is_output(),
+        }
+    }
+
     /// Visits each object that the node must know of to carry this out, but for actors.
     pub fn for_each_named(&self, mut visit: impl FnMut(ObjectId)) {
         match self {
@@ -394,6 +406,7 @@ impl Op {
             | Op::Restored
             | Op::BeginCheckpoint
             | Op::Unfit
+            | Op::ExpectFarewell
             | Op::Disown
             | Op::LetGo(_)
             | Op::Decline
@@ -462,7 +475,7 @@ pub enum Reply {
         applied: u64,
         /// Whether the cluster saves anything, and so whether a confirmation is worth waiting for.
         saves: bool,
-        /// As in the cluster config.
+        /// The founder's, by a wall clock that counts from the boot of this node's machine.
         boot: Option<crate::Boot>,
     },
     /// Instead of a welcome: the driver's shard is at this node or, with `None`, nowhere just now. The session ends.

@@ -15,7 +15,7 @@ use upwell_protocol::{Digest, ObjectId};
 use crate::host::OrRaise;
 use crate::payload::Source;
 use crate::refs::ObjectRef;
-use crate::{order, session::Session};
+use crate::{order, pending_calls, session::Session};
 
 static ON_LONG_STEP: OnceLock<Py<PyAny>> = OnceLock::new();
 /// The main thread has been asked to call that, and has yet to.
@@ -26,11 +26,9 @@ static ASKER: Mutex<Option<JoinHandle<()>>> = Mutex::new(None);
 /// interpreter notices one from another thread only as it takes its lock again, so the asker must take that away.
 fn ask_main_thread() {
     extern "C" fn call(_: *mut c_void) -> c_int {
-        Python::attach(|py| {
-            let outcome = ON_LONG_STEP.get().map(|listener| listener.call0(py)).transpose();
-            IS_ASKED.store(false, SeqCst);
-            outcome.map_or_else(|error| (error.restore(py), -1).1, |_| 0)
-        })
+        let status = pending_calls::run(ON_LONG_STEP.get());
+        IS_ASKED.store(false, SeqCst);
+        status
     }
     // SAFETY: any thread may add a pending call.
     let add = |_: Python| unsafe { ffi::Py_AddPendingCall(Some(call), std::ptr::null_mut()) } == 0;

@@ -93,6 +93,14 @@ impl Gate {
         self.client().open().or_raise()
     }
 
+    fn open_for_exit(&self) -> PyResult<()> {
+        self.client().open_for_exit().or_raise()
+    }
+
+    fn open_past_reserve(&self) -> PyResult<()> {
+        self.client().open_past_reserve().or_raise()
+    }
+
     fn pass_inexact(&self, reason: &str) -> PyResult<()> {
         self.client().pass_inexact(reason, false).or_raise()
     }

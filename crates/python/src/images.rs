@@ -76,7 +76,7 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "is_last_resort" => options.is_last_resort = value.extract()?,
             "carries_sockets" => options.carries_sockets = value.extract()?,
             "frames" => {
-                let tops = value.py().import("sys")?.call_method0("_current_frames")?;
+                let tops = crate::frames::current_frames(value.py())?;
                 value.cast::<PyDict>()?.update(tops.cast::<PyDict>()?.as_mapping())?;
             }
             other => return Err(PyTypeError::new_err(format!("images have no option {other}"))),

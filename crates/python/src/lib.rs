@@ -6,6 +6,7 @@ mod capturer;
 mod claims;
 mod cuts;
 mod files;
+mod frames;
 mod gate;
 mod host;
 mod images;
@@ -14,6 +15,7 @@ mod leftovers;
 mod nondeterminism;
 mod order;
 mod payload;
+mod pending_calls;
 mod pinned_io;
 mod placement;
 mod preemption;
@@ -55,6 +57,7 @@ mod _native {
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
         files::{ChildChanges, CoveredChanges, FileEntry, OwnFiles, loans::Borrowing, mapped::ProtectedMaps},
+        frames::current_frames,
         gate::Gate,
         host::{SessionLost, ShardQuarantinedError, memory_file},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
@@ -64,7 +67,7 @@ mod _native {
         },
         inputs::{
             ClockReader, GeneratorGuard, InputLog, LastingIds, Recorder, Shim, StepInputStream, Variables,
-            continue_cpu_clocks, hash_none_by_constant, number_plain_objects,
+            continue_cpu_clocks, hash_none_by_constant, number_plain_objects, watch_cache_fills,
         },
         leftovers::Leftovers,
         nondeterminism::{Nondeterminism, races::Races},
@@ -75,6 +78,7 @@ mod _native {
         refs::{ObjectRef, adopt},
         restored_threads::release_restored_threads,
         script::Spooler,
+        script::traps::trap_interrupt,
         sealing::{seal, unseal},
         session::Session,
         sets::{lay_out_set, set_layout},

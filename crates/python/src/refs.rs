@@ -56,7 +56,7 @@ impl ObjectRef {
     #[staticmethod]
     fn _from_any_hex(py: Python, text: &str) -> PyResult<Self> {
         let id = parse_id(text)?;
-        let session = session::current(py)?;
+        let session = current_or_parents(py)?;
         let session = session.get();
         session.client.check_origin(&session.host(py), id).or_raise()?;
         session.client.hold(id).map(ObjectRef).or_raise()
@@ -99,11 +99,19 @@ impl ObjectRef {
 
 impl ObjectRef {
     fn write_down(&self, py: Python) -> PyResult<ObjectId> {
-        let session = session::current(py)?;
+        let session = current_or_parents(py)?;
         let session = session.get();
         let id = session.client.id_of(&self.0).or_raise()?;
         session.client.pin(&session.host(py), id).or_raise().map(|()| id)
     }
+}
+
+/// A ref may be the first thing that a child process uses.
+fn current_or_parents(py: Python) -> PyResult<Py<session::Session>> {
+    session::current(py).or_else(|_| {
+        py.import("upwell._core.heritage")?.call_method0("join_parents_cluster")?;
+        session::current(py)
+    })
 }
 
 #[pyfunction]

@@ -101,8 +101,7 @@ pub fn wait(_: Python) {
 
 /// For native code. A thread that has the interpreter goes on, since it may be in the middle of changing an object.
 pub fn wait_unless_in_python() {
-    // SAFETY: it only compares the thread's state with the current one.
-    if is_held() && unsafe { ffi::PyGILState_Check() } == 0 {
+    if is_held() && !crate::files::loans::has_interpreter() {
         await_release();
     }
 }

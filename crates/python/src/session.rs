@@ -88,6 +88,10 @@ impl Session {
         Ok(self.client.node().or_raise()?.to_string())
     }
 
+    fn inherit_refs(&self, parent: &Session) {
+        self.client.inherit_refs(&parent.client);
+    }
+
     #[getter]
     fn contacts(&self) -> PyResult<Vec<String>> {
         Ok(self.client.contacts().or_raise()?.iter().map(ToString::to_string).collect())

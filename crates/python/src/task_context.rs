@@ -132,6 +132,11 @@ impl TaskContext {
         client::last_words::say();
     }
 
+    #[staticmethod]
+    fn set_outside_history(is_outside: bool) {
+        client::last_words::set_outside_history(is_outside);
+    }
+
     fn report_restored(&self) -> PyResult<()> {
         self.client().report_restored().or_raise()
     }
@@ -166,6 +171,10 @@ impl TaskContext {
 
     fn keep_recording(&self, name: String) -> PyResult<()> {
         self.client().keep_recording(name).or_raise()
+    }
+
+    fn expect_farewell(&self) -> PyResult<()> {
+        self.client().expect_farewell().or_raise()
     }
 
     fn report_outdated(&self) -> PyResult<()> {

@@ -38,6 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         labels: Default::default(),
         found: None,
         contacts: contacts.iter().map(|contact| contact.parse()).collect::<Result<_, _>>()?,
+        join: None,
         key: Key::load(Path::new(key_file))?,
         key_file: None,
         store_bytes: STORE_BYTES,

@@ -4,7 +4,7 @@
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 use std::{io, mem, thread};
 
 use mio::{Events, Poll};
@@ -20,12 +20,12 @@ use upwell_protocol::{
 
 use crate::blobs::{Blobs, Partials, WriteMode};
 use crate::debugging::Debugging;
-use crate::disk::{LogScrubber, SetAsideReview, VolumeWriter, WatermarkFile};
+use crate::disk::{LogScrubber, Seal, SetAsideReview, VolumeWriter, WatermarkFile};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::memory::{Gauge, HeapTrimmer};
-use crate::net::{IoThreads, Parcel, PeerAcceptor, Peers, Receivers, Senders, Source, Voucher};
+use crate::net::{ContactLookup, InBand, IoThreads, Parcel, PeerAcceptor, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, signals};
 use crate::sessions::write_lease::WriteLease;
@@ -101,11 +101,14 @@ pub struct EventLoop<C> {
     io_threads: IoThreads,
     senders: Senders,
     receivers: Receivers,
+    in_band: InBand,
+    contact_lookup: Option<ContactLookup>,
     partials: Arc<Partials>,
     /// The log's and the coordinator's, unless the node is embedded.
     volumes: Option<[VolumeWriter; 2]>,
     _scrubber: Option<LogScrubber>,
     watermarks: Option<WatermarkFile>,
+    seal: Option<Seal>,
     voucher: Option<Voucher>,
     write_lease: WriteLease,
     poll: Poll,
@@ -138,7 +141,7 @@ impl<C: Core> EventLoop<C> {
         }
         // First, so that it warms up while the disk is read.
         let variables = options.worker_variables(listening);
-        let mut fork_server = ForkServer::new(options.worker_command.clone(), variables, mailbox.clone());
+        let mut fork_server = ForkServer::new(options, variables, mailbox.clone());
         fork_server.poll(clock::now());
 
         let gauge = Gauge::start(folder.as_ref().map(|folder| &*folder.path))?;
@@ -147,7 +150,10 @@ impl<C: Core> EventLoop<C> {
         if !mem::replace(has_lived, true) {
             blobs.verify_all()?;
         }
-        let mut image = DiskImage { blobs: blobs.sizes().collect(), ..DiskImage::default() };
+        let seal = folder.as_ref().map(|folder| Seal::of(&folder.path));
+        let is_sealed = seal.as_ref().is_some_and(Seal::is_intact);
+        let read_at_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
+        let mut image = DiskImage { blobs: blobs.sizes().collect(), is_sealed, read_at_s, ..DiskImage::default() };
         let (mut volumes, mut _scrubber, mut watermarks) = (None, None, None);
         if let Some(folder) = folder {
             (image.log, image.coordinator) = (folder.load(Volume::Log)?, folder.load(Volume::Coordinator)?);
@@ -199,6 +205,8 @@ impl<C: Core> EventLoop<C> {
             io_threads,
             senders: Senders::new(host.tls.clone(), blobs.store.clone(), mailbox.clone()),
             receivers: Receivers::new(blobs.store.clone(), partials.clone(), mailbox.clone()),
+            in_band: InBand::start(&blobs.store, partials.clone(), mailbox.clone())?,
+            contact_lookup: options.join.clone().map(|it| ContactLookup::start(it, mailbox.clone())).transpose()?,
             partials,
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
@@ -210,6 +218,7 @@ impl<C: Core> EventLoop<C> {
             volumes,
             _scrubber,
             watermarks,
+            seal,
             voucher,
             write_lease: WriteLease::new(options.timeouts),
             poll,
@@ -338,6 +347,10 @@ impl<C: Core> EventLoop<C> {
                     writer(&mut self.volumes, volume).handle_thread_done(ticket, &mut self.inbox)
                 }
                 Event::Local(socket) => self.sessions.admit(socket, &self.blobs),
+                Event::Send { to, message } => {
+                    self.in_band.note_sent(now, to, &message);
+                    self.peers.send(now, to, &message, &mut self.inbox);
+                }
                 Event::Met(meeting) => self.meet(now, meeting),
                 Event::Returned(it) if tokens::kind(it.token) == tokens::PEERS => self.peers.take_back(it),
                 Event::Returned(it) => self.sessions.take_back(it),
@@ -379,7 +392,11 @@ impl<C: Core> EventLoop<C> {
 
     fn tell(&mut self, now: Time, news: News) {
         match news {
-            News::Input(input) => self.core.handle(now, input),
+            News::Input(input) => {
+                if let Some(input) = self.in_band.sift(input, &mut self.inbox) {
+                    self.core.handle(now, input);
+                }
+            }
             News::Stored(blob, content) => {
                 let size_bytes = content.size_bytes;
                 self.blobs.insert(blob, content);
@@ -507,7 +524,12 @@ impl<C: Core> EventLoop<C> {
             }
             Output::RemoveBlob(blob) => self.blobs.remove(blob),
             Output::StartWorker(variables) => self.sessions.fork_server.fork(now, variables),
-            Output::Reply { session, reply } => self.sessions.reply(now, session, reply, &self.blobs, inbox),
+            Output::Reply { session, mut reply } => {
+                if let upwell_protocol::session::Reply::Welcome { boot: Some(founder), .. } = &mut reply {
+                    *founder = self.peers.clock.translate(upwell_link::boot::monotonic_ns(), *founder);
+                }
+                self.sessions.reply(now, session, reply, &self.blobs, inbox);
+            }
             Output::Close(session) => {
                 self.sessions.close(session);
                 inbox.forget(session);
@@ -537,9 +559,13 @@ impl<C: Core> EventLoop<C> {
     fn write(&mut self, now: Time) {
         if let Some(view) = self.core.view() {
             self.sessions.share_contacts(view, &self.blobs);
+            self.seal.iter_mut().for_each(|seal| seal.renew(now, || self.blobs.janitor()));
+            self.contact_lookup = None;
         }
+        self.contact_lookup.iter_mut().for_each(|lookup| lookup.poll(now));
         self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.peers.flush(now, &mut self.inbox);
+        self.in_band.poll(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
         self.write_lease.renew(now, self.core.heard_at(), self.blobs.store.arena.as_fd());
         self.event_log.poll(now);

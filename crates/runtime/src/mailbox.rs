@@ -7,7 +7,7 @@ use std::{io, net::SocketAddr, os::unix::net::UnixStream};
 use mio::{Registry, Token, Waker};
 use upwell_node::Input;
 use upwell_protocol::debug::{Finding, Inquiry};
-use upwell_protocol::{BlobId, Peer, SessionId, Volume, watch::Query, wire::Hello};
+use upwell_protocol::{BlobId, Message, Peer, SessionId, Volume, watch::Query, wire::Hello};
 
 use crate::Error;
 use crate::blobs::{BlobFile, Buffer, Content};
@@ -17,6 +17,10 @@ pub enum Event {
     News(News),
     Failed(Error),
     Met(Meeting),
+    Send {
+        to: SocketAddr,
+        message: Message,
+    },
     /// A client on this machine, of this user.
     Local(UnixStream),
     Returned(Returned),

@@ -23,6 +23,8 @@ pub struct Options {
     pub found: Option<ClusterConfig>,
     /// Any nodes of the cluster to join.
     pub contacts: Vec<SocketAddr>,
+    /// Where those were looked up.
+    pub join: Option<Address>,
     pub key: Key,
     /// Where the commands that its workers run can find that.
     pub key_file: Option<PathBuf>,

@@ -7,6 +7,7 @@ use upwell_protocol::{
     Class, Displaced, Duration, GroupId, Load, NodeId, Outlook, Overdue, Prospect, Resources, Time, UNIT, View, Want,
 };
 
+use crate::displaced::DisplacedActors;
 use crate::local::LASTING;
 use crate::uplink::{Schedulers, cells};
 
@@ -27,6 +28,9 @@ const STUCK_LIFETIME: Duration = Duration::from_secs(1);
 pub const MAX_DISPLACED: usize = 64;
 /// The longest queue that credit builds on another node, in work items for each that can run there at once.
 const MAX_BACKLOG_PER_SLOT: u64 = 32;
+/// A work item that is sent to wait for actors or groups to leave must have time to start there, before another looks
+/// as good.
+const WAITS_PER_TURNOVER: u32 = 4;
 
 #[derive(Default)]
 pub struct Global {
@@ -35,6 +39,7 @@ pub struct Global {
     /// The first of the placement groups that are said to be stuck, and when that was last said.
     stuck: Option<(GroupId, Time)>,
     displaced: BTreeMap<GroupId, (Displaced, Time)>,
+    displaced_actors: DisplacedActors,
     /// The nodes that are to be asked for a report.
     late_reporters: Vec<NodeId>,
     /// How many wants it has answered.
@@ -78,9 +83,39 @@ impl Account {
         left.covers(&self.outlook.on_loan.of_kinds_in(needs))
     }
 
+    /// As of now, if all that was held then still is.
+    fn prospect(&self, now: Time, node: NodeId, total: &Resources) -> Prospect {
+        let mut too_young = total.clone();
+        too_young.subtract(&self.reported.free.among(total.other.keys()));
+        let mut own = self.outlook.lasting.clone();
+        own.iter_mut().for_each(|(_, held)| held.other.retain(|name, _| total.other.contains_key(name)));
+        own.iter().for_each(|(_, held)| too_young.subtract(held));
+        let all = own.into_iter().chain([(LASTING, too_young)]);
+        let lasting = all.map(|(age, held)| (age.saturating_add(now - self.reported_at), held)).collect();
+        Prospect { node, capacity: self.reported.capacity.among(total.other.keys()), lasting }
+    }
+
+    /// Whether its bundles would have room, but for the actors that have come in this time.
+    fn bundles_turn_over(&self, now: Time, needs: &Resources, within: Duration) -> bool {
+        let mut room = self.reported.capacity.of_kinds_in(needs);
+        let young = self.outlook.lasting.iter().filter(|(age, _)| age.saturating_add(now - self.reported_at) < within);
+        young.for_each(|(_, held)| room.add(&held.of_kinds_in(needs)));
+        room.covers(needs)
+    }
+
     /// What is queued there, or soon will be.
     fn backlog(&self) -> u32 {
         self.expected.queued.max(self.reported.queued + self.coming.0)
+    }
+
+    /// Whether a long queue of such tasks waits there beside a free core, as it does behind many that are blocked.
+    fn holds_back(&self, want: &Want, overdue: Option<Overdue>) -> bool {
+        let Load { free, capacity, queued, .. } = &self.reported;
+        let needs = &want.shape.resources;
+        overdue.is_some()
+            && needs.cpu > 0
+            && free.covers(needs)
+            && u64::from(self.backlog_for(overdue).min(*queued)) >= MAX_BACKLOG_PER_SLOT * slots(capacity, needs).max(1)
     }
 
     /// What such work items would wait behind. Those that are overdue count only their own line, which takes turns with
@@ -152,22 +187,57 @@ impl Global {
         self.displaced.values().map(|(it, _)| it.clone()).collect()
     }
 
-    pub fn survey(&self, view: &View) -> Vec<(NodeId, Resources)> {
-        self.nodes.iter().map(|(node, account)| (*node, unreserved(&account.reported.free, view, *node))).collect()
+    pub fn survey(&self, now: Time, view: &View) -> Vec<(NodeId, Resources)> {
+        let room = |(node, Account { reported, .. }): (&NodeId, &Account)| {
+            let mut free = unreserved(&reported.free, view, *node);
+            self.displaced_actors.claimed(now, reported).for_each(|name| _ = free.other.remove(name));
+            (*node, free)
+        };
+        self.nodes.iter().map(room).collect()
     }
 
     pub fn prospects(&self, now: Time, view: &View) -> Vec<Prospect> {
-        let prospect = |(node, Account { reported, reported_at, outlook, .. }): (&NodeId, &Account)| {
-            let capacity = unreserved(&reported.capacity, view, *node);
-            // The tasks that were too young to be listed may have gone on too.
-            let mut unlisted = capacity.clone();
-            unlisted.subtract(&unreserved(&reported.free, view, *node));
-            outlook.lasting.iter().for_each(|(_, held)| unlisted.subtract(held));
-            let all = outlook.lasting.iter().cloned().chain([(LASTING, unlisted)]);
-            let lasting = all.map(|(age, held)| (age + (now - *reported_at), held)).collect();
-            Prospect { node: *node, capacity, lasting }
+        let prospect = |(&node, account): (&NodeId, &Account)| {
+            let total = &view.working(node)?.resources;
+            let mut prospect = account.prospect(now, node, total);
+            let claimed = total.among(self.displaced_actors.claimed(now, &account.reported));
+            prospect.withhold(&Resources { cpu: 0, ..claimed });
+            Some(prospect)
         };
-        self.nodes.iter().map(prospect).collect()
+        self.nodes.iter().filter_map(prospect).collect()
+    }
+
+    /// For work items that must leave, and that [`Global::grant`] has found no room. One may wait where actors or
+    /// groups come and go, and that node will save up for it.
+    pub fn grant_turnover<'a>(
+        &mut self,
+        now: Time,
+        asker: NodeId,
+        (want, overdue, waited): (&Want, Overdue, Duration),
+        total: impl Fn(NodeId) -> Option<&'a Resources>,
+    ) -> Option<NodeId> {
+        let is_waiting = self.nodes.iter().any(|(node, it)| *node != asker && it.backlog_for(Some(overdue)) > 0);
+        if is_waiting {
+            return None;
+        }
+        let (needs, within) = (&want.shape.resources, waited / WAITS_PER_TURNOVER);
+        let (node, account) = self.nodes.iter_mut().find(|(node, account)| {
+            let turns_over = |total| match want.shape.constraints.bundle_slot {
+                // Such work is not even queued on its own node until there is room, and loses nothing by waiting there.
+                Some(_) if **node == asker => {
+                    account.backlog_for(Some(overdue)) == 0 && account.bundles_turn_over(now, needs, Duration::MAX)
+                }
+                Some(_) => account.bundles_turn_over(now, needs, within),
+                None => {
+                    **node != asker && account.prospect(now, **node, total).turnover_within(total, within).covers(needs)
+                }
+            };
+            !account.reported.capacity.covers(needs)
+                && (!overdue.is_for_good || account.outlook.on_loan == Resources::default())
+                && total(**node).is_some_and(turns_over)
+        })?;
+        account.outlook.queued.push((overdue.line, 1));
+        Some(*node)
     }
 
     /// How much of the CPU of the nodes that report here is free, less what their queues are about to take.
@@ -211,6 +281,8 @@ impl Global {
                 && suits(*node)
                 && overdue.is_none_or(|it| !it.is_for_good || account.has_unlent_room_for(needs))
                 && !(account.reported.is_overflowing && want.shape.class == Class::Task && asker_slots > 0)
+                && !account.holds_back(want, overdue)
+                && !(want.shape.class == Class::Actor && self.displaced_actors.claim(now, &account.reported, needs))
                 && (*node != asker || want.shape.class != Class::Task)
             {
                 candidates.push(Candidate { node: *node, account, granted: 0 });
@@ -233,6 +305,7 @@ impl Global {
             }
         }
         candidates.retain(|candidate| candidate.granted > 0);
+        self.displaced_actors.note(now, &want.shape);
         let life = match want.shape.class {
             Class::Task if want.may_queue => TASK_CREDIT_LIFETIME,
             Class::Task => LAST_MOVE_CREDIT_LIFETIME,
@@ -330,7 +403,9 @@ fn queue_behind_tasks(candidates: &mut [Candidate], want: &Want, overdue: Overdu
         let crowding =
             |it: &&mut Candidate| (it.account.reported.actors + waiting(it), Reverse(it.account.reported.capacity.cpu));
         // Where tasks have lasted longest, they are least likely to end soon.
-        let longest_task = |it: &Candidate| it.account.outlook.lasting.last().map_or(0, |(age, _)| age.as_secs());
+        let longest_task = |it: &Candidate| {
+            it.account.outlook.lasting.iter().rfind(|(age, _)| *age < Duration::MAX).map_or(0, |(age, _)| age.as_secs())
+        };
         let Some(best) = roomy.min_by_key(|it| (longest_task(it).checked_ilog2(), crowding(it))) else { break };
         best.granted += 1;
     }

@@ -4,6 +4,7 @@
 //! next load reports.
 
 mod cost;
+mod displaced;
 mod gang;
 mod global;
 mod gpus;

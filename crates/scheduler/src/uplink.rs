@@ -14,6 +14,9 @@ const REPORT_REFRESH: Duration = Duration::from_secs(1);
 const MANY_RESOURCES: usize = 16;
 /// ...and all of them this often, or when it is asked.
 const FULL_REPORT_GAP: Duration = Duration::from_secs(60);
+/// Tasks that wait for a save give their cores back. So a node whose save has taken this long offers none, or it would
+/// look idle and be sent the whole cluster's spillback.
+const STALLED_AFTER: Duration = Duration::from_millis(400);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(16);
@@ -61,6 +64,9 @@ pub struct Reporter {
     /// The load but for its named resources, when it was reported, and whether the node was calm.
     last: Option<(Load, Time, bool)>,
     all_due_at: Time,
+    /// When the save that is under way will have taken too long.
+    stalls_at: Option<Time>,
+    is_stalled: bool,
 }
 
 impl Reporter {
@@ -72,6 +78,19 @@ impl Reporter {
     /// A scheduler has missed some changes, or doubts that the node is running.
     pub fn report_all(&mut self) {
         self.all_due_at = Time(0);
+    }
+
+    /// Tells since when the node's shard has been waiting for a save, if it is.
+    pub fn note_save(&mut self, now: Time, pending_since: Option<Time>) {
+        self.stalls_at = pending_since.map(|since| since + STALLED_AFTER);
+        let is_stalled = self.stalls_at.take_if(|at| *at <= now).is_some();
+        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
+            self.reset();
+        }
+    }
+
+    pub fn stalls_at(&self) -> Option<Time> {
+        self.stalls_at
     }
 
     pub fn deadline(&self, local: &Local) -> Time {
@@ -95,13 +114,19 @@ impl Reporter {
         let since = self.last.replace((outline, now, is_calm)).map(|(last, ..)| last.generation);
         let changes = load.take_changes().filter(|_| now < self.all_due_at);
         load.changed.take_if(|_| load.capacity.other.len() <= MANY_RESOURCES);
+        let shown = |mut load: Load| {
+            if self.is_stalled {
+                (load.free.cpu, load.capacity.cpu, load.is_overflowing) = (0, 0, true);
+            }
+            load
+        };
         if let Some((since, load)) = since.zip(changes) {
-            return PlacementMessage::Changes { since, load, outlook };
+            return PlacementMessage::Changes { since, load: shown(load), outlook };
         }
         self.all_due_at = now + FULL_REPORT_GAP;
         match outlook == Outlook::default() {
-            true => PlacementMessage::Report(load.clone()),
-            false => PlacementMessage::BusyReport(load.clone(), outlook),
+            true => PlacementMessage::Report(shown(load.clone())),
+            false => PlacementMessage::BusyReport(shown(load.clone()), outlook),
         }
     }
 }
@@ -215,10 +240,13 @@ mod tests {
             [(BundleSlot { group: TaskId { caller, position }.group(), bundle: Some(0) }, &bundle)].into_iter()
         };
         let open = |local: &mut Local, group| {
-            local.reserve(bundle_slot(group)).then(|| local.open(bundle_slot(group))).unwrap()
+            local
+                .reserve(TaskId { caller, position: group }.group(), bundle_slot(group))
+                .then(|| local.open(bundle_slot(group)))
+                .unwrap()
         };
         (0..100).for_each(|group| open(&mut local, group));
-        let PlacementMessage::Report(mut known) = reporter.report(Time(0), &mut local) else { panic!() };
+        let PlacementMessage::BusyReport(mut known, _) = reporter.report(Time(0), &mut local) else { panic!() };
         open(&mut local, 100);
         local.release(bundle_slot(7), true);
         let PlacementMessage::Changes { since, load, .. } = reporter.report(Time(1), &mut local) else { panic!() };

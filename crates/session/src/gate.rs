@@ -54,6 +54,15 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
     }
 }
 
+/// Whether a process that is restored from an earlier cut would disagree with it.
+fn outdates_chain(request: &Request) -> bool {
+    matches!(class_of(request), Class::Output | Class::Rider) && !matches!(request.op, Op::Release(_) | Op::Flush)
+}
+
+fn is_turns(request: &Request) -> bool {
+    matches!(request.op, Op::Turns(_))
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Gate {
     position: Position,
@@ -77,10 +86,16 @@ pub(crate) struct Gate {
     is_in_reserve: bool,
     reserves_next: bool,
     is_abandoned: bool,
+    /// It is open, but the node is told that the chain is behind only once the history goes on.
+    owes_notice: bool,
+    /// Turns that have been taken since. They show nothing by themselves, so they wait for that notice.
+    late_turns: Vec<Request>,
     /// Each that the chain holds, unless it is behind.
     holds: Option<BTreeSet<ObjectId>>,
-    /// Otherwise those are what it was to hold after a cut that was given up.
-    are_holds_sent: bool,
+    /// Those of them that were to go with a cut that was given up. None if the next cut must name them all.
+    unsent_holds: Option<BTreeSet<ObjectId>>,
+    /// The chain holds more, for the sake of earlier cuts that a step which keeps crashing may go back to.
+    has_spare_holds: bool,
     /// What is asked now is for the sake of a checkpoint, which outputs may be waiting for. So it is not held.
     is_bypassed: bool,
 }
@@ -138,6 +153,7 @@ impl Gate {
             match outputs.pop_front()? {
                 // An output would have to leave without its cut, so the node is left to drop that image.
                 Output::Request(Request { op: Op::BeginCheckpoint, .. }, _) if self.holds_any_output() => {}
+                Output::Request(request, _) if self.owes_notice && is_turns(&request) => self.late_turns.push(request),
                 Output::Request(request, blobs) if self.must_hold(&request) => self.hold(request, blobs),
                 output if self.released.is_empty() => return Some(output),
                 output => self.released.push_back(output),
@@ -145,7 +161,17 @@ impl Gate {
         }
     }
 
+    fn give_owed_notice(&mut self) {
+        if mem::take(&mut self.owes_notice) {
+            self.release(Some((Op::Uncover, Vec::new())), 0);
+            self.released.extend(self.late_turns.drain(..).map(|request| Output::Request(request, Vec::new())));
+        }
+    }
+
     fn must_hold(&mut self, request: &Request) -> bool {
+        if self.owes_notice && outdates_chain(request) {
+            self.give_owed_notice();
+        }
         let is_exempt =
             self.is_bypassed && !request.confirm && request.within.is_none() && !self.rests_on_held(request);
         match (self.position, class_of(request), &request.op) {
@@ -161,9 +187,16 @@ impl Gate {
                 | Op::EndCheckpoint(_)
                 | Op::FindReference { .. },
             ) if is_exempt => false,
-            (_, _, Op::Hold(objects)) if is_exempt && !self.releases_any(objects) => false,
+            (_, _, Op::Hold(objects)) if is_exempt => {
+                self.cancel_releases(objects);
+                false
+            }
             // It marks a place in the history, and no cut can be taken until its image is done.
             (.., Op::BeginCheckpoint) => {
+                // Nothing goes back past a checkpoint, which may be for the sake of freeing just those.
+                if self.has_spare_holds {
+                    (self.unsent_holds, self.is_stale) = (None, true);
+                }
                 if self.has_holding() && self.sealed.is_none() {
                     self.release_those(|request| !matches!(request.op, Op::Release(_) | Op::Hold(_)));
                 }
@@ -188,10 +221,14 @@ impl Gate {
         rests
     }
 
-    fn releases_any(&self, objects: &[ObjectId]) -> bool {
-        let mut released =
-            self.held.iter().filter_map(|(it, _)| if let Op::Release(ids) = &it.op { Some(ids) } else { None });
-        released.any(|ids| ids.iter().any(|id| objects.contains(id)))
+    /// For what the lease holds again, such as the image on which a new base rests. A release that is still held back
+    /// would free that ahead of the cut which names it.
+    fn cancel_releases(&mut self, objects: &[ObjectId]) {
+        for (request, _) in &mut self.held {
+            if let Op::Release(ids) = &mut request.op {
+                ids.retain(|id| !objects.contains(id));
+            }
+        }
     }
 
     fn hold(&mut self, request: Request, blobs: Vec<Staged>) {
@@ -270,6 +307,28 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.open(Position::Open);
     }
 
+    /// The same, but a cut in reserve stays there. The node outdates that by itself at a step's next output.
+    pub fn open_gate_past_reserve(&mut self) {
+        if self.gate.is_in_reserve && self.gate.sealed.is_none() {
+            self.gate.holds = None;
+        }
+        self.open_gate();
+    }
+
+    /// The same for a process that is ending. Its last cut stays good unless it adds to its history after all.
+    pub fn open_gate_for_exit(&mut self) {
+        self.sort_outputs();
+        let is_idle = self.gate.held.iter().all(|(it, _)| is_turns(it) || !outdates_chain(it));
+        if is_idle && self.gate.sealed.is_none() && self.is_covered() {
+            let gate = &mut self.gate;
+            let turns: VecDeque<_>;
+            (turns, gate.held) = mem::take(&mut gate.held).into_iter().partition(|(it, _)| is_turns(it));
+            gate.late_turns = turns.into_iter().map(|(request, _)| request).collect();
+            (gate.holds, gate.owes_notice) = (None, true);
+        }
+        self.open_gate();
+    }
+
     /// The one way out for an output that needs a cut and can have none: the node is told why, ahead of all that is
     /// held. Unless it `is_change`, which a thread makes by itself, nothing is said if no output is held.
     pub fn pass_inexact(&mut self, reason: &str, is_change: bool) {
@@ -311,6 +370,7 @@ impl<I: RecordedInputs> Session<I> {
 
     /// The outside is about to be changed in a way that the last cut would not agree with.
     pub fn uncover(&mut self) {
+        self.gate.give_owed_notice();
         self.gate.changes += 1;
         if self.gate.position != Position::Open && self.gate.opens_to.is_none() {
             self.sort_outputs();
@@ -349,9 +409,12 @@ impl<I: RecordedInputs> Session<I> {
 
     /// For a logged change. The cut finds its thread in the change, and is kept in reserve.
     /// A save that only `follows_up` a change, or precedes one that may be made twice, can do with an earlier such cut.
-    pub fn cut_for_change(&mut self, follows_up: bool) {
+    /// A replay that `has_changes_ahead` must, since its own would replace the one that it needs if those differ.
+    pub fn cut_for_change(&mut self, follows_up: bool, has_changes_ahead: bool) {
+        self.gate.give_owed_notice();
         self.gate.changes += 1;
-        if follows_up && self.gate.is_in_reserve { self.wish_for_cut() } else { _ = self.hurry_cut() }
+        let has_reserve = self.gate.is_in_reserve || (has_changes_ahead && !self.gate.has_chain);
+        if follows_up && has_reserve { self.wish_for_cut() } else { _ = self.hurry_cut() }
     }
 
     /// Whether the next cut can be a delta, as far as the node goes.
@@ -416,7 +479,11 @@ impl<I: RecordedInputs> Session<I> {
     /// Does without the cut that is due, unless an output or a thread waits for it. Returns whether it has.
     pub fn pass_if_idle(&mut self) -> bool {
         self.sort_outputs();
-        let is_idle = self.gate.position != Position::Open && !self.gate.is_urgent && !self.gate.holds_any_output();
+        // A flush would have passed a moment earlier, while the gate was ajar.
+        let can_pass = |it: &Request| class_of(it) != Class::Output || matches!(it.op, Op::Release(_) | Op::Flush);
+        let is_idle = self.gate.position != Position::Open
+            && !self.gate.is_urgent
+            && self.gate.held.iter().all(|(it, _)| can_pass(it));
         is_idle.then(|| self.gate.open(Position::Ajar)).is_some()
     }
 
@@ -446,11 +513,14 @@ impl<I: RecordedInputs> Session<I> {
         if may_have_more {
             refs.extend(gate.holds.iter().flatten().copied().chain(gate.held.iter().flat_map(|(it, _)| made_by(it))));
         }
-        let earlier =
-            gate.holds.as_ref().filter(|earlier| gate.has_chain && gate.are_holds_sent && earlier.is_subset(&refs));
-        let holds = refs.iter().copied().filter(|id| earlier.is_none_or(|earlier| !earlier.contains(id))).collect();
-        let has_all_holds = earlier.is_none();
-        gate.holds = Some(refs);
+        let unsent = gate.unsent_holds.replace(BTreeSet::new());
+        let may_go_back = !begun.is_empty() && gate.held.iter().all(|(request, _)| request.op.is_quiet());
+        let has_spare = gate.has_spare_holds || gate.holds.as_ref().is_some_and(|earlier| !earlier.is_subset(&refs));
+        let earlier = gate.holds.as_ref().zip(unsent.as_ref());
+        let earlier = earlier.filter(|_| gate.has_chain && (may_go_back || !has_spare));
+        let is_new = |id: &ObjectId| earlier.is_none_or(|(held, unsent)| !held.contains(id) || unsent.contains(id));
+        let (holds, has_all_holds) = (refs.iter().copied().filter(is_new).collect(), earlier.is_none());
+        (gate.holds, gate.has_spare_holds) = (Some(refs), has_spare && !has_all_holds);
         // Another is to follow one in reserve, once the change is over.
         gate.is_stale = mem::take(&mut gate.reserves_next);
         Seal { begun, is_reserve: gate.is_stale, is_optional: true, holds, has_all_holds }
@@ -469,7 +539,7 @@ impl<I: RecordedInputs> Session<I> {
         let count = gate.sealed.expect("it was sealed");
         let cut = Cut { requests: count as u32, state, is_base, holds, has_all_holds, begun, is_reserve, is_optional };
         gate.release(Some((Op::Cut(cut.into()), blobs)), count);
-        (gate.awaits_verdict, gate.are_holds_sent, gate.is_in_reserve) = (true, true, is_reserve);
+        (gate.awaits_verdict, gate.is_in_reserve) = (true, is_reserve);
         gate.unseal();
     }
 
@@ -477,7 +547,8 @@ impl<I: RecordedInputs> Session<I> {
     pub fn give_up_cut(&mut self, seal: Seal) {
         self.sort_outputs();
         self.gate.reserves_next |= seal.is_reserve;
-        (self.gate.is_due, self.gate.are_holds_sent) = (true, false);
+        let may_add = !seal.has_all_holds && self.gate.unsent_holds.is_some();
+        (self.gate.is_due, self.gate.unsent_holds) = (true, may_add.then(|| seal.holds.into_iter().collect()));
         self.gate.unseal();
     }
 
@@ -490,7 +561,8 @@ impl<I: RecordedInputs> Session<I> {
         let applied = mem::take(&mut gate.held);
         assert_eq!(gate.sealed, Some(applied.len()), "nothing is said between a seal and its cut");
         gate.released.clear();
-        gate.is_in_reserve = false;
+        // Its cut is in reserve no more. Another in the same place would pass for progress, if it keeps crashing.
+        (gate.is_in_reserve, gate.is_stale) = (false, false);
         (gate.sealed, gate.opens_to, gate.awaits_verdict, gate.has_chain) = (None, None, false, true);
         let on_lease = applied.iter().filter(|(request, _)| may_have_more && request.within.is_none());
         holds.extend(on_lease.flat_map(|(request, _)| made_by(request)));
@@ -510,6 +582,12 @@ impl<I: RecordedInputs> Session<I> {
         // None of this shows anything new, and the chain has it all.
         self.gate.released.append(&mut self.outputs);
         self.write(Urgency::Now);
+    }
+
+    /// Follows that, for what only the restore has held. It needs no cut, and one for it would pass for progress.
+    pub fn release_after_restore(&mut self, objects: Vec<ObjectId>) {
+        self.release(objects);
+        self.gate.released.append(&mut self.outputs);
     }
 }
 

@@ -1,7 +1,8 @@
 //! Links that break in the middle of a random workload, one way or both, and are not mended until all of it is done.
 
-use upwell_protocol::Duration;
+use upwell_protocol::{Duration, NodeId};
 
+use crate::HostId;
 use crate::audit::{audit, finish_work};
 use crate::cluster::Cut;
 use crate::fault::{Death, Fault};
@@ -26,12 +27,55 @@ pub fn run_broken_links(seed: u64, detail: Detail) -> Report {
     Report { seed, verdict, simulation }
 }
 
-fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(), Violation> {
+/// Any links of any nodes drop packets or refuse connections. Each node keeps what it takes to be a member.
+pub fn run_sparse_links(seed: u64, detail: Detail) -> Report {
+    let mut rng = Rng::new(seed, "sparse links");
+    let machines = rng.within(5..=12);
+    let Workload { library, scripts } = Workload::draw(seed, machines, false);
+    let mut simulation = Simulation::new(Setup::plain(seed, machines), library, detail);
+    let verdict = catching_panics(|| play_sparse(&mut simulation, &scripts, &mut rng));
+    Report { seed, verdict, simulation }
+}
+
+fn play_sparse(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(), Violation> {
+    let machines = sim.setup.machines.len();
+    begin_work(sim, scripts, rng)?;
+    let leader = sim.statuses().find_map(|status| status.leader).expect("the cluster is whole").0 as HostId;
+    let share_percent = rng.pick(&[10, 30, 60]);
+    let pairs = (0..machines).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let mut links: Vec<_> = pairs.filter(|link| !link.contains(&leader) && rng.percent(share_percent)).collect();
+    // One node does not reach the leader, so it may lose only one more voter.
+    let outsider = (leader + rng.within(1..=machines - 1)) % machines;
+    let voters = sim.view().expect("the cluster is whole").voters.clone();
+    let is_voter = |host: &HostId| voters.contains(&NodeId(*host as u32));
+    let mut losses = 0..1;
+    links.retain(|link| {
+        let is_to_voter = link.contains(&outsider) && link.iter().any(|end| *end != outsider && is_voter(end));
+        !is_to_voter || losses.next().is_some()
+    });
+    links.push([leader, outsider]);
+    let (rejecting, dropping): (Vec<_>, Vec<_>) = links.into_iter().partition(|_| rng.percent(50));
+    sim.strike(Fault::RejectLinks(rejecting));
+    let both_ways = |[one, other]: [HostId; 2]| [Cut::link(one, other), Cut::link(other, one)];
+    sim.strike(Fault::BreakLinks(dropping.into_iter().flat_map(both_ways).collect()));
+    sim.start_driver(rng.pick(scripts), outsider);
+    finish_work(sim)?;
+    sim.strike(Fault::MendLinks);
+    audit(sim)
+}
+
+fn begin_work(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(), Violation> {
     let machines = sim.setup.machines.len();
     sim.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
     scripts.iter().for_each(|script| _ = sim.start_driver(*script, rng.below(machines)));
     let requests = sim.activity().requests + rng.within(1..=80) as u64;
     sim.run_until(Duration::from_secs(3), |sim| sim.activity().requests >= requests)?;
+    Ok(())
+}
+
+fn play(sim: &mut Simulation, scripts: &[FunctionId], rng: &mut Rng) -> Result<(), Violation> {
+    let machines = sim.setup.machines.len();
+    begin_work(sim, scripts, rng)?;
 
     // One node loses its links to as many as half of the others.
     let host = if rng.percent(70) { sim.activity().busiest } else { rng.below(machines) };

@@ -57,6 +57,8 @@ pub enum Fault {
     Partition(Vec<Cut>, Duration),
     /// These last until [`Fault::MendLinks`].
     BreakLinks(Vec<Cut>),
+    /// So do these, on which every connection is refused.
+    RejectLinks(Vec<[HostId; 2]>),
     MendLinks,
     Sicken(Vec<HostId>, Sickness, Duration),
     Noise(Noise, Duration),

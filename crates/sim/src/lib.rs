@@ -21,12 +21,13 @@ mod rng;
 mod run;
 mod setup;
 mod simulation;
+mod tight_disks;
 mod trace;
 mod tripwire;
 
 pub use agenda::Agenda;
 pub use audit::{audit, finish_work};
-pub use broken_links::run_broken_links;
+pub use broken_links::{run_broken_links, run_sparse_links};
 pub use catastrophe::run_catastrophe;
 pub use cluster::{Bottleneck, Congestion, Cut, Damage, Noise, Sickness, address_of, host_at};
 pub use context::{Activity, DriverId, HostId};
@@ -40,5 +41,6 @@ pub use run::{
 };
 pub use setup::{Costs, Setup};
 pub use simulation::Simulation;
+pub use tight_disks::run_tight_disks;
 pub use trace::{Detail, Passage, Tap, Trace};
 pub use tripwire::Plant;

@@ -5,7 +5,7 @@ use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 use clap::{Parser, ValueEnum};
 use upwell_sim::{
     Detail, Report, run_ahead, run_broken_links, run_dense, run_in_memory, run_outage, run_panics, run_seed, run_seeds,
-    run_sick, run_with_cuts,
+    run_sick, run_sparse_links, run_tight_disks, run_with_cuts,
 };
 
 /// Runs simulated clusters through random faults, and checks every promise.
@@ -23,32 +23,38 @@ struct Options {
     // Each of the flags below gains faults or modes that the usual run seldom or never has; what they find for their
     // time was not measured. They are off because a run can have only one. Turn one on after a change to what it
     // strikes. See, in their order, journal/broken-links.md, journal/bugs.md, journal/panics.md, journal/two-marks.md,
-    // journal/running-ahead.md, journal/bugs/S6-machine-never-returns.md, journal/state-with-outputs.md and
-    // journal/sick-machines.md.
+    // journal/running-ahead.md, journal/bugs/S6-machine-never-returns.md, journal/state-with-outputs.md,
+    // journal/sick-machines.md and journal/full-disks.md.
     /// In place of the usual faults, break links and leave them broken until all work is done.
-    #[arg(long)]
+    #[arg(long, group = "faults")]
     broken_links: bool,
+    /// The same, with many links of any nodes, of which some refuse connections.
+    #[arg(long, requires = "broken_links")]
+    sparse: bool,
     /// Strike many more times, with partitions, deaths and damaged disks.
-    #[arg(long, conflicts_with = "broken_links")]
+    #[arg(long, group = "faults")]
     dense: bool,
     /// Plant panics in shards, among the usual faults.
-    #[arg(long, conflicts_with_all = ["broken_links", "dense"])]
+    #[arg(long, group = "faults")]
     panics: bool,
     /// Always use `memory` durability, and often kill many nodes at once, or cut their power.
-    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics"])]
+    #[arg(long, group = "faults")]
     memory: bool,
     /// Let most programs run ahead of the log.
-    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory"])]
+    #[arg(long, group = "faults")]
     run_ahead: bool,
     /// In place of the usual faults, cut all power. A machine never returns, or a disk is old, or both.
-    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead"])]
+    #[arg(long, group = "faults")]
     outage: bool,
     /// Let most workers send a cut with each batch of their outputs.
-    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead", "outage"])]
+    #[arg(long, group = "faults")]
     cuts: bool,
     /// Make disks and links slow, and memory short, among the usual faults.
-    #[arg(long, conflicts_with_all = ["broken_links", "dense", "panics", "memory", "run_ahead", "outage", "cuts"])]
+    #[arg(long, group = "faults")]
     sick: bool,
+    /// In place of the usual faults, fill disks of unequal sizes while machines go and re-runs crash.
+    #[arg(long, group = "faults")]
+    tight_disks: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -84,12 +90,29 @@ fn tell(seed: u64, level: Level, run: fn(u64, Detail) -> Report) -> bool {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, trace, threads, broken_links, dense, panics, memory, run_ahead: is_ahead, outage, cuts, sick } =
-        Options::parse();
-    let run = if broken_links {
+    let Options {
+        seeds,
+        trace,
+        threads,
+        broken_links,
+        sparse,
+        dense,
+        panics,
+        memory,
+        run_ahead: is_ahead,
+        outage,
+        cuts,
+        sick,
+        tight_disks,
+    } = Options::parse();
+    let run = if sparse {
+        run_sparse_links
+    } else if broken_links {
         run_broken_links
     } else if outage {
         run_outage
+    } else if tight_disks {
+        run_tight_disks
     } else if sick {
         run_sick
     } else if cuts {

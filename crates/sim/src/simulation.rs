@@ -293,6 +293,7 @@ impl Simulation {
             }
             Fault::Partition(cuts, span) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, lasting(span))),
             Fault::BreakLinks(cuts) => cuts.into_iter().for_each(|cut| cx.network.cut(cut, Time(u64::MAX))),
+            Fault::RejectLinks(links) => cx.network.rejecting.extend(links),
             Fault::MendLinks => cx.network.mend(),
             Fault::Sicken(hosts, sickness, span) => {
                 hosts.into_iter().for_each(|host| cx.network.sicknesses.add(host, sickness, lasting(span)))

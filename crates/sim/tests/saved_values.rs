@@ -120,3 +120,9 @@ fn a_result_is_recomputed_though_the_disks_are_full_and_its_reruns_keep_crashing
         Ok(())
     });
 }
+
+#[test]
+fn random_faults_on_small_and_unequal_disks_lose_nothing_and_leave_each_copy_where_it_fits() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    assert_eq!(upwell_sim::run_seeds(0..100, threads, upwell_sim::run_tight_disks), []);
+}

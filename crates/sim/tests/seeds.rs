@@ -5,7 +5,7 @@ use std::thread;
 use upwell_protocol::Failure;
 use upwell_sim::{
     Detail, Report, run_ahead, run_broken_links, run_catastrophe, run_in_memory, run_outage, run_panics, run_seed,
-    run_seeds, run_sick, run_with_cuts,
+    run_seeds, run_sick, run_sparse_links, run_with_cuts,
 };
 
 #[test]
@@ -75,6 +75,12 @@ fn all_work_finishes_while_links_stay_broken() {
         let Report { verdict, simulation, .. } = run_broken_links(seed, Detail::Faults);
         verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
     }
+}
+
+#[test]
+fn all_work_finishes_while_many_links_drop_packets_or_refuse_connections() {
+    let failures = run_seeds(0..150, thread::available_parallelism().map_or(1, usize::from), run_sparse_links);
+    assert_eq!(failures, []);
 }
 
 #[test]

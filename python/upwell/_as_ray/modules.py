@@ -104,6 +104,8 @@ class _Library(SourceFileLoader):
             module.Dataset.__init__ = _refuse_data
         elif self.name == "ray.tune.impl.tuner_internal":
             resuming.adapt_tuner(module.TunerInternal)
+        elif self.name == "ray.tune.execution.tune_controller":
+            resuming.adapt_controller(module.TuneController)
         elif self.name == "ray.tune.tune":
             vars(module).update(run=resuming.adapted_run(module.run))
         elif self.name == "ray.train.v2.api.data_parallel_trainer":

@@ -10,7 +10,7 @@ import functools
 import hashlib
 import importlib
 import json
-import os
+import pickle
 import random
 import re
 import sys
@@ -26,7 +26,7 @@ from upwell.exceptions import RayActorError
 _PASSING = re.compile(r"0x[0-9a-f]+|\d{4}-\d\d-\d\d_\d\d-\d\d-\d\d")
 """Addresses, and the times that Tune puts in names."""
 _STATE_PREFIX = "experiment_state-"
-_SEED_BYTES = 16
+_GENERATORS = "_upwell_generators"
 
 _begun: collections.Counter[str] = collections.Counter()
 
@@ -55,7 +55,6 @@ def adapt_tuner(tuner_class: Any) -> None:
             name := _find_or_list(settings.name, tuner.trainable, tuner.param_space, *place)
         ):
             settings.name, tuner._resume_config, tuner._is_restored = name, tune.ResumeConfig(), True
-            _draw_afresh()
         return fit_for_real(tuner)
 
     @functools.wraps(fit_for_real)
@@ -78,8 +77,6 @@ def adapted_run(run_for_real: Any) -> Any:
             path = options.get("storage_path") or importlib.import_module("ray.train.constants").DEFAULT_STORAGE_PATH
             begun = _find_or_list(name, trainable, options.get("config"), path, options.get("storage_filesystem"))
             options.update(name=begun or name, resume_config=tune.ResumeConfig() if begun else None)
-            if begun:
-                _draw_afresh()
         return run_for_real(trainable, **options)
 
     @functools.wraps(run_for_real)
@@ -115,20 +112,41 @@ def _fit_beside_driver(fit: Any, trainer: Any) -> Any:
 
 
 def _as_run_of_script(work: Callable[[], Any]) -> Any:
-    """Its result is logged, and the script is saved as it ends, since no replay would call its callbacks again."""
+    """Its outcome is logged, and the script is saved as it ends, since no replay would call its callbacks again."""
     assert process.script
-    result = process.script.outside_history(work, logs_result=True)
-    if Recorder.is_recording():
-        Nondeterminism.note()
-        Nondeterminism.save_ahead()
-        put(None)  # It waits for the save.
-    return result
+    try:
+        return process.script.outside_history(work)
+    finally:
+        if Recorder.is_recording():
+            Nondeterminism.note()
+            Nondeterminism.save_ahead()
+            put(None)  # It waits for the save.
 
 
-def _draw_afresh() -> None:
-    """A replay has the generators as the search began with them, so its later trials would repeat the first."""
-    random.seed(os.urandom(_SEED_BYTES))
-    importlib.import_module("numpy.random").seed(list(os.urandom(_SEED_BYTES)))
+def adapt_controller(controller_class: Any) -> None:
+    """A search draws from the global generators, which a replay has as they were at its beginning. So they are saved
+    with the search's own state, and come back with that."""
+    get_for_real, set_for_real = controller_class.__getstate__, controller_class.__setstate__
+    numpy = importlib.import_module("numpy.random")
+    saved_here: set[str] = set()
+
+    def get_state(controller: Any) -> dict[str, Any]:
+        state: dict[str, Any] = get_for_real(controller)
+        if process.script:
+            generators = pickle.dumps((random.getstate(), numpy.get_state(legacy=False))).hex()
+            state[_GENERATORS] = str(process.script.driver), generators
+            saved_here.add(controller.experiment_path)
+        return state
+
+    def set_state(controller: Any, state: dict[str, Any]) -> None:
+        driver, generators = state.pop(_GENERATORS, ("", ""))
+        set_for_real(controller, state)
+        if process.script and driver == str(process.script.driver) and controller.experiment_path not in saved_here:
+            pythons, numpys = pickle.loads(bytes.fromhex(generators))
+            random.setstate(pythons)
+            numpy.set_state(numpys)
+
+    controller_class.__getstate__, controller_class.__setstate__ = get_state, set_state
 
 
 def _find_or_list(name: str, trainable: Any, space: Any, storage_path: Any, filesystem: Any) -> str | None:

@@ -112,24 +112,28 @@ def stop(lines: list[str]) -> int:
     work = [(kind, upwell.ObjectRef._from_any_hex(text)) for kind, text in map(str.split, lines)]
     for kind, ref in work:
         if kind.startswith("script:"):
-            _, node, pid = kind.split(":")
+            _, node, pid, driver = kind.split(":")
             for number in script.STOP_SIGNALS:
-                _asking = _on(node, _ask_to_stop).remote(int(pid), int(number))
+                _asking = _on(node, _ask_to_stop).remote(int(pid), marks.mark_of(driver), int(number))
                 if upwell.wait([ref], timeout=_STOP_TIMEOUT_S)[0]:
                     break
-        if kind == "actor":
-            endings.append(session.kill(ref, False))
-        else:
-            upwell.cancel(ref, force=kind == "task")
-            endings += [ref] * (kind == "task")
+    caller = process.engine.Caller(session)
+    with upwell.batch():  # Or each of a long queue would wait for a save of its own.
+        for kind, ref in work:
+            if kind == "actor":
+                endings.append(session.kill(ref, False))
+            else:
+                caller.cancel(ref, kind == "task", True)
+                endings += [ref] * (kind == "task")
     session.flush()
     if endings:
         upwell.wait(endings, num_returns=len(endings), timeout=_STOP_TIMEOUT_S if len(work) > 1 else None)
     return 0
 
 
-def _ask_to_stop(pid: int, number: int) -> None:
-    if os.getpgid(pid) == os.getpgrp():  # Otherwise it is ending by itself, or has ended.
+def _ask_to_stop(pid: int, mark: int, number: int) -> None:
+    # Otherwise it is ending by itself, or has ended.
+    if os.getpgid(pid) == os.getpgrp() and marks.may_be_jobs(pid, mark):
         os.kill(pid, number)
 
 

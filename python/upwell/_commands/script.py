@@ -24,13 +24,15 @@ from typing import IO, TYPE_CHECKING, Any, NoReturn
 import upwell
 from upwell._commands import submitted_folders
 from upwell._commands.script_output import Output
-from upwell._core import names
+from upwell._core import heritage, names
 from upwell._core.errors import user_traceback
 from upwell._core.high_descriptors import FIRST_OF_ENGINE
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._decorator import remote
+from upwell._driver.ending import before_exit
 from upwell._native import Leftovers, Recorder, Spooler, TaskContext
+from upwell._worker.patching.import_hooks import when_imported
 
 if TYPE_CHECKING:
     from collections.abc import Callable, Iterator
@@ -50,14 +52,28 @@ _STORED_AS = "upwell." + "_script"
 _UNREPLAYABLE = site_of(_STORED_AS, "unreplayable")
 _OUTSIDE = site_of(_STORED_AS, "outside")
 _RESULT = site_of(_STORED_AS, "result")
+_ENDED = site_of(_STORED_AS, "ended")
+"""Not every outcome can be logged."""
 _RESUMED = "The script has lost its process. Its run goes on from its checkpoints, as after Tuner.restore()."
+_SKIPPED = (
+    "The script has lost its process, and no snapshot could be used. A run that had ended gives its result again, "
+    "but what its callbacks did to the script's variables and open files is lost."
+)
+
+
+class _Arguments(list[str]):
+    """They bring the name of the script's family, since its actor's interface must stay as it was released."""
+
+    def __init__(self, argv: list[str]) -> None:
+        super().__init__(argv)
+        self.family = os.urandom(16).hex()
 
 
 def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
     # One that differs when it is run again goes on, as a task would.
     on_divergence = attached().program.on_divergence or "warn"
     host: Any = remote(num_cpus=0, on_divergence=on_divergence)(SubmittedScript)
-    call: ObjectRef[Any] = host.remote().run_submitted_script.remote(path, source, argv, brief_lives)
+    call: ObjectRef[Any] = host.remote().run_submitted_script.remote(path, source, _Arguments(argv), brief_lives)
     return call
 
 
@@ -68,8 +84,13 @@ class SubmittedScript:
     """
 
     def run_submitted_script(self, path: str, source: str, argv: list[str], brief_lives: int) -> NoReturn:
+        """One of format 35 or 36 has no `family`, and its classes keep the IDs that they had."""
         assert thread.run is not None
+        family, argv = getattr(argv, "family", ""), list(argv)
+        if family:
+            when_imported("multiprocessing.process", lambda module: heritage.name_family(module, family))
         script = process.script = Script(thread.run, path, source, argv, brief_lives)
+        script.family = family
         attached().session.flush()  # So that the node has its will.
         if recall(_UNREPLAYABLE):
             script.start_afresh()
@@ -83,6 +104,8 @@ class SubmittedScript:
 
 class Script:
     """Each way for the script to end makes its status the call's result. Its node does that for a last crash."""
+
+    family = ""
 
     as_submitted = staticmethod(submitted_folders.as_submitted)
     read = staticmethod(submitted_folders.read)
@@ -98,6 +121,8 @@ class Script:
         self._counting = threading.Lock()
         self.live_runs = 0
         """Of Tune or Train. No savepoint is taken while there are any."""
+        self.coming_runs: set[int] = set()
+        """The cut ahead of one is kept in reserve while it lasts."""
         self._older_groups: list[str] = []
         signal.signal(STOP_SIGNALS[0], lambda *_: process.is_script and _thread.start_new_thread(self._stop, ()))
         _note_handlers()
@@ -123,20 +148,23 @@ class Script:
         # Python would do these two itself, but they may still use the cluster, and run for long.
         threading._shutdown()  # type: ignore[attr-defined]
         atexit._run_exitfuncs()
+        for wait in before_exit:
+            wait()
         if process.actor and process.actor.background:
             from upwell._worker.replay.spawning import leave_turns
 
             process.actor.background.end_call()
             leave_turns()
+        process.end_cuts()  # It can still have a last one.
         gc.unfreeze()
         self.end(status, is_orderly=True)
 
-    def outside_history(self, work: Callable[[], Any], *, logs_result: bool = False) -> Any:
+    def outside_history(self, work: Callable[[], Any]) -> Any:
         """For a run of Tune or Train, which has its own recovery. A replay does it live, then goes on replaying."""
         # `upwell submit` has no use for a worker's modules.
         from upwell._worker.effects.files.handles import placed_writers
+        from upwell._worker.replay import outside
         from upwell._worker.replay.contents import NO_STEP
-        from upwell._worker.replay.outside import Request, save
         from upwell._worker.replay.spawning import without_turns
 
         if (run := thread.run) is None and not Recorder.is_recording():
@@ -144,18 +172,23 @@ class Script:
         task_context = TaskContext(self._session)
         if not (past := recall(_OUTSIDE)):
             record(_OUTSIDE, True)
-        ending = Request(replayed(_RESULT, lambda: site_of(os.urandom(8)))) if logs_result else None
+        ending = outside.Request(site := replayed(_RESULT, lambda: site_of(os.urandom(8))))
+        if (has_ended := recall(site_of(_ENDED, site))) or ending.is_logged:
+            task_context.report_doubt()  # Only a snapshot has what the run's callbacks did.
+            self._session.flush()
+            self._session.warn_once(self.driver, "skipped", _SKIPPED)
         for writer in placed_writers() if past else ():
             if writer.can_rewind():
                 writer.rewind()  # The run's callbacks may write to it.
-        upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
+        restores = outside.restores
 
         def work_for_no_step() -> Any:
             thread.run, input_stream = None, Recorder.enter(None)
             task_context.act_for(NO_STEP)
             try:
                 with self._live_run() as older_groups:
-                    if past:
+                    self.coming_runs.discard(site)
+                    if past or outside.restores != restores:
                         self._session.warn_once(self.driver, "resumed", _RESUMED)
                         names.end_all(older_groups)
                     return work()
@@ -164,12 +197,24 @@ class Script:
                 Recorder.enter(input_stream)
                 thread.run = run
 
-        if ending and ending.is_logged:
+        def end(outcome: Any) -> None:
+            if not has_ended:
+                record(site_of(_ENDED, site), True)
+            ending.end(outcome)
+            outside.save()
+
+        if not ending.is_logged:
+            self.coming_runs.add(site)
+        upwell.put(None)  # That goes to the log with it, as do the inputs that have led here.
+        if ending.is_logged:
             return without_turns(ending.outcome)
-        result = without_turns(work_for_no_step)
-        if ending:
-            ending.end(result)
-            save()
+        self._session.flush()  # So does any cut.
+        try:
+            result = without_turns(work_for_no_step)
+        except Exception as error:
+            end(outside.raised(error))
+            raise
+        end(result)
         return result
 
     @contextlib.contextmanager
@@ -179,11 +224,13 @@ class Script:
             if not self.live_runs:
                 self._older_groups = names.of_libraries()
             self.live_runs += 1
+            TaskContext.set_outside_history(True)
         try:
             yield self._older_groups
         finally:
             with self._counting:
                 self.live_runs -= 1
+                TaskContext.set_outside_history(self.live_runs > 0)
             process.resume_cuts()
 
     def note_unreplayable(self) -> None:

@@ -12,6 +12,7 @@ from typing import Any
 
 from pathspec import GitIgnoreSpec
 
+from upwell._core.process import RELOADED
 from upwell.exceptions import RuntimeEnvSetupError
 
 _LIMIT_BYTES = 512 << 20
@@ -54,15 +55,18 @@ def build(
 
 def checksums_of_modules(archive: bytes) -> dict[str, int]:
     with zipfile.ZipFile(io.BytesIO(archive)) as opened:
-        return {info.filename: info.CRC for info in opened.infolist() if info.filename.endswith(".py")}
+        modules = [info for info in opened.infolist() if info.filename.endswith(".py")]
+        return {info.filename.removeprefix(RELOADED): info.CRC for info in modules}
 
 
-def with_files(archive: bytes, files: dict[str, bytes]) -> bytes:
-    """They take the places of those with the same names."""
-    packed = io.BytesIO()
+def with_reloaded(archive: bytes, modules: dict[str, bytes]) -> bytes:
+    packed, added = io.BytesIO(), {RELOADED + name: source for name, source in modules.items()}
     with zipfile.ZipFile(io.BytesIO(archive)) as old, zipfile.ZipFile(packed, "w") as new:
         for info in old.infolist():
-            new.writestr(info, files[info.filename] if info.filename in files else old.read(info))
+            if info.filename not in added:
+                new.writestr(info, old.read(info))
+        for name, source in added.items():
+            new.writestr(zipfile.ZipInfo(name), source)
     return packed.getvalue()
 
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import functools
 import logging
+import os
 import threading
 import weakref
 from collections.abc import Callable
@@ -46,6 +47,7 @@ class _Runner:
 
 
 _runners: weakref.WeakKeyDictionary[object, _Runner] = weakref.WeakKeyDictionary()
+os.register_at_fork(after_in_child=_runners.clear)
 
 
 def add(pool: object, future: Future[Any], callback: Callable[[Future[Any]], object]) -> None:

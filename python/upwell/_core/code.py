@@ -2,21 +2,19 @@
 
 from __future__ import annotations
 
-import contextlib
 import itertools
 import linecache
 import os
 import pickle
-import stat
 import sys
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core import environments, ray_libraries
+from upwell._core import attribute_digests, environments, ray_libraries, upcalls
 from upwell._core.canonical.forms import Reduced, compared_as
+from upwell._core.directories import planters
 from upwell._core.errors import value_of
 from upwell._core.process import Attachment, Program, process
-from upwell._core.recording import unrecorded
 from upwell._core.serialization import VALUE_TAG, Pickler, dumps, loads, unpicklable
 from upwell._core.sources import importer, storing
 from upwell._core.sources.collecting import text_of
@@ -30,6 +28,7 @@ _REMEMBERED_PROGRAMS = 16
 _FINGERPRINT_BYTES = 16
 
 _numbers = itertools.count()
+upcalls.digest_of_attribute = attribute_digests.digest_of
 
 
 class Code:
@@ -75,7 +74,8 @@ class Code:
     def _origin(self) -> object:
         """Tells apart definitions that pickle alike, so that a worker does not let them share what they captured."""
         module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")
-        if module != "__main__" and getattr(getattr(sys.modules.get(module), name, None), "_code", None) is self:
+        is_imported = module not in ("__main__", "__mp_main__")
+        if is_imported and getattr(getattr(sys.modules.get(module), name, None), "_code", None) is self:
             return None  # Each process that imports it has the same.
         return self._serial() or self.fingerprint()
 
@@ -211,18 +211,6 @@ def _parcel(contents: Any, program: Program, origin: object) -> Any:
     path = environments.search_path(program)
     _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path))), origin))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
-
-
-@unrecorded()
-def planters(entry: str) -> set[int]:
-    """The users, but for root, who own a part of this path that lies in a folder where all may write."""
-    owners = set()
-    while (parent := os.path.dirname(entry)) != entry:
-        with contextlib.suppress(OSError):
-            if os.stat(parent).st_mode & stat.S_IWOTH:
-                owners.add(os.lstat(entry).st_uid)
-        entry = parent
-    return owners - {0}
 
 
 def name_of(target: Any) -> str:

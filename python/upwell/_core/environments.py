@@ -21,11 +21,13 @@ from upwell._native import Recorder, digest
 _SUPPORTED = ("env_vars", "working_dir", "py_modules", "excludes", "config")
 
 SourceOf = Callable[[str], bytes | None]
+Archives = dict[tuple[str, bool], bytes]
+"""By path, and whether that is a module."""
 
 uploaded: dict[tuple[Any, ...], Package] = {}
 """By program, path and manner."""
 _modules: dict[str, dict[str, int]] = {}
-"""Of each archive that a driver has made, by its digest: the checksum of each Python file in it, by its name there."""
+"""Of each archive of a driver or a script, by its digest: the checksum of each Python file, by its name there."""
 
 
 def check(keyword: str, runtime_env: Any) -> None:
@@ -45,14 +47,32 @@ def check(keyword: str, runtime_env: Any) -> None:
             raise TypeError(f"`{key}` must be a list of strings, got {entries!r}.")
 
 
-def extend(parent: Environment, runtime_env: dict[str, Any], attachment: Attachment) -> Environment:
-    """Variables are merged by name. Whatever else is given replaces the parent's."""
+def with_full_paths(runtime_env: dict[str, Any]) -> dict[str, Any]:
+    """As plain data, which means the same in another process and in another directory."""
+
+    def full(source: Any) -> str:
+        from upwell._core import archives
+
+        return str(archives.path_of(source))
+
+    plain = {key: value for key, value in runtime_env.items() if value and key != "config"}
+    if "working_dir" in plain:
+        plain["working_dir"] = full(plain["working_dir"])
+    return plain | {"py_modules": list(map(full, plain.get("py_modules", ())))}
+
+
+def extend(
+    parent: Environment, runtime_env: dict[str, Any], attachment: Attachment, kept: Archives | None = None
+) -> Environment:
+    """Variables are merged by name. Whatever else is given replaces the parent's.
+
+    What is read is put in `kept`, and a path that has gone is taken from there."""
     working_dir, modules = parent.working_dir, parent.modules
     excludes = tuple(runtime_env.get("excludes") or ())
     inherited = {package.uri: package for package in (working_dir, *modules) if package}
 
     def upload(source: Any, is_module: bool) -> Package:
-        return inherited.get(source) or _upload(source, is_module, excludes, attachment)
+        return inherited.get(source) or _upload(source, is_module, excludes, attachment, {} if kept is None else kept)
 
     if runtime_env.get("working_dir"):
         working_dir = upload(runtime_env["working_dir"], is_module=False)
@@ -68,7 +88,7 @@ def tenant_of(program: Program) -> tuple[int, int]:
     """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
     variables = program.environment.env_vars
     traits = program.job, program.environment.key, program.mark, program.cores  # Libraries count their cores once.
-    tenant = _key_of((*traits, program.edition) if program.edition else traits)
+    tenant = _key_of((*traits, *program.departures()))
     return tenant, _key_of(sorted(variables.items())) if variables else 0
 
 
@@ -81,22 +101,24 @@ def store(archive: bytes | str, attachment: Attachment) -> Package:
     return Package(digest(payload).hex(), attachment.session.put_code(payload))
 
 
-def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment: Attachment) -> Package:
+def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment: Attachment, kept: Archives) -> Package:
     """Files are read once in a program, when they are first named."""
     from upwell._core import archives  # Its imports are slow, and few programs need them.
 
     path, job, sent = archives.path_of(source), attachment.program.job, None
     if process.script:
         path, sent = process.script.as_submitted(path, source, is_module, excludes, attachment.program)
-    if not replayed(site_of("runtime_env", str(path)), lambda: bool(sent) or path.exists()):
+    spare = kept.get((str(path), is_module))
+    if not replayed(site_of("runtime_env", str(path)), lambda: bool(sent or spare) or path.exists()):
         raise ValueError(f"runtime_env names {path}, which must be an existing directory or file, and is not.")
     for stale in [key for key in list(uploaded) if key[0] != job]:
         uploaded.pop(stale, None)
     key = job, path, is_module, excludes
     if key not in uploaded:
         site = site_of("archive", str(path), is_module, excludes)
-        if (archive := _past_archive(site)) is None:
+        if (archive := spare if spare and not path.exists() else _past_archive(site)) is None:
             if sent:
+                _note_upload(key, sent, value_of(*attachment.session.get([sent.archive], None)))
                 return sent
             if not path.exists():
                 # It was there in the run that is being replayed, whose calls keep their files. Any new one is told.
@@ -105,15 +127,16 @@ def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment:
                 path, is_module, excludes, process.script.read if process.script else Path.read_bytes
             )
             _record_archive(site, archive)
-        _note_upload(key, archive, attachment)
+        _note_upload(key, store(archive, attachment), archive)
+        kept[str(path), is_module] = archive
     return uploaded[key]
 
 
-def _note_upload(key: tuple[Any, ...], archive: bytes, attachment: Attachment) -> None:
+def _note_upload(key: tuple[Any, ...], package: Package, archive: bytes) -> None:
     from upwell._core import archives
 
-    package = uploaded[key] = store(archive, attachment)
-    if not process.is_worker and key[1].suffix not in (".zip", ".whl"):
+    uploaded[key] = package
+    if (process.is_script or not process.is_worker) and key[1].suffix not in (".zip", ".whl"):
         _modules[package.digest] = archives.checksums_of_modules(archive)
 
 
@@ -138,8 +161,9 @@ def with_sources(attachment: Attachment, source_of: SourceOf) -> Environment:
         if key[0] == program.job and (sources := _other_sources(key, source_of)):
             from upwell._core import archives
 
-            archive = value_of(*session.get([package.archive], None))
-            _note_upload(key, archives.with_files(archive, sources), attachment)
+            archive = archives.with_reloaded(value_of(*session.get([package.archive], None)), sources)
+            its_digest, ref = store(archive, attachment)
+            _note_upload(key, Package(f"{package.first_digest}.{program.edition + 1}-{its_digest}", ref), archive)
             successors[package] = uploaded[key]
     working_dir, modules = program.environment[2:]
     return program.environment._replace(
@@ -151,6 +175,8 @@ def with_sources(attachment: Attachment, source_of: SourceOf) -> Environment:
 def search_path(program: Program) -> list[str]:
     """This process's. If a `working_dir` was made from one of its folders, its URI comes just before that."""
     path = [os.path.abspath(entry) for entry in sys.path]
+    if program.later_directory:  # A task may import by a relative entry what its script never has.
+        path += [os.path.normpath(os.path.join(program.directory, it)) for it in sys.path if not os.path.isabs(it)]
     for (_, origin, *_), package in list(uploaded.items()):
         if package == program.environment.working_dir and str(origin) in path:
             path.insert(path.index(str(origin)), package.uri)

@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import pickle
+import sys
 import threading
 import time
 import traceback
 from typing import TYPE_CHECKING, Any
 
 from upwell import exceptions
-from upwell._core import unread
+from upwell._core import handlers, unread
 from upwell._core.process import attached, process, thread
 from upwell._core.serialization import ERROR_TAG, HIDDEN_ERROR_TAG, Pickler, forwarded, loads, read
 from upwell._native import Failure, TaskContext
@@ -55,11 +57,24 @@ def value_of(payload: Incoming) -> Any:
     if type(payload) is not bytes and is_error(payload):
         if thread.run is not None and process.is_worker and not process.actor and thread.run.replaying:
             _await_own_cancellation(exception_of(payload))
-        raise exception_of(payload)
+        raise _as_caught(exception_of(payload))
     try:
         return read(payload)
     except Exception as error:
         raise RaySystemError(f"A value could not be unpickled: {error!r}") from error
+
+
+def _as_caught(error: RayError) -> RayError:
+    """One of Python's own signals is raised as such only where the caller of `get` catches it by its name."""
+    if type(error) is RayTaskError and exceptions._is_signal(type(error.cause)):
+        entry = sys._getframe()
+        while entry.f_back and entry.f_back.f_code.co_filename.startswith(_OUR_FILES):
+            entry = entry.f_back
+        names = {kind.__name__ for kind in type(error.cause).__mro__ if exceptions._is_signal(kind)}
+        if entry.f_code.co_name == "get" and handlers.is_caught_by_name(entry, names):
+            with contextlib.suppress(Exception):  # Its class cannot be subclassed.
+                return exceptions._blend(error)
+    return error
 
 
 def _await_own_cancellation(error: RayError) -> None:

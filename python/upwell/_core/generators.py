@@ -9,11 +9,11 @@ from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, TypeVar
 
 from upwell._core.errors import error_behind, is_error
-from upwell._core.process import attached
+from upwell._core.process import attached, process
 from upwell._native import Caller, Failure, ObjectRef
 
 if TYPE_CHECKING:
-    from upwell._native import Incoming
+    from upwell._native import Incoming, Session
 
 T = TypeVar("T")
 
@@ -28,7 +28,7 @@ class ObjectRefGenerator(Generic[T]):
     __module__ = "upwell"
 
     def __init__(self, completed: ObjectRef[None], link: ObjectRef[Any], is_paced: bool) -> None:
-        self._session = attached().session
+        self._first_session = attached().session
         self._completed = completed
         self._awaited = link
         """The next link of the stream; after the last of those, the task's own result."""
@@ -36,6 +36,11 @@ class ObjectRefGenerator(Generic[T]):
         self._is_paced = is_paced
         self._is_over = False
         self._lock = threading.Lock()
+
+    @property
+    def _session(self) -> Session:
+        """A fork reads on by its own."""
+        return attached().session if process.parents else self._first_session
 
     def __iter__(self) -> ObjectRefGenerator[T]:
         return self
@@ -106,7 +111,7 @@ class ObjectRefGenerator(Generic[T]):
     def __del__(self) -> None:
         if self._is_paced and not self._is_over:
             with contextlib.suppress(Exception):  # The session may have been closed.
-                Caller(self._session).consume(self._completed, None)
+                Caller(self._first_session).consume(self._completed, None)
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("You cannot return or pass a generator to other task. Pass the refs that it gives instead")

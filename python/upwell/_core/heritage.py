@@ -2,29 +2,55 @@
 
 from __future__ import annotations
 
+import os
 import sys
 from typing import Any
 
-from upwell._core.process import Environment, Package, Program, address_for_child, process, thread
-from upwell._native import ObjectRef
+from upwell._core.process import Environment, Package, Program, address_for_child, attached, process, thread
+from upwell._native import ObjectRef, Session
 
-_KEY = "upwell"
+_KEY, _FAMILY_KEY = "upwell", "upwell-family"
 
 _spawned_with: dict[str, Any] = {}
+last_init: dict[str, Any] = {}
+"""The arguments that repeat this process's last `init()`, if that named its cluster."""
 
 
 class _AtSpawn:
-    """It unpickles as plain data, which needs neither a session nor Upwell."""
+    """It unpickles as plain data, which needs neither a session nor Upwell. The child has that at once, since a ref
+    may follow among its arguments."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         attachment = thread.attachment or process.attachment
-        return dict, (_describe(address_for_child(), attachment.program) if attachment else inherited(),)
+        given = _describe(address_for_child(), attachment.program) if attachment else way_back()
+        current = sys.modules["multiprocessing.process"].current_process
+        return eval, (
+            f"(current()._config.setdefault({_KEY!r}, given), given)[1]",
+            {"current": current, "given": given},
+        )
 
 
 def pass_on(module: Any) -> None:
     """Takes `multiprocessing.process`, which gives its settings to every child."""
     _spawned_with.update(inherited())
     module.current_process()._config[_KEY] = _AtSpawn()
+    if not process.is_worker:
+        name_family(module, os.urandom(16).hex())
+
+
+def name_family(module: Any, name: str) -> None:
+    module.current_process()._config.setdefault(_FAMILY_KEY, name)
+
+
+def family() -> str | None:
+    """The same in a submitted script or a driver that has connected, and in all its later children."""
+    module = sys.modules.get("multiprocessing.process")
+    return module.current_process()._config.get(_FAMILY_KEY) if module else None
+
+
+def way_back() -> dict[str, Any]:
+    """For a process that is not connected: as `inherited`, unless it has named a cluster itself."""
+    return {"init": last_init} if last_init else inherited()
 
 
 def inherited() -> dict[str, Any]:
@@ -33,6 +59,21 @@ def inherited() -> dict[str, Any]:
     if module and type(given := module.current_process()._config.get(_KEY)) is dict and given:
         return given
     return _describe(*process.parents) if process.parents else _spawned_with
+
+
+def join_parents_cluster() -> None:
+    if inherited():
+        attached()
+
+
+def take_parents_refs(session: Session, address: str) -> None:
+    """If this is a fork, and has joined the same cluster."""
+    if process.parents and process.parents_session:
+        parents_nodes = process.parents[0].partition("/")[0].split(",")
+        if address == process.parents[0] or not set(session.contacts).isdisjoint(parents_nodes):
+            session.inherit_refs(parent := process.parents_session)
+            ancestors = process.kindred_sessions if parent in process.kindred_sessions else {parent}
+            process.kindred_sessions = {*ancestors, session}
 
 
 def environment_in(heritage: dict[str, Any]) -> Environment:

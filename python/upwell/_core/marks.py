@@ -12,7 +12,9 @@ import signal
 
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
-from upwell._native import Failure, Session
+from upwell._native import Failure, Session, SessionLost
+
+_Node = tuple[str, str, int]
 
 _RLIMIT_LOCKS = 10
 _MAX_SWEEPS = 100
@@ -21,9 +23,25 @@ _CHILD = "<child>"
 """Ahead of a driver's ID, in a note among the sources of the job that started it."""
 
 
-def join_job(session: Session) -> int:
+def nodes_of_job(address: str) -> set[_Node] | None:
+    """Those of the job's cluster, or `None` if that is where the address leads. Call it before connecting, since a
+    process has one session at a time."""
+    if address == (own_node := f"unix:{os.environ.get('UPWELL_SOCKET')}"):
+        return None
+    if os.environ.get(JOB_VARIABLE):
+        with contextlib.suppress(ConnectionError, SessionLost), contextlib.closing(Session.driver(own_node)) as session:
+            return _nodes_of(session)
+    return set()
+
+
+def _nodes_of(session: Session) -> set[_Node]:
+    return {(node["id"], node["host"], node["port"]) for node in session.members()}
+
+
+def join_job(session: Session, jobs_nodes: set[_Node] | None) -> int:
     """Has a driver that a job has started be stopped with it. Returns the mark of its own work, or else 0."""
-    if not (job := os.environ.get(JOB_VARIABLE)):
+    job = os.environ.get(JOB_VARIABLE)
+    if not job or (jobs_nodes is not None and jobs_nodes.isdisjoint(_nodes_of(session))):
         return 0
     session.offer_source(job, _CHILD + session.caller_id, b"")
     return mark_of(session.caller_id)
@@ -77,6 +95,11 @@ def _is_leftover(pid: int, mark: int) -> bool:
                 state, parent, *_ = file.read().rpartition(b")")[2].split()
             return state != b"Z" and (os.getpgid(int(parent)) != os.getpgrp() or _has(int(parent), mark))
     return False
+
+
+def may_be_jobs(pid: int, mark: int) -> bool:
+    """A PID that was found a while ago may be another process's by now."""
+    return _has(pid, mark) or 0 <= resource.getrlimit(_RLIMIT_LOCKS)[1] < mark
 
 
 def _has(pid: int, mark: int) -> bool:

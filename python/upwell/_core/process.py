@@ -20,12 +20,25 @@ if TYPE_CHECKING:
     from upwell._worker.run.actors import ActorInstance
     from upwell.util._feasibility import Bundle
 
+RELOADED = ".upwell-reloaded/"
+"""An archive keeps its files as they were first read. The modules that have been reloaded follow, in this folder."""
+
 
 class Package(NamedTuple):
     """Files from a `runtime_env`. They are a value like any other, which the code that needs them holds."""
 
     digest: str
+    """Of the files as they were first read. If modules have been reloaded since, a dot and the revision follow."""
     archive: ObjectRef[bytes]
+
+    @property
+    def first_digest(self) -> str:
+        return self.digest.partition(".")[0]
+
+    @property
+    def revision(self) -> str:
+        """The program's edition, a hyphen and the archive's digest."""
+        return self.digest.partition(".")[2]
 
     @property
     def uri(self) -> str:
@@ -93,7 +106,7 @@ class Program(NamedTuple):
     token: str = ""
     """Tells this from any other, and is the same on a replay."""
     directory_owners: tuple[int, ...] = ()
-    """Of `directory` on the driver's machine, as `code.planters` has them."""
+    """Of `directory` on the driver's machine, as `directories.planters` has them."""
     mark: int = 0
     """Of the submitted job whose stop ends this work: see `marks`. What is detached has none."""
     sources: Sources | None = None
@@ -105,17 +118,29 @@ class Program(NamedTuple):
     """A program of the first release computed on one, and its replays must give the same sums."""
     base: str = ""
     """Its driver's versions of what every worker begins with. Only results that those have made are left to lineage."""
+    later_directory: str = ""
+    """Where its script was at the submission, if that was not in `directory`."""
+
+    @property
+    def is_of_first_release(self) -> bool:
+        return not self.has_blas_threads
 
     def changed(self, **fields: Any) -> Program:
         job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
         bundle_slot = group and (group.id, group.captures)
         traits = job, namespace, environment.key, cores, on_divergence, is_pinned, bundle_slot, program.mark
-        return program._replace(token=repr((*traits, program.edition) if program.edition else traits))
+        return program._replace(token=repr((*traits, *program.departures())))
+
+    def departures(self) -> list[object]:
+        """From how its script began. Each needs other workers."""
+        return [it for it in (self.edition, self.later_directory) if it]
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A program of the first release may still have workers of that release, which were restored from images."""
         is_new = self.sources or self.submitter or self.edition or self.has_blas_threads
-        return Program, tuple(self) if is_new else self[: self._fields.index("sources")]
+        if self.later_directory:
+            return Program, tuple(self)
+        return Program, self[: self._fields.index("later_directory" if is_new else "sources")]
 
     def refs(self) -> list[ObjectRef[Any]]:
         """Those of its files."""
@@ -152,6 +177,9 @@ class Process:
     def __init__(self) -> None:
         self.parents: tuple[str, Program] | None = None
         """The address and the program of the process that this was forked from, if that was connected."""
+        self.parents_session: Session | None = None
+        self.kindred_sessions: set[Session] = set()
+        """One of this process, and those of its ancestors whose refs that can use."""
         self.forget()
 
     @property
@@ -183,6 +211,8 @@ class Process:
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the logical
         thread."""
+        self.has_called_chdir = False
+        """In a worker, since its script's last submission. A restore may have changed its directory too."""
         self.stray_directory: str | None = None
         """The node's own, in which a worker has stayed since this machine lacks its program's."""
         self.gpu_ids: list[int | str] = []
@@ -249,6 +279,7 @@ def _forget_parent() -> None:
     if attachment := thread.attachment or process.attachment:
         address = _forking.address or process.address or f"unix:{os.environ.get('UPWELL_SOCKET')}"
         process.parents = address, attachment.program
+        process.parents_session = attachment.session if process.engine is Engine else None
     _inherited.append(_forking.pins)
     process.forget()
     vars(thread).clear()

@@ -23,14 +23,19 @@ T = TypeVar("T")
 
 told: dict[tuple[str, Any], Any] = {}
 """Where this task or actor has been told that it runs, now or before it was recovered, by kind and by value."""
+_ever_told: dict[str, Any] = {}
+"""By kind, what any step of this process was told last. A cache may have kept it for later ones."""
+has_told_former = False
+"""Its code may know it for another process, which it has replayed or is an image of."""
 
 
 def unrecorded(*, saves: bool | None = None) -> _Unrecorded:
     """Keeps what this thread reads from clocks, entropy and files out of the cluster's log. It is also a decorator.
 
     A replay reads those afresh. In case they decide a call, an item or a reply, an actor's process is saved with that.
-    So is a task's, but encrypted by a key that no disk has if it has read anything here but clocks, since that may be
-    a secret. `saves=True` says that it is none. `saves=False` spares the cost for what decides nothing.
+    So is a task's, but encrypted by a key that no disk has if it has read anything here but clocks and the status of
+    files, since that may be a secret. `saves=True` says that it is none. `saves=False` spares the cost for what decides
+    nothing.
     """
     is_engines = sys._getframe(1).f_globals.get("__name__", "").startswith("upwell.")
     return _Unrecorded() if is_engines else _UsersUnrecorded(saves)
@@ -104,6 +109,9 @@ class _UsersUnrecorded(_Unrecorded):
             Nondeterminism.watch_for_secrets(False)
         if self._saves is not False:
             Nondeterminism.note()
+        # It may come to name a file, or be written to one. But by default a task's next attempt is to read afresh.
+        if self._saves or (self._saves is None and process.actor):
+            Nondeterminism.take_for_draw()
         super().__exit__()
         for listener in () if pause.hides_nondeterminism else after_pause:
             listener()
@@ -158,11 +166,29 @@ def replayed_aside(site: int, present: T) -> T:
 
 def locate(kind: str, site: int, ask: Callable[[], T]) -> T:
     """As `replayed`, for a PID or the like."""
+    global has_told_former
     if not Recorder.is_recording():
         return ask()
-    location = replayed(site, ask)
+    present = None if (past := recall(site)) else ask()
+    if past or not Recorder.is_replaying():
+        location = past[0] if past else record(site, present)
+    else:
+        is_told = (kind, _ever_told.get(kind)) in told and not process.actor
+        location = record(site, _ever_told[kind] if is_told else _inherited(kind, present))
+    Recorder.discount_input()
+    has_told_former |= location != present
+    _ever_told[kind] = location
     known: T = told.setdefault((kind, location), location)
     return known
+
+
+def repeat_locations() -> bool:
+    """For a task on a used worker. Returns whether its earlier attempts had the same."""
+    return all(_inherited(kind, location) == location for kind, location in _ever_told.copy().items())
+
+
+def _inherited(kind: str, present: T) -> T:
+    return replayed_aside(site_of("inherited", kind), present)
 
 
 def is_own(kind: str, location: str) -> bool:

@@ -8,9 +8,9 @@ import types
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-import cloudpickle
+from cloudpickle import cloudpickle
 
-from upwell._core import canonical, classes
+from upwell._core import canonical, classes, script_classes
 from upwell._native import ObjectRef, adopt, pickle_simple, stand_in, unpickle_simple
 
 if TYPE_CHECKING:
@@ -53,8 +53,20 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.refs.append(obj)
             return adopt, (obj._id,)
         if kind is types.FunctionType or issubclass(kind, type):
+            if kind is not types.FunctionType and getattr(obj, "__module__", None) in (
+                "__main__",
+                script_classes.IN_SPAWNED_CHILD,
+            ):
+                script_classes.give_id(obj)
             reduced = _reduce_by_value(self, obj)
-            return reduced if reduced is NotImplemented else canonical.definition(reduced)
+            if reduced is NotImplemented:
+                if getattr(obj, "__module__", None) != script_classes.IN_SPAWNED_CHILD:
+                    return reduced
+                is_function = kind is types.FunctionType
+                reduced = self._dynamic_function_reduce(obj) if is_function else cloudpickle._dynamic_class_reduce(obj)
+            if kind is not types.FunctionType and len(reduced) > 2:
+                classes.stamp(obj, reduced[2])
+            return canonical.definition(reduced)
         if kind is types.CodeType:
             return _reduce_code(obj)
         if custom_reducers and kind in custom_reducers:
@@ -110,15 +122,11 @@ def loads(payload: Any) -> Any:
     return pickle.loads(payload[1], buffers=payload[2])
 
 
-def read(payload: Any) -> Any:
-    """As `loads`, for code that is running. Its classes stay as it has them."""
+def read(payload: Any, source: classes.Source = classes.Source.GET) -> Any:
+    """As `loads`, for the user's code, whose classes it must not spoil."""
     if type(payload) is bytes and (value := unpickle_simple(payload)) is not NotImplemented:
         return value
-    outer, classes.reader.is_running = classes.reader.is_running, True
-    try:
-        return pickle.loads(payload) if type(payload) is bytes else loads(payload)
-    finally:
-        classes.reader.is_running = outer
+    return classes.load_from(source, pickle.loads if type(payload) is bytes else loads, payload)
 
 
 def forwarded(payload: Any) -> Any:

@@ -8,8 +8,9 @@ from collections.abc import Callable, Iterable
 from types import FunctionType
 from typing import TYPE_CHECKING, Any, NoReturn
 
+from upwell._core.classes import Source
 from upwell._core.process import attached, process
-from upwell._core.serialization import dumps, loads, read, unpicklable
+from upwell._core.serialization import dumps, read, unpicklable
 from upwell._native import Batch, ObjectRef, pickle_simple
 from upwell.exceptions import RaySystemError
 
@@ -82,9 +83,8 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
 
 
 def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, Any]]:
-    load = loads if process.is_worker and not process.actor else read
     try:
-        call: Any = load(payload) if payload else ()  # The engine itself calls an actor's hooks.
+        call: Any = read(payload, Source.ARGUMENT) if payload else ()  # The engine itself calls an actor's hooks.
         if type(call) is tuple:
             for value in call:  # For a few arguments, a loop takes a third of the time of a `map`.
                 if type(value) is FunctionType and process.actor:
@@ -93,7 +93,7 @@ def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, An
             return call, {}
         values, keywords, places = call
         for place, value in zip(places, needed, strict=False):  # A claim to a name may follow.
-            values[place] = load(value)
+            values[place] = read(value, Source.REF_ARGUMENT)
     except Exception as error:
         raise RaySystemError(f"An argument could not be unpickled: {error!r}") from error
     if process.actor and FunctionType in map(type, values):

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from upwell._core.process import attached
+from upwell._core.process import attached, process
 from upwell._native import ObjectRef, adopt
 
 
@@ -17,7 +17,9 @@ class WeakRef:
 
     def borrow(self) -> ObjectRef[Any]:
         """For as long as it takes to submit something."""
-        if attached().session is not self._session:  # Another cluster may have another actor under the same ID.
+        session = attached().session
+        # Another cluster may have another actor under the same ID.
+        if session is not self._session and not {session, self._session} <= process.kindred_sessions:
             raise ValueError("This actor handle is from an earlier session. Call get_actor() again.")
         return adopt(self._id)
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import functools
 import importlib
 import os
 import sys
@@ -12,10 +11,10 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from upwell._core import base, environments, heritage, marks, node_labels, upcalls
-from upwell._core.code import planters
+from upwell._core.directories import planters
 from upwell._core.process import Attachment, Environment, Program, attached, process
 from upwell._core.sources import importer, storing
-from upwell._driver import ending
+from upwell._driver import ending, fork_arguments
 from upwell._driver.embedded import EmbeddedNode, Size
 from upwell._driver.printing import Printer
 from upwell._native import Session, running_here
@@ -155,8 +154,6 @@ after_init: list[Callable[[], None]] = []
 """Called as each `init()` ends. Tune sends what it was given before there was a cluster."""
 _lock = threading.RLock()
 _driver: Driver | None = None
-_rejoin: functools.partial[Any] | None = None
-"""Repeats the last `init()`, if that named its cluster."""
 _has_exited = False
 
 
@@ -198,7 +195,7 @@ def init(
             dies may lose its last submissions, and the side effects of a process that died may show what never came to
             pass. The default is False, unless UPWELL_RUN_AHEAD is 1. See docs/guarantees.md.
     """
-    global _driver, _rejoin
+    global _driver
     address = address or others.pop("redis_address", None)
     _check_keywords(others)
     size = Size(num_cpus, num_gpus, resources, object_store_memory, labels, others.get("_memory"))
@@ -234,24 +231,32 @@ def init(
         if found and address is None and not os.environ.get("UPWELL_ADDRESS"):
             why = ", as RAY_ADDRESS says" if os.environ.get("RAY_ADDRESS") else ""
             print(f'upwell: using the cluster at {found}{why}. init("local") starts a private one.', file=sys.stderr)
+        jobs_nodes = marks.nodes_of_job(found) if found else None
         driver = _connect(found, size, namespace, log_to_driver is not False)
         try:
+            heritage.take_parents_refs(driver.attachment.session, driver["address"])
             if run_ahead:
                 driver._run_ahead()
             if local_mode:
                 driver._run_everything_here()
             session, program = driver.attachment
-            environment = environments.extend(program.environment, runtime_env, driver.attachment)._replace(key=0)
-            mark = marks.join_job(session) if found == f"unix:{os.environ.get('UPWELL_SOCKET')}" else 0
+            archives = dict(others.get("_archives", {}))
+            environment = environments.extend(program.environment, runtime_env, driver.attachment, archives)
+            mark = marks.join_job(session, jobs_nodes) if found else 0
         except BaseException:
             driver._close()
             raise
-        program = program.changed(environment=environment, on_divergence=on_divergence, mark=mark)
+        program = program.changed(environment=environment._replace(key=0), on_divergence=on_divergence, mark=mark)
         _driver, process.attachment = driver, Attachment(session, program)
         process.address = driver["address"]
         heritage.pass_on(importlib.import_module("multiprocessing.process"))
-        settings: dict[str, Any] = {"namespace": namespace, "runtime_env": runtime_env, "on_divergence": on_divergence}
-        _rejoin = functools.partial(init, found or address, **settings) if address else None
+        settings = {
+            "namespace": namespace,
+            "runtime_env": environments.with_full_paths(runtime_env),
+            "on_divergence": on_divergence,
+            "_archives": archives,
+        }
+        heritage.last_init = settings | {"address": found or address} if address else {}
         # At its first use, a Ctrl-C could land in the import and leave Python's own lock held.
         importlib.import_module("upwell._core.ref_futures")
         for hook in after_init:
@@ -266,19 +271,17 @@ def init_at_first_use() -> None:
     with _lock:
         if is_initialized():
             return
-        if not _rejoin and (parents := heritage.inherited()):
-            init(**parents["init"])
+        way_back = heritage.way_back()
+        init(**way_back.get("init", {}))
+        if "packages" in way_back:
             session, program = attached()
-            process.attachment = Attachment(session, program.changed(environment=heritage.environment_in(parents)))
+            process.attachment = Attachment(session, program.changed(environment=heritage.environment_in(way_back)))
             forget_cluster()
-        else:
-            (_rejoin or init)()
 
 
 def forget_cluster() -> None:
     """The next first use finds one as a new process would."""
-    global _rejoin
-    _rejoin = None
+    heritage.last_init = {}
 
 
 def _is_multiprocessing_child() -> bool:
@@ -321,10 +324,10 @@ def _connect(address: str | None, size: Size, namespace: str | None, log_to_driv
 def shutdown(_exiting_interpreter: bool = False) -> None:
     """Disconnects, and ends the cluster if `init()` started it. On any other cluster, saved work goes on.
 
-    There it first waits until every `Executor` has submitted its waiting calls, unless an exception is being handled.
+    There it first waits until every `Executor` has submitted its waiting calls, unless a Ctrl-C is being handled.
     """
     try:
-        if _driver and not _driver._node and sys.exc_info()[0] in (None, SystemExit):
+        if _driver and not _driver._node and not isinstance(sys.exc_info()[1], KeyboardInterrupt):
             for wait in ending.before_disconnect:
                 wait()
     finally:
@@ -409,6 +412,7 @@ def _forget_parent() -> None:
 
 
 importer.watch()
+fork_arguments.install()
 ending.after_exit_handlers(_at_exit)
 os.register_at_fork(after_in_child=_forget_parent)
 upcalls.init_at_first_use = init_at_first_use

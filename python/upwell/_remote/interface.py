@@ -36,6 +36,9 @@ BUILT_IN_METHODS: dict[str, Callable[..., Any]] = {
     "__ray_terminate__": _terminate,
 }
 
+_LATER_METHODS = {"_QueueActor": ("get", "put")}
+"""What our own actors have gained since their first release. A replay compares interfaces, so these are left out."""
+
 
 def method_of(instance: Any, cls: type, name: str) -> Any:
     """The class's method, even if the instance has a field of the same name."""
@@ -78,7 +81,8 @@ class Interface(NamedTuple):
     @staticmethod
     def of(cls: type) -> Interface:
         methods: dict[str, tuple[Parameters, Options, bool]] = {}
-        members = inspect.getmembers(cls, _is_method)
+        later = _LATER_METHODS.get(cls.__name__, ()) if cls.__module__.startswith("upwell.") else ()
+        members = [it for it in inspect.getmembers(cls, _is_method) if it[0] not in later]
         for name, member in members:
             takes_self = not inspect.ismethod(member) and not isinstance(
                 inspect.getattr_static(cls, name), staticmethod
@@ -115,9 +119,10 @@ def _constructor_parameters(cls: Any) -> Parameters:
 @functools.lru_cache(_CACHED_INTERFACES)
 def decode(encoded: bytes) -> Interface:
     class_name, described, is_async, options = pickle.loads(encoded)
+    undescribed = *BUILT_IN_METHODS, *_LATER_METHODS.get(class_name, ())
     methods = {
         name: Method(Signature(f"{class_name}.{name}", parameters), *rest)
-        for name, (parameters, *rest) in (dict.fromkeys(BUILT_IN_METHODS, (None, {}, False)) | described).items()
+        for name, (parameters, *rest) in (dict.fromkeys(undescribed, (None, {}, False)) | described).items()
     }
     return Interface(encoded, class_name, methods, is_async, options)
 

@@ -21,7 +21,7 @@ from typing import NoReturn
 from upwell import _launch, _native
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._worker.checkpoint.pickle import origins
-from upwell._worker.effects import class_ids, nondeterminism, randomness, shims
+from upwell._worker.effects import class_ids, nondeterminism, randomness, shims, terminals
 from upwell._worker.effects.processes import leftovers, segments
 from upwell._worker.run import cores, exits
 from upwell._worker.run.serving import Worker
@@ -29,6 +29,8 @@ from upwell._worker.run.surroundings import Surroundings
 from upwell._worker.startup.fork_server import REQUEST, VARIABLE, ForkServers, Origin
 from upwell._worker.steps import lineage
 
+_WORKER_NICENESS = 10
+"""Workers give way to the node. Their fork server does not, or a busy machine could take minutes to start it."""
 _FORK_RETRY_S = 0.1
 _SIGNAL_CHECK_S = 2.0
 """A signal that comes just before a wait begins is not handled until that ends."""
@@ -146,6 +148,7 @@ def preload() -> None:
         importlib.import_module("numpy.random")
     exits.install()
     leftovers.install()
+    terminals.install()
     shims.install()
     randomness.install()
     nondeterminism.install()
@@ -176,12 +179,15 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             signal.signal(signal.SIGPWR, signal.SIG_DFL)
             leftovers.begin_worker()
             exits.overhear_termination()
+            _native.trap_interrupt()
             _hand_over_output(control)
             _native.Spooler.listen_for_faults()  # First, so that its turn comes after the stack is written.
             faulthandler.enable(2)
             _native.allow_tracing_by(node)  # For `upwell stack`.
             if "PYTHONBREAKPOINT" not in os.environ:
                 sys.breakpointhook = _refuse_breakpoint
+            with contextlib.suppress(PermissionError):  # A sandbox may forbid it.
+                os.nice(_WORKER_NICENESS)
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
             nondeterminism.begin()

@@ -20,7 +20,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 OTHER_LINES = "it made a traceback with another release's lines"
-"""A node that is given this reason expects the actor's replay to differ. Every release can send it."""
+"""A node that is given this reason expects the replay to differ. Every release can send it."""
 
 
 def read(folder: str, *, but: Container[object] = ()) -> dict[str, bytes]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import concurrent.futures
 import contextlib
+import enum
 import functools
 import itertools
 import os
@@ -58,6 +59,7 @@ class Executor(concurrent.futures.Executor):
     """
 
     _delays_exit = True
+    _is_fed_by_daemon = False
     _backlog = 0
     """How many of a driver's calls have been accepted, and are not yet tasks."""
 
@@ -75,14 +77,22 @@ class Executor(concurrent.futures.Executor):
         )
         # Dask reads this attribute.
         self._max_workers = max_workers or max(1, whole_cpus() * _TASKS_PER_CPU)
+        self._is_shut = False
+        self._forget_calls()
+        _all[self] = None
+
+    def _forget_calls(self) -> None:
+        """A forked child would never hear of its parent's."""
+        self._backlog = 0
         self._changed = threading.Condition()
         self._waiting: collections.deque[_Call] = collections.deque()
         self._doomed: list[Future[Any]] = []
         """In a replay, those that are going to be cancelled before their turn."""
         self._running = 0
-        self._is_shut = False
 
     def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
+        if _exit_stage and _is_users_daemon():
+            self._note_late_call()
         logical_thread = None
         if process.actor and process.actor.overlap and process.begin_turns:
             logical_thread = process.begin_turns(
@@ -142,6 +152,14 @@ class Executor(concurrent.futures.Executor):
             with self._changed:
                 self._changed.wait_for(lambda: not self._running)
 
+    def _note_late_call(self) -> None:
+        """A daemon thread may never stop submitting. So it is not waited for until the last wait, which refuses it."""
+        if _exit_stage is _ExitStage.LAST:
+            raise RuntimeError("cannot schedule new futures after interpreter shutdown")
+        with self._changed:
+            self._is_fed_by_daemon = True
+            self._changed.notify_all()
+
     def _start_input_stream(self) -> InputStream | None:
         return None if process.actor and process.actor.overlap else Recorder.start_input_stream(_CALL, False)
 
@@ -189,7 +207,39 @@ class Executor(concurrent.futures.Executor):
         self._fill_place(self._next_or_vacate())
 
 
+_all: weakref.WeakKeyDictionary[Executor, None] = weakref.WeakKeyDictionary()
 _in_use: weakref.WeakKeyDictionary[Executor, None] = weakref.WeakKeyDictionary()
+
+
+class _ExitStage(enum.Enum):
+    BEFORE_THREADS_END = enum.auto()
+    LAST = enum.auto()
+
+
+_exit_stage: _ExitStage | None = None
+
+
+def _is_users_daemon() -> bool:
+    return (current := threading.current_thread()).daemon and not current.name.startswith("upwell-")
+
+
+def _finish_before_threads_end() -> None:
+    global _exit_stage
+    _exit_stage = _ExitStage.BEFORE_THREADS_END
+    try:
+        for executor in list(_in_use):
+            with executor._changed:
+                while executor._running and not executor._is_fed_by_daemon:
+                    executor._changed.wait()
+    except KeyboardInterrupt:
+        _in_use.clear()
+        raise
+
+
+def _finish_last() -> None:
+    global _exit_stage
+    _exit_stage = _ExitStage.LAST
+    _finish()
 
 
 def _finish(*, only_with_backlog: bool = False) -> None:
@@ -201,11 +251,19 @@ def _finish(*, only_with_backlog: bool = False) -> None:
                 executor._changed.wait()
 
 
+def _forget_parent() -> None:
+    global _exit_stage
+    _exit_stage = None
+    _in_use.clear()
+    for executor in list(_all):
+        executor._forget_calls()
+
+
 ending.before_disconnect.append(functools.partial(_finish, only_with_backlog=True))
-ending.before_exit.append(_finish)
-os.register_at_fork(after_in_child=_in_use.clear)
+ending.before_exit.append(_finish_last)
+os.register_at_fork(after_in_child=_forget_parent)
 with contextlib.suppress(RuntimeError):  # An exit handler has imported this.
-    threading._register_atexit(_finish)  # type: ignore[attr-defined]
+    threading._register_atexit(_finish_before_threads_end)  # type: ignore[attr-defined]
 
 
 @contextlib.contextmanager

@@ -40,8 +40,8 @@ class PlacementGroup:
         self._parts: list[Bundle] = []
         self._ref: ObjectRef[Any] | None = None
         if not id.is_nil():
-            known = _made_here().get(id)
-            vars(self).update(vars(known) if known else {"_ref": adopt(id.binary())})
+            vars(self).update(vars(_made_here().get(id, self)))
+            self._ref = self._ref or adopt(id.binary())
 
     @staticmethod
     def empty() -> PlacementGroup:
@@ -80,7 +80,7 @@ class PlacementGroup:
     def _layout(self) -> list[str | None] | None:
         """The node of each bundle, or None if the group has ended."""
         layout = attached().session.group_layout(self._ref) if self._ref else None
-        if isinstance(layout, Failure) and layout.kind != "ActorDied":
+        if isinstance(layout, Failure) and layout.kind not in ("ActorDied", "Expired"):
             raise exception_of(layout)
         return None if isinstance(layout, Failure) else layout
 
@@ -167,6 +167,9 @@ def remove_placement_group(placement_group: PlacementGroup) -> None:
     if placement_group._ref:
         session = attached().session
         session.get([session.kill(placement_group._ref, False)], None)
+        if known := _made_here().get(placement_group.id):
+            _made_here()[known.id] = record = PlacementGroup.empty()
+            vars(record).update(vars(known), _ref=None)
 
 
 def get_placement_group(placement_group_name: str) -> PlacementGroup:
@@ -243,7 +246,7 @@ def _handle(ref: ObjectRef[Any], listing: Any) -> PlacementGroup:
 
 
 def _made_here() -> dict[PlacementGroupID, PlacementGroup]:
-    """A driver holds its groups for as long as it runs, whatever becomes of their handles."""
+    """A driver holds its groups until it removes them, whatever becomes of their handles."""
     return _made_in(attached().program.job)
 
 

@@ -15,6 +15,7 @@ from typing import Any
 from upwell._core.cancel import cancel
 from upwell._core.objects import get, wait
 from upwell._core.recording import replayed, site_of
+from upwell._core.submission import batch
 from upwell._decorator import remote
 from upwell.actor import kill
 from upwell.exceptions import RayError, SessionLost
@@ -77,7 +78,7 @@ class Queue:
         """Waits for an item, for at most `timeout` seconds or not at all, and then raises `Empty`."""
         timeout, deadline = _max_wait(block, timeout), None
         while True:
-            with self._taking() as taking:
+            with self._taking() as (taking,):
                 if taken := get(taking):
                     return taken[0]
             if timeout == 0 or not (deadline := get(self.actor.await_item.remote(timeout, deadline))):
@@ -86,23 +87,27 @@ class Queue:
     async def get_async(self, block: bool = True, timeout: float | None = None) -> Any:
         timeout, deadline = _max_wait(block, timeout), None
         while True:
-            with self._taking() as taking:
+            with self._taking() as (taking,):
                 if taken := await taking:
                     return taken[0]
             if timeout == 0 or not (deadline := await _or_cancel(self.actor.await_item.remote(timeout, deadline))):
                 raise Empty
 
     @contextlib.contextmanager
-    def _taking(self, taking: Any = None) -> Iterator[Any]:
-        """A ref to a list of items: by default the first, or none. They go back if their reader is interrupted."""
-        taking = taking or self.actor.take.remote()
+    def _taking(self, *, takes_first: bool = True) -> Iterator[list[Any]]:
+        """Gives a place for a ref to a list of items. They go back if their reader is interrupted."""
+        taking = []
         try:
+            if takes_first:
+                with batch():  # A call takes effect even if the wait for its save is interrupted.
+                    taking.append(self.actor.take.remote())
             yield taking
         except (RayError, SessionLost):
             raise
         except (Exception, SystemExit, asyncio.CancelledError, KeyboardInterrupt):  # A signal's handler may raise any.
             # Even a coroutine blocks for this, since the reader's next call would otherwise overtake it.
-            wait([self.actor.give_back.remote(taking)])
+            if taking:
+                wait([self.actor.give_back.remote(*taking)])
             raise
 
     def put_nowait(self, item: Any) -> None:
@@ -123,8 +128,10 @@ class Queue:
             raise TypeError("Argument 'num_items' must be an int")
         if num_items < 0:
             raise ValueError("'num_items' must be nonnegative")
-        with self._taking(self.actor.get_nowait_batch.remote(num_items)) as taking:
-            return list(get(taking))
+        with self._taking(takes_first=False) as taking:
+            with batch():
+                taking.append(self.actor.get_nowait_batch.remote(num_items))
+            return list(get(*taking))
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
         """Ends the actor: at once if forced, and otherwise after the calls made so far, if they take no longer."""
@@ -212,7 +219,7 @@ class _QueueActor:
             await self._has_room.wait()
 
     async def give_back(self, taken: list[Any]) -> None:
-        self._items.extendleft(taken)
+        self._items.extendleft(reversed(taken))
         self._announce()
 
     async def put_nowait_batch(self, items: list[Any]) -> None:

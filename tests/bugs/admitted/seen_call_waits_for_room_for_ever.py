@@ -1,6 +1,4 @@
-# Bug S25: open.
-# Symptom: "got GetTimeoutError, expected"
-# Symptom: "got 40000000, expected OutOfDiskError"
+# Bug S25: fixed.
 """Another reply shows what an async call has done so far, and that call then reads, in small pieces, more than the
 disks have room to record. It waits for room for as long as that lasts. It should raise `OutOfDiskError`, and keep
 what was shown."""

@@ -28,7 +28,10 @@ def row_of(name):
 
 def outgrow_fallback(actor, name):
     """Gives `work` far more than is kept behind a checkpoint, and waits for an image. Returns how often."""
+    # The next image is paced by the cost of the last, so one amid these calls could put it off for minutes.
+    get(actor.__ray_call__.remote(lambda _: os.environ.update(UPWELL_SNAPSHOT_INTERVAL_S="1000")))
     calls = len(get([actor.work.remote(os.urandom(1 << 20)) for _ in range(30)]))
+    get(actor.__ray_call__.remote(lambda _: os.environ.pop("UPWELL_SNAPSHOT_INTERVAL_S")))
     assert until(lambda: row_of(name)["restores_from"] == "snapshot" and row_of(name)["replay_steps"] < 10, 90)
     return calls
 

@@ -1,5 +1,4 @@
-# Bug K7: open.
-# Symptom: "got {}, expected"
+# Bug K7: fixed.
 """An actor has a GPU, and so has pickles. Its `__getstate__` drops its unsaved edits, and a checkpoint runs that on the
 living actor, since it has a `__setstate__` too. The edits should stay. The GPU here is only counted."""
 

@@ -1,5 +1,4 @@
-# Bug K75: open.
-# Symptom: "got ActorDiedError, expected"
+# Bug K75: fixed.
 """An actor has images for a large map. A command removes the file, and the actor dies before that has ended. It should
 come back."""
 

@@ -1,5 +1,4 @@
-# Bug K3: open, now and then.
-# Symptom: ", expected 1"
+# Bug K3: fixed.
 """An actor has pickles for a GPU. It keeps an error whose arguments it has reworded, and which therefore does not load.
 It dies with its node. It should go on. The GPU here is only counted."""
 

@@ -40,7 +40,7 @@ def cluster(*args):
     return address
 
 
-def finish(job, timeout=180):
+def finish(job, timeout=90):
     """Its status, or "hung". The end of its output is shown unless that is 0."""
     try:
         status = job.wait(timeout)
@@ -52,7 +52,7 @@ def finish(job, timeout=180):
     return status
 
 
-def until(condition, timeout=180, job=None):
+def until(condition, timeout=90, job=None):
     deadline = time.monotonic() + timeout
     while not (value := condition()) and time.monotonic() < deadline and not (job and job.poll() is not None):
         time.sleep(0.02)

@@ -1,5 +1,4 @@
-# Bug C1611: open.
-# Symptom: "got [1, 1, 1]"
+# Bug C1611: fixed.
 """A driver changes `Config.rate`, and passes a `Config()` to an actor each time. If the actor's code names that class,
 it sees 1, 1, 1. It should see 1, 2, 3."""
 

@@ -1,5 +1,4 @@
-# Bug C1611: open, now and then.
-# Symptom: "got [2, 1]"
+# Bug C1611: fixed.
 """An old `Config()` is passed to one task, and the next task on that worker sees the old `Config.rate`. It should see
 the driver's."""
 

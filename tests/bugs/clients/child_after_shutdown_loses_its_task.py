@@ -1,5 +1,4 @@
-# Bug C1613: open, now and then.
-# Symptom: "got lost,"
+# Bug C1613: fixed.
 """A script names a cluster, calls `shutdown()`, and starts a child that submits a task. The child gets an ID from a
 private node, which ends with it. The task should run, or be refused."""
 

@@ -35,7 +35,7 @@ def main():
     if not CONTROL:
         os.kill(int(lines("pid")[0]), signal.SIGTERM)
     job.wait(30)
-    status = finish(launch("run", SEARCH, 1))
+    status = finish(launch("run", SEARCH, 1), 70)
     print(f"the second program: {status}, with {len(lines('begun')) - 3} trials begun")
     return status != 0
 

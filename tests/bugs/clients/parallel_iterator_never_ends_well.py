@@ -1,5 +1,4 @@
-# Bug G1610: open.
-# Symptom: "StopIteration"
+# Bug G1610: fixed.
 """`ray.util.iter` learns that a shard has ended by catching its actor's `StopIteration` around `get`. It should give
 all items, and raises `RayTaskError`."""
 

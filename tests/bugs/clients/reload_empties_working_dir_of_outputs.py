@@ -1,5 +1,4 @@
-# Bug G1612: open.
-# Symptom: "got b,"
+# Bug G1612: fixed.
 """A task writes a file in its `working_dir`, and the driver reloads an edited module. The next task gets a new folder.
 It should still find the file."""
 

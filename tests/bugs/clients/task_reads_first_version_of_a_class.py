@@ -1,5 +1,4 @@
-# Bug C1611: open.
-# Symptom: "got [1, 1, 1]"
+# Bug C1611: fixed.
 """A driver puts a `Config()` under each of three values of `Config.rate`. A task that reads each sees 1, 1, 1. It
 should see 1, 2, 3."""
 

@@ -9,7 +9,7 @@ JOB = """
 
     @upwell.remote
     def link():
-        with upwell.unrecorded(), open("links", "a") as file:
+        with upwell.unrecorded(saves=False), open("links", "a") as file:
             file.write("one\\n")
         link.remote()
 
@@ -18,7 +18,8 @@ JOB = """
 
 
 def is_stopped_by(*words):
-    assert until(lambda: len(lines("links")) > 50)
+    for earlier in range(51):
+        assert until(lambda: len(lines("links")) > earlier)
     status = command("stop", *words, "--dir", DIR, timeout=30)[0]
     count = len(lines("links"))
     time.sleep(1)

@@ -1,5 +1,4 @@
-# Bug O1615: open, now and then.
-# Symptom: "got (0, ['charged 10'], ['before', 'after', 'last']), expected"
+# Bug O1615: fixed.
 # It takes a minute or so.
 # It needs spare cores.
 """A submitted script charges an account, and writes a compressed report before, during and after a search. It loses its

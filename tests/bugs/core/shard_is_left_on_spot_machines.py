@@ -18,6 +18,8 @@ def main():
     script, reader = (it for it in steady if it is not keeper)
     ray.shutdown()
     connect(address, script)
+    first = ray.remote(lambda: np.ones(50_000)).options(resources={f"m{maker.number}": 1}).remote()
+    ray.wait([first], fetch_local=False)  # So that the script's node has no cache of it.
     early = rollouts(spot, 72)
     CONTROL or power_off(keeper)
     time.sleep(5)
@@ -29,10 +31,11 @@ def main():
     print("MB on the steady disks:", [disk_mb(it) for it in steady])
     print(upwell("status", "--address", address).stdout)
     power_off(*spot)
-    firsts = ray.remote(lambda refs: [ray.get(it)[0] for it in refs]).options(resources={f"m{reader.number}": 1})
+    Machine(7).join(address)  # There is room for every second copy.
+    is_wrong = differs(attempt(lambda: get(first).sum(), 15), 50_000)
+    firsts = ray.remote(lambda refs: [int(ray.get(it)[0]) for it in refs]).options(resources={f"m{reader.number}": 1})
     expected = [*range(len(early)), *range(len(late))]
-    # One at a time, since full disks take only small submissions.
-    is_wrong = differs(attempt(lambda: [get(firsts.remote([it]))[0] for it in early + late] == expected, 60), True)
+    is_wrong |= differs(attempt(lambda: get(firsts.remote(early + late)) == expected, 60), True)
     print(upwell("status", "--address", address).stdout)
     return is_wrong
 

@@ -1,6 +1,5 @@
-# Bug F1312: open, now and then.
-# Symptom: "the frame was cut short"
-"""With no fault, a task's child sends 1 MB down a pipe by one blocking write. A snapshot of the task ends that after
+# Bug F1312: fixed.
+"""With no fault, a task's child sends 1 MB down a pipe by one blocking write. A snapshot of the task ended that after
 64 kB. Right: it is whole."""
 
 import ctypes

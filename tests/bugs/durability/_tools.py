@@ -78,6 +78,10 @@ class Host(Machine):
 def cut_power(*hosts):
     """What their `real_disk`s have not been made to write is lost. Under the control only the processes die."""
     power_off(*hosts)
+    drop_unsynced(*hosts)
+
+
+def drop_unsynced(*hosts):
     for host in () if CONTROL else hosts:
         folder = os.open(host.disk, os.O_RDONLY)
         fcntl.ioctl(folder, FS_IOC_SHUTDOWN, NO_LOG_FLUSH)

@@ -1,4 +1,5 @@
 # Bug F1511: fixed.
+# It takes a minute or so.
 """Tasks move, copy, rotate and commit, and power fails while each is at another system call. The machine comes back
 without what it had not synced. Right: each ends as it would in plain Python."""
 

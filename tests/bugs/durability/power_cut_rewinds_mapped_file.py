@@ -1,4 +1,6 @@
 # Bug U2: fixed.
+# It needs spare cores.
+# It takes a minute or so.
 """An actor keeps its replay buffer in an `np.memmap`. Power fails, and the machine comes back with its own disk. The
 actor counts every acknowledged row, but most of them are zeros. Its state should be what those calls made it (P3)."""
 

@@ -1,7 +1,6 @@
-# Bug F5: open.
-# Symptom: "totals: got ['NondeterminismError"
+# Bug F5: fixed.
 """A task reads a file that the disks have no room to record, and reports what it found. The file is changed, and the
-task's worker dies. The replay reads the new file, and fails. Right: the task returns what it reported."""
+task's worker dies. The replay read the new file, and failed. Right: the task returns what it reported."""
 
 from harness import *
 from _tools import *

@@ -1,7 +1,7 @@
 # Bug F123: fixed.
 """A training method logs each step to TensorBoard, and its node dies half way. The steps before the death were then in
-the folder twice, in two event files, so the curve ran back on itself. Right: each is there once. So it is for an async
-actor, for one that logs a point in each call, and for a task."""
+the folder twice, in two event files, so the curve ran back on itself. Right: each is there once, in one file. So it is
+for an async actor, for one that logs a point in each call, and for a task."""
 
 from harness import *
 from _tools import *
@@ -66,8 +66,8 @@ def main():
                 process.kill()
         if name == "method":
             kill(node)
-        found[name] = outcome(done) or steps_in(path)
-    return differs("wrong", {name: len(steps) for name, steps in found.items() if steps != list(range(STEPS))}, {})
+        found[name] = outcome(done) or steps_in(path), len(list(path.glob("*tfevents*")))
+    return differs("wrong", {name: it for name, it in found.items() if it != (list(range(STEPS)), 1)}, {})
 
 
 run(main)

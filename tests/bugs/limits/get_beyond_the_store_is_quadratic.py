@@ -9,6 +9,7 @@ from _tools import *
 VALUES = 20_000
 
 
+@small_disk(2000)  # In memory: a disk takes minutes to sync and remove so many files, and only computing is judged.
 def main():
     machine = Machine(1)
     ray.init(address=machine.found("--copies", 1))

@@ -1,7 +1,7 @@
 # Bug M16: fixed.
 # It takes a minute or so.
 """Both members of a `torch.distributed` group lose their workers at once. Right: they form it again, and go on. When
-only the first is lost after that, the driver is told why it cannot come back. Needs `torch`."""
+only the first is lost after that, the other is replayed with it. Needs `torch`."""
 
 from _tools import *
 
@@ -37,11 +37,7 @@ def main():
     kill_workers(ranks)
     totals = get([rank.step.remote() for rank in ranks], 120)
     kill_workers(ranks[:1])
-    try:
-        get(ranks[0].step.remote(), 120)
-    except ray.exceptions.RayActorError as error:
-        return differs((totals, "cannot join it again" in str(error)), ([4, 4], True))
-    return True
+    return differs((totals, get([rank.step.remote() for rank in ranks], 120)), ([4, 4], [8, 8]))
 
 
 run(main)

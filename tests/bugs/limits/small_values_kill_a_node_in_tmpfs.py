@@ -1,6 +1,6 @@
-# Bug M1: open, now and then.
-# Symptom: "nodes have died"
+# Bug M1: fixed.
 # It needs cgroup v1.
+# It takes a minute or so.
 """The nodes' folders are in `tmpfs`, on machines of 300 MB, so they can have no swap file. A script keeps many values
 of 28 kB, and the kernel kills a node. Right: no node dies, and what does not fit is refused."""
 
@@ -13,12 +13,13 @@ def main():
     machines = [Box(number, 300).small_disk(2000) for number in (1, 2, 3)]
     ray.init(address=address_of(form(machines), *machines))
 
+    refs = []
+
     def fill():
-        refs = []
-        with contextlib.suppress(Exception):
+        with contextlib.suppress(ray.exceptions.OutOfDiskError):
             while len(refs) < (100 if CONTROL else 12_000):
                 with ray.batch():
-                    refs += [ray.put(os.urandom(28_000)) for _ in range(100)]
+                    refs.extend(ray.put(os.urandom(28_000)) for _ in range(100))
 
     def count_dead():
         return sum(not machine.is_running() for machine in machines)
@@ -26,7 +27,10 @@ def main():
     (filler := threading.Thread(target=fill, daemon=True)).start()
     wait_until(lambda: count_dead() or not filler.is_alive(), 60)
     print(count_dead(), "nodes have died")
-    return count_dead() > 0
+    if count_dead() or differs(len(answer(refs[0])), 28_000):
+        return True
+    refs.clear()
+    return differs(wait_until(lambda: attempt(lambda: len(get(ray.put(bytes(28_000)))), 10) == 28_000, 30), True)
 
 
 run(main)

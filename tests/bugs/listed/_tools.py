@@ -57,8 +57,9 @@ def cluster(*size, **modules):
     return _nodes()
 
 
-def machines():
-    """The same for four machines, each with its own disk at OWN. All but the driver's have their own /dev/shm."""
+def machines(**variables):
+    """The same for four machines, each with its own disk at OWN. All but the driver's have their own /dev/shm.
+    Each has the `variables`, with its number in place of any braces."""
     command, address = f"{os.path.dirname(sys.executable)}/upwell", "127.0.0.1:7801"
     os.environ["UPWELL_KEY_FILE"] = key = f"{DIR}/key"
     os.mkdir(OWN), os.mkdir(SHARED)
@@ -77,6 +78,7 @@ def machines():
         ] + [f"--join={address}"] * (n > 1)
         pids[n] = subprocess.Popen(
             ["unshare", "-m", "sh", "-c", f'{mounts} && exec "$@"', "sh", command, "node", *flags],
+            env=os.environ | {name.format(n): value.format(n) for name, value in variables.items()},
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         ).pid

@@ -1,7 +1,6 @@
-# Bug F480: open, now and then.
-# Symptom: ", expected ["
+# Bug F480: fixed.
 """An actor's SQLite connection has opened a blob. C draws a key inside a transaction, and the node dies as that
-commits. The actor dies. Right: it lives, and the table has the keys that it returned."""
+commits. The actor died. Right: it lives, and the table has the keys that it returned."""
 
 from _tools import *
 import sqlite3

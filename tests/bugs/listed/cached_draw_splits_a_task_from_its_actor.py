@@ -1,5 +1,4 @@
-# Bug R1403: open, now and then.
-# Symptom: ", expected ['"
+# Bug R1403: fixed.
 """A module caches a random name for its worker, and a later task there tells that to an actor. Its node dies. The
 replay draws another name. It should return the one that the actor has."""
 

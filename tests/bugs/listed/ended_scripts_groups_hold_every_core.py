@@ -1,6 +1,4 @@
-# Bug M770: open.
-# Symptom: "got ('GetTimeoutError',"
-# It takes a minute or so.
+# Bug M770: fixed.
 """A script asks for eight groups of one core on six, calls `ready` on each, submits a task to each, and ends. Two of
 its tasks never run, nor does a later script's. All should."""
 

@@ -1,5 +1,4 @@
-# Bug R1403: open, now and then.
-# Symptom: ", expected ["
+# Bug R1403: fixed.
 """Tasks gather rows in their module's list. The last empties it, which hides the change, and sends them to an actor.
 Its node dies. It should return what it sent."""
 

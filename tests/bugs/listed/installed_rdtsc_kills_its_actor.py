@@ -1,5 +1,4 @@
-# Bug R1406: open, now and then.
-# Symptom: "got ActorDiedError"
+# Bug R1406: fixed.
 """An installed C simulator takes its seeds from rdtsc. It dies with its node. It should keep those seeds."""
 
 from _tools import *

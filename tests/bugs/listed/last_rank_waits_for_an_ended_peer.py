@@ -1,5 +1,4 @@
-# Bug M16: open.
-# Symptom: "got GetTimeoutError"
+# Bug M16: fixed.
 # It takes a minute or so.
 """Two actors have trained by `torch.distributed`, and the script ends one. The other's node dies, and its replay waits
 for the ended peer. It should give its total."""

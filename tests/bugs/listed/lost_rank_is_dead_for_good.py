@@ -1,6 +1,4 @@
-# Bug M16: open.
-# Symptom: "'ActorDiedError'], expected"
-# Symptom: "'GetTimeoutError'], expected"
+# Bug M16: fixed.
 """Two actors sum by `torch.distributed`, and one's node dies between steps. That actor is dead for good, and the
 other's step raises. Both should go on."""
 

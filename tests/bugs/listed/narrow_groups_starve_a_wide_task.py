@@ -1,6 +1,4 @@
-# Bug M10: open, now and then.
-# Symptom: "got GetTimeoutError"
-# It takes a minute or so.
+# Bug M10: fixed.
 """Eight threads keep making and removing groups of one core, on a node of four. A task that needs all four never runs.
 It should within seconds."""
 

@@ -1,7 +1,6 @@
-# Bug K140: open, now and then.
-# Symptom: ", expected 3"
+# Bug K140: fixed.
 """Three tasks each add one to the shared memory of an actor that asks for pickles, and return. The machine dies. The
-actor reads 0. Right: 3."""
+actor read 0. Right: 3."""
 
 from _tools import *
 from multiprocessing.shared_memory import SharedMemory

@@ -1,7 +1,6 @@
-# Bug F6: open, now and then.
-# Symptom: "jobs not counted once"
+# Bug F6: fixed.
 """A task's four threads take jobs from a counter, and each counts a job in its own column of a map. The node dies half
-way. The threads share out the jobs differently, and tens are counted twice. Right: each once."""
+way. The threads shared out the jobs differently, and tens were counted twice. Right: each once."""
 
 from _tools import *
 import itertools

@@ -1,5 +1,4 @@
-# Bug R804: open, now and then.
-# Symptom: "got ['NondeterminismError']"
+# Bug R804: fixed.
 """A task's daemon threads wait for refs, and it tells an actor the order in which those came. Its node dies, and it
 raises NondeterminismError. Right: it returns the order that the actor has."""
 

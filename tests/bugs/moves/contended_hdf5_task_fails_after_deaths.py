@@ -1,8 +1,6 @@
-# Bug F1535: open, now and then.
-# Symptom: "NondeterminismError"
-# Symptom: "GetTimeoutError"
+# Bug F1535: fixed.
 """Tasks each add one to a count in a shared HDF5 file, and try again while it is locked. Machines die, one at a time,
-and return. Now and then a task fails, since it has come to changes that it had made before. Right: each file's tasks
+and return. Now and then a task failed, since it came to changes that it had made before. Right: each file's tasks
 return 1 to 3. With `--long` it tries for longer."""
 
 import h5py

@@ -1,5 +1,4 @@
-# Bug U1413: open, now and then.
-# Symptom: "the entries are"
+# Bug U1413: fixed.
 """An actor keeps entries for ten minutes by time.monotonic(), and is recovered on a machine whose wall clock is an hour
 ahead. Its monotonic time leaps by that hour, and it drops them. It should keep them."""
 

@@ -158,6 +158,13 @@ def with_role(hosts, role):
     return [host for host in hosts if host.id in ids]
 
 
+def publish(hosts):
+    """Makes `cluster.test` their name, in the harness's namespace alone."""
+    with open(f"{DIR}/hosts", "w") as file:
+        file.write("127.0.0.1 localhost\n" + "".join(f"{host.ip} cluster.test\n" for host in hosts))
+    sh(f"mount --bind {DIR}/hosts /etc/hosts")
+
+
 def form(hosts, *flags, cpus=2):
     """Takes hosts, or their number."""
     hosts = [Host(number) for number in range(1, hosts + 1)] if isinstance(hosts, int) else hosts

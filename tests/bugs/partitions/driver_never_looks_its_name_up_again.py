@@ -5,15 +5,9 @@ dialled the old addresses for ever. It should read its saved value."""
 from _tools import *
 
 
-def publish(hosts):
-    with open(f"{DIR}/hosts", "w") as file:
-        file.write("127.0.0.1 localhost\n" + "".join(f"{host.ip} cluster.test\n" for host in hosts))
-
-
 def main():
     hosts, elsewhere = form(3), [Host(number) for number in (4, 5, 6)]
     publish(hosts)
-    sh(f"mount --bind {DIR}/hosts /etc/hosts")  # in the harness's namespace alone
     ray.init(address="cluster.test:7733")
     value = ray.put(np.ones(10_000))
     kill_together(hosts)

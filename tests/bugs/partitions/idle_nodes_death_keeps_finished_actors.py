@@ -1,5 +1,4 @@
-# Bug N1607: open, now and then.
-# Symptom: "the second run gave no answer"
+# Bug N1607: fixed.
 # It takes a minute or so.
 """Three idle nodes of nine, which hold only each other's shards, die together. A later script's actors, which have each
 other's handles, then keep their cores after it has ended. Its second run should get them."""

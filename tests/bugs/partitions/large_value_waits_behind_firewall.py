@@ -1,5 +1,4 @@
-# Bug N1606: open, now and then.
-# Symptom: "got no answer in 75 s"
+# Bug N1606: fixed.
 # It takes a minute or so.
 """One link stops taking new connections, and keeps those that it has. A task at one end waits for ever for a saved
 value of 80 kB at the other. The value should come by another way."""

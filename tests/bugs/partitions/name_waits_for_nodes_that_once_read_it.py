@@ -1,5 +1,4 @@
-# Bug N1607: open, now and then.
-# Symptom: "got no answer in 35 s"
+# Bug N1607: fixed.
 # It takes a minute or so.
 """Among 18 nodes, one that once looked up an actor's name dies with both its backups. The driver then cannot kill that
 actor and make another of its name. It should go on."""

@@ -1,5 +1,4 @@
-# Bug N1608: open, now and then.
-# Symptom: "got no answer in 75 s"
+# Bug N1608: fixed.
 # It takes a minute or so.
 """One node of 24 loses its links to all but the voters. Its shard saves nothing for over a minute, so its actor neither
 answers nor moves. It should answer within seconds."""

@@ -1,5 +1,4 @@
-# Bug N1605: open, now and then.
-# Symptom: "no answer in 40 s; the node was declared dead"
+# Bug N1605: fixed.
 # It takes a minute or so.
 """A firewall between the leader and one node answers with resets. That node is declared dead every second or two, so a
 task of 3 s that only it can run never ends. It should, as it does if the link drops its packets."""

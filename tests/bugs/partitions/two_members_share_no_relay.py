@@ -1,5 +1,4 @@
-# Bug N1608: open, now and then.
-# Symptom: "got no answer in 35 s"
+# Bug N1608: fixed.
 # It takes a minute or so.
 """Of five nodes, one reaches only the leader, and another all but the leader and that one. A task that the second sends
 to the first waits for as long as that lasts. It should end, since it may run anywhere."""

@@ -1,6 +1,4 @@
-# Bug N1606: open, now and then.
-# Symptom: "the put gave 10000 after"
-# Symptom: "the put gave no answer"
+# Bug N1606: fixed.
 # It takes a minute or so.
 """A node joins from behind a firewall that lets no connection in, and becomes a backup. A `put` of 80 kB on a healthy
 node then takes a minute. It should take seconds at most."""

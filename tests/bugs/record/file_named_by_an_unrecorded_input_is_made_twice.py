@@ -1,7 +1,6 @@
-# Bug R1313: open, now and then.
-# Symptom: "there are 2 files"
+# Bug R1313: fixed.
 """A task names a file by what it has read in unrecorded(saves=True), writes that afresh, and its worker is killed.
-There are two files, with no warning. Right: only the one that it returns."""
+There were two files, with no warning. Right: only the one that it returns."""
 
 from _tools import *
 

@@ -18,10 +18,18 @@ class Table:
     def total(self):
         return self.database.execute("select sum(range) from range(3000000)").fetchone()[0]
 
-    def ponder(self, number=-1):
-        for _ in range(400):
+    def ponder(self, number=-1, killed="/"):
+        os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "3"  # Or it is paced by what the last one happened to cost.
+        while True:
             sum(range(1_000_000))
-        return number
+            with ray.unrecorded(saves=False):
+                if os.path.exists(killed):
+                    return number
+
+
+def has_savepoint_in_its_last_call():
+    (row,) = json.loads(cli("list", "actors", "--json"))
+    return row["has_savepoint"] and row["replay_steps"] == 1 and row["state"] == "running"
 
 
 def main():
@@ -29,13 +37,13 @@ def main():
     table = Table.remote()
     for _ in range(10):
         get(table.total.remote())
-    ref = table.ponder.remote(7)
-    time.sleep(1.5)  # An earlier call's savepoint would not do.
-    assert until(lambda: json.loads(cli("list", "actors", "--json"))[0]["has_savepoint"])
+    ref = table.ponder.remote(7, killed := f"{DIR}/killed")
+    assert until(has_savepoint_in_its_last_call)
     for process in psutil.process_iter(["cmdline"]):  # only this namespace's
         if not CONTROL and "_worker Table" in " ".join(process.info["cmdline"] or ()):
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.kill()
+    os.mkdir(killed)
     return differs(get(ref, 90), 7)
 
 

@@ -84,7 +84,9 @@ def main():
     watches = [judge.watch.remote() for _ in range(6) for judge in judges]
     get(watches[:6])
     kill(node_of("actors", "Judge"))
-    return differs([it for watch in watches if type(it := answer(watch, 20)) is not int], [])
+    errors = [it for watch in watches if type(it := answer(watch, 20)) is not int]
+    assert all(error.startswith(("GetTimeoutError", "ConnectTimeout", "ReadError")) for error in errors), errors
+    return differs(errors, [])
 
 
 run(main)

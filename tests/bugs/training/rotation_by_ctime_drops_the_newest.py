@@ -1,5 +1,4 @@
-# Bug F1502: open, now and then.
-# Symptom: "expected [9, 10, 11]"
+# Bug F1502: fixed.
 """A trainer keeps its three newest checkpoints on its machine's disk, by their `ctime`. The machine dies after a
 snapshot. They came back in the order of their names, so the next rotation removed 10 and kept 8."""
 

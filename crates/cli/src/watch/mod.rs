@@ -13,7 +13,7 @@ use std::{thread, time::Duration};
 use serde_json::json;
 use upwell_link::private;
 use upwell_protocol::watch::{Query, State, WorkItemReport};
-use upwell_protocol::{CallerId, ObjectId};
+use upwell_protocol::{CallerId, NodeId, ObjectId, View};
 use upwell_watch::listing::{SCRIPT_CLASS, SCRIPT_METHOD};
 use upwell_watch::{Line, NODES_PER_S, Site, words};
 
@@ -27,6 +27,8 @@ const DASHBOARD_PORT: u16 = 7780;
 /// For one round, over all nodes.
 const MAX_PRINTS: u32 = 20_000;
 const QUIET_ROUNDS: u32 = 3;
+/// For a shard to get a primary, which takes a failover.
+const MAX_WAITING_ROUNDS: u32 = 25;
 const MAX_STOP_ROUNDS: u32 = 300;
 const STOP_ROUND_GAP: Duration = Duration::from_millis(200);
 
@@ -167,7 +169,7 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     let host = found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?;
     let (kind, id) = match host.and_then(|it| it.work_item.zip(it.node)) {
         Some((host, node)) if host.label == SCRIPT_CLASS => {
-            let script = |pid| format!("script:{node}:{pid}");
+            let script = |pid| format!("script:{node}:{pid}:{}", found.driver);
             let kind = host.pid.or(found.pid).map_or("call".into(), script);
             jobs::stop(target, &[(&kind, found.id), ("actor", host.id)], python)?;
             stop_program(&mut line, found.driver, target, python)?;
@@ -219,9 +221,12 @@ fn functions_of(line: &mut Line, driver: CallerId) -> Result<Vec<String>, Error>
 /// Then ends the programs that they have started. Returns whether there was anything.
 fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Python) -> Result<bool, Error> {
     let (mut quiet_rounds, mut busy_rounds, mut has_found) = (0, 0, false);
+    let (mut waiting, mut waiting_rounds) = (None, 0);
     // What is on its way between two nodes is seen at neither.
     while quiet_rounds < QUIET_ROUNDS {
-        let peers = line.peers(None)?;
+        let view = line.view()?;
+        let peers: Vec<_> = view.living_nodes().map(|info| info.peer).collect();
+        waiting = waiting_shard(&view);
         let sightings =
             line.ask(&peers, |_| Query { driver: Some(driver), tasks: u32::MAX, actors: u32::MAX, ..Query::default() });
         // Only after looking, so that the first round can tell whether there was anything.
@@ -236,7 +241,9 @@ fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Pyt
             jobs::stop(target, &work, python)?;
             has_found = true;
         }
-        if is_complete && work.is_empty() {
+        if waiting.is_some() && waiting_rounds < MAX_WAITING_ROUNDS {
+            (quiet_rounds, waiting_rounds) = (0, waiting_rounds + 1);
+        } else if is_complete && work.is_empty() {
             quiet_rounds += 1;
         } else if busy_rounds < MAX_STOP_ROUNDS {
             (quiet_rounds, busy_rounds) = (0, busy_rounds + 1);
@@ -246,8 +253,16 @@ fn stop_program(line: &mut Line, driver: CallerId, target: &Target, python: &Pyt
         thread::sleep(STOP_ROUND_GAP);
     }
     has_found |= jobs::sweep(target, driver, python)?;
-    for child in jobs::children(target, driver, python)? {
-        has_found |= stop_program(line, child, target, python)?;
+    let children = jobs::children(target, driver, python)?;
+    let outcomes: Vec<_> = children.into_iter().map(|child| stop_program(line, child, target, python)).collect();
+    for outcome in outcomes {
+        has_found |= outcome?;
     }
-    Ok(has_found)
+    waiting.map_or(Ok(has_found), |shard| Err(Error::StopMissedShard(shard)))
+}
+
+/// The home of one that hears of no stop, and may come back with work.
+fn waiting_shard(view: &View) -> Option<NodeId> {
+    let mut shards = view.shards.iter().filter(|(_, it)| !it.lost && !it.last_in_sync.is_empty());
+    shards.find(|(_, it)| it.primary.is_none()).map(|(shard, _)| shard.home())
 }

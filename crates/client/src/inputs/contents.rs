@@ -45,6 +45,15 @@ impl Contents {
         self.known.get(&digest).copied()
     }
 
+    /// Those that are unsent, and that the node may refuse.
+    pub fn unsent_files(&self) -> Vec<ObjectId> {
+        let id_of = |(op, _): &(Op, Staged)| match op {
+            Op::Put { id, kind: PutKind::File, .. } => Some(id.result(0)),
+            _ => None,
+        };
+        self.unsent.iter().filter_map(id_of).collect()
+    }
+
     pub fn take_unsent(&mut self) -> Vec<(Op, Staged)> {
         self.unsent_bytes = 0;
         std::mem::take(&mut self.unsent)

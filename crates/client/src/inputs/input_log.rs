@@ -84,6 +84,10 @@ pub struct Cursor {
     has_gap: bool,
 }
 
+fn count((input_stream, _): Key) {
+    (![NATIVE, ASIDE].contains(&input_stream)).then(super::tally::add);
+}
+
 /// The track that says which of a clock's readings were estimated.
 fn estimates_of((input_stream, site): Key) -> Key {
     (input_stream, Site(!site.0))
@@ -150,6 +154,7 @@ impl InputLog {
     pub fn recall<T>(&mut self, key: Key, read: impl FnOnce(&mut Track) -> Option<T>) -> Option<T> {
         let unread = self.unread.get_mut(&key.0).filter(|unread| **unread > 0)?;
         let track = self.tracks.get_mut(&key).filter(|track| track.has_past())?;
+        count(key);
         let entry = read(track);
         *unread -= usize::from(!track.has_past());
         entry
@@ -158,6 +163,7 @@ impl InputLog {
     /// The entry replaces whatever of the track has not been replayed.
     pub fn record(&mut self, key: Key, write: impl FnOnce(&mut Track)) {
         crate::ON_INPUT.get().inspect(|hook| hook());
+        count(key);
         if self.fresh_bytes > MAX_FRESH_BYTES && key != GAP {
             return self.leave_gap();
         }

@@ -9,6 +9,7 @@ mod input_log;
 mod pace;
 mod recorder;
 pub mod stint;
+pub mod tally;
 mod timeline;
 mod track;
 

@@ -193,6 +193,12 @@ impl<'a> Recorder<'a> {
         inputs.map_or(step.finished, |inputs| inputs.is_behind() || (step.finished && !inputs.has_diverged))
     }
 
+    /// Whether the thread's step is a call that has been answered, and is only being replayed.
+    pub fn is_finished(self) -> bool {
+        self.state()
+            .is_some_and(|state| state.session.work().reader(self.context()).is_some_and(|(step, _)| step.finished))
+    }
+
     /// Whether requests are held back until a cut has been taken.
     pub fn awaits_cut(self) -> bool {
         self.state().is_some_and(|state| !state.session.is_met(upwell_session::Want::Release))
@@ -321,7 +327,8 @@ impl<'a> Recorder<'a> {
     /// The same, but a cut that goes with it is kept in reserve only if whoever takes that finds a reason.
     pub fn save_with_cut(self, host: &impl Host, waits: bool, has_marker: bool, follows_up: bool) -> Result<(), Error> {
         let Some(session) = self.session() else { return Ok(()) };
-        session.submitter.exchange.open()?.session.cut_for_change(follows_up || !waits);
+        let has_changes_ahead = self.has_changes_ahead();
+        session.submitter.exchange.open()?.session.cut_for_change(follows_up || !waits, has_changes_ahead);
         self.save_input_log(host, waits, has_marker)?;
         crate::Gate(session).await_release(host)
     }
@@ -401,6 +408,20 @@ impl<'a> Recorder<'a> {
         let (digest, bytes) = host.block(|| (payload.digest(), payload.to_bytes()));
         let ids = self.state().map(|mut state| [(); 2].map(|()| state.session.next_id()))?;
         self.with_inputs(|inputs, _| inputs.contents.keep(ids, kind, digest, bytes))?
+    }
+
+    /// Sends the files that the step has kept since its last output. Returns whether the store has had room for all.
+    pub fn confirm_files(self, host: &impl Host) -> Result<bool, Error> {
+        let Some(session) = self.session() else { return Ok(true) };
+        let mut state = session.submitter.exchange.open()?;
+        let Some((step, _)) = state.session.work().reader(self.context()) else { return Ok(true) };
+        let files = state.session.inputs.steps.get(&step.id).map(|it| it.contents.unsent_files()).unwrap_or_default();
+        if files.is_empty() || step.finished {
+            return Ok(true);
+        }
+        state.speak().send_contents(step.id);
+        drop(state);
+        Ok(session.get(host, &files, None)?.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)))
     }
 
     /// What was kept. `None` if the store had no room for it.

@@ -79,9 +79,12 @@ impl Clock {
         }
     }
 
+    /// The node counts the founder's boot from this machine's.
     pub(crate) fn follow(founder: Option<Boot>) {
+        Clock::note_boot();
         let mut boots = BOOTS.lock();
-        boots[1] = founder;
+        boots[1] =
+            founder.zip(boots[0]).map(|(founder, own)| Boot { wall_ns: own.wall_ns + founder.wall_ns, ..founder });
         MONOTONIC_OFFSET_NS.store(offset_ns(*boots), Relaxed);
     }
 }

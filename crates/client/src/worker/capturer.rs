@@ -211,6 +211,7 @@ impl Capturer<'_> {
         let Session { submitter, lease, .. } = self.0;
         let alarm = &submitter.exchange.alarm;
         alarm.renew()?;
+        crate::Clock::follow(welcome.boot);
         let mut connection = Connection::adopt(welcome, socket, memory, alarm)?;
         lent.into_iter().for_each(|blob| connection.outbox.push(&ClientFrame::Return(blob)));
         *submitter.caller.lock() = identity.caller;

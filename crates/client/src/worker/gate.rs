@@ -52,6 +52,14 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().map(|mut state| state.session.open_gate())
     }
 
+    pub fn open_for_exit(self) -> Result<(), Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.open_gate_for_exit())
+    }
+
+    pub fn open_past_reserve(self) -> Result<(), Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.open_gate_past_reserve())
+    }
+
     /// For a process that is ending, and whose interpreter may never finish a cut that is under way.
     pub fn abandon(self) -> Result<(), Error> {
         self.0.submitter.exchange.open().map(|mut state| state.session.abandon_gate())
@@ -105,10 +113,11 @@ impl<'a> Gate<'a> {
 
     /// Has a cut taken. If it `waits`, that has then been saved, or else the chain is known to be behind.
     pub fn cover(self, host: &impl Host, waits: bool) -> Result<(), Error> {
-        self.0.submitter.exchange.open()?.session.demand_cut();
         if waits {
+            self.0.submitter.exchange.open()?.session.hurry_cut();
             return self.0.flush(host);
         }
+        self.0.submitter.exchange.open()?.session.demand_cut();
         self.0.submitter.exchange.open()?.speak().ask_for_save();
         Ok(())
     }
@@ -250,13 +259,13 @@ impl Frozen<'_> {
 
     /// In a restored process, with what [`Capturer::hand_over`] gave.
     pub fn resume(mut self, handover: &[u8], descriptors: [OwnedFd; 2]) -> Result<(), Error> {
-        Recorder::restore_timeline(&self.timeline);
         let (connection, identity, unwanted) = Capturer(self.session).adopt(handover, descriptors)?;
+        Recorder::restore_timeline(&self.timeline);
         let state = &mut self.state;
         state.go_on_with(connection)?;
         let (now, holds) = (state.now(), self.session.lease.held());
         state.session.resume_from_cut(now, identity, holds, self.may_have_more);
-        state.session.release(unwanted);
+        state.session.release_after_restore(unwanted);
         state.flush();
         Ok(())
     }

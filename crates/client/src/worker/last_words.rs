@@ -1,6 +1,7 @@
 //! How a node tells a worker that ends its own process from one that is killed, and which call is to blame. The thread
 //! that exits or faults says so first. If that cannot be done, the death is taken for a kill.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{mem, ptr};
@@ -21,6 +22,12 @@ const FAULT_TIMEOUT_S: u32 = 5;
 /// A process is a worker once in its life.
 static SPEAKER: OnceLock<(Arc<Exchange>, Contexts)> = OnceLock::new();
 static EARLIER_ACTIONS: OnceLock<[libc::sigaction; FAULTS.len()]> = OnceLock::new();
+static IS_OUTSIDE_HISTORY: AtomicBool = AtomicBool::new(false);
+
+/// While it is, the process runs code that no replay repeats. So a crash is not for anything in its input log.
+pub fn set_outside_history(is_outside: bool) {
+    IS_OUTSIDE_HISTORY.store(is_outside, Relaxed);
+}
 
 pub(super) fn listen(session: &Session) {
     if SPEAKER.set((session.submitter.exchange.clone(), session.submitter.contexts)).is_err() {
@@ -52,7 +59,11 @@ fn speak(is_fault: bool) {
     // A thread of an actor's pool acts for no call, but its piece of work is an input stream of one.
     let context = contexts.get();
     let step = context.input_stream.map(|(parent, _)| parent).or(context.step);
-    if is_fault && step.is_some_and(|step| state.session.inputs.is_task_with_only_changes(step)) {
+    if IS_OUTSIDE_HISTORY.load(Relaxed) {
+        for begun in state.session.work().begun() {
+            state.session.tell(Some(begun), Op::KeepInputs);
+        }
+    } else if is_fault && step.is_some_and(|step| state.session.inputs.is_task_with_only_changes(step)) {
         state.session.tell(step, Op::KeepInputs);
     }
     state.session.tell(step, Op::Dying);

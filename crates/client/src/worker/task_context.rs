@@ -191,6 +191,10 @@ impl TaskContext<'_> {
         self.say(Op::Outdated)
     }
 
+    pub fn expect_farewell(self) -> Result<(), Error> {
+        self.say(Op::ExpectFarewell)
+    }
+
     /// The thread's step has raised, and its node is to keep what it would take to run that again.
     pub fn keep_recording(self, name: String) -> Result<(), Error> {
         let mut state = self.0.submitter.exchange.open()?;

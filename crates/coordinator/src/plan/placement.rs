@@ -130,9 +130,12 @@ impl<'a> Placement<'a> {
             };
             chosen.extend([Standing::Good, Standing::Slow, Standing::Avoided].into_iter().find_map(first));
         }
+        // Every member reaches some of the voters, though it may reach nobody else.
+        let voters = self.view.voters.iter().filter(|_| evictions.suggests_isolation(shard));
+        let voters: Vec<_> = voters.filter_map(|voter| find(&self.living, *voter)).collect();
         while chosen.len() < count {
             let first = |worst, mind_racks| {
-                let mut candidates = self.candidates(shard, config).filter(|info| {
+                let mut candidates = voters.iter().copied().chain(self.candidates(shard, config)).filter(|info| {
                     let fits = if mind_racks { self.suits(&chosen, info) } else { is_new_machine(&chosen, info) };
                     fits && standing(info) <= worst
                 });

@@ -285,6 +285,16 @@ impl Reviser<'_> {
             let keep = self.placement.copies.min(self.placement.living_machines) - 1;
             let surplus = config.backups.len().saturating_sub(keep);
             config.backups.extract_if(.., |backup| !wanted.contains(backup)).take(surplus).for_each(drop);
+            // No other disk has room for a third copy, so the shard does without that of a node that is leaving.
+            let is_steady = |copy: &Peer| self.view.living(copy.node).is_some_and(|info| !info.is_spot());
+            let staying = || wanted.iter().filter(|copy| self.placement.is_staying(copy.node));
+            if staying().count() >= self.view.copies_to_save() && self.placement.has_met_shortage.get() {
+                config.backups.retain(|backup| {
+                    self.view.duty(backup.node) != Duty::Leaving
+                        || wanted.contains(backup)
+                        || (is_steady(backup) && !staying().any(is_steady))
+                });
+            }
         }
     }
 }

@@ -37,6 +37,7 @@ pub struct Node {
     pub frozen_until: Time,
     pub expulsions: u32,
     pub messages_sent: u64,
+    pub is_sealed: bool,
     unsynced: Vec<DiskOp>,
     /// In the machine's memory: the incarnations that have lost nothing, and the disk as the last one left it.
     incarnations: Vec<Incarnation>,
@@ -45,11 +46,19 @@ pub struct Node {
     timer: Option<Time>,
 }
 
+pub struct LeftBehind {
+    index: usize,
+    disk: Files,
+    incarnations: Vec<Incarnation>,
+}
+
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub now: Time,
     pub loss_percent: u64,
     pub slowest_message: Duration,
+    /// How long a newcomer's takes, if not as long as the slowest message.
+    pub first_sync: Option<Duration>,
     /// How long each message waits at each of these nodes' links, going either way.
     pub queues: Map<usize, Duration>,
     pub timeouts: Timeouts,
@@ -73,6 +82,7 @@ impl Cluster {
             now: Time(1),
             loss_percent: 0,
             slowest_message: ms(1),
+            first_sync: None,
             queues: Map::default(),
             timeouts: Timeouts::default(),
             cuts: Set::default(),
@@ -132,6 +142,7 @@ impl Cluster {
             frozen_until: Time(0),
             expulsions: 0,
             messages_sent: 0,
+            is_sealed: true,
             unsynced: Vec::new(),
             incarnations: Vec::new(),
             watermark: Files::new(),
@@ -157,7 +168,8 @@ impl Cluster {
         node.watermark = node.disk.clone();
         let process =
             Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), self.timeouts, 7, self.now);
-        node.process = Some(process.successor_of(&node.incarnations));
+        let unix_s = (self.now - Time(0)).as_secs() as u32;
+        node.process = Some(process.successor_of(&node.incarnations, node.is_sealed).started_at(unix_s));
         self.schedule(self.now, index, Happening::CopiesTurn(incarnation));
     }
 
@@ -171,6 +183,20 @@ impl Cluster {
     pub fn power_off(&mut self, index: usize) {
         self.kill(index);
         self.nodes[index].incarnations.clear();
+    }
+
+    /// Kills the node, and gives it a new machine with a copy of its disk. Returns the machine that is left behind.
+    pub fn move_away(&mut self, index: usize) -> LeftBehind {
+        let node = &self.nodes[index];
+        let left = LeftBehind { index, disk: node.disk.clone(), incarnations: node.incarnations.clone() };
+        self.power_off(index);
+        left
+    }
+
+    pub fn move_back(&mut self, LeftBehind { index, disk, incarnations }: LeftBehind) {
+        let node = &mut self.nodes[index];
+        (node.watermark, node.disk, node.incarnations) = (disk.clone(), disk, incarnations);
+        self.restart(index);
     }
 
     pub fn isolate(&mut self, index: usize) {
@@ -315,8 +341,8 @@ impl Cluster {
             match event {
                 Event::Send { to, message } => self.send(index, usize::from(to.port() - FIRST_PORT), message),
                 Event::Disk(DiskOp::Sync { ticket }) => {
-                    // Nothing waits for a newcomer's first sync, so it takes no draw from the seed.
-                    let done = self.now + if is_newcomer { self.slowest_message } else { self.delay() };
+                    let done = self.now
+                        + if is_newcomer { self.first_sync.unwrap_or(self.slowest_message) } else { self.delay() };
                     let node = &mut self.nodes[index];
                     node.last_sync = node.last_sync.max(done);
                     let (at, operations) = (node.last_sync, std::mem::take(&mut node.unsynced));

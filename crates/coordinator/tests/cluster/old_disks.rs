@@ -28,6 +28,22 @@ fn assert_waits(cluster: &mut Cluster, awaited: Awaited) {
 }
 
 #[test]
+#[should_panic(expected = "S2205")]
+fn a_power_cut_just_as_the_second_node_joins_needs_no_operator() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::of(1, seed);
+        cluster.first_sync = Some(ms(200));
+        cluster.add(NodeId(1), 1, None);
+        cluster.run_until(|cluster| cluster.is_listed(1));
+        (0..2).for_each(|index| cluster.power_off(index));
+        (0..2).for_each(|index| boot(&mut cluster, index));
+        cluster.run_for(ms(60_000));
+        assert!(!matches!(cluster.awaited(0), Some(Awaited::EmptyDisks(_))), "S2205 is a known issue");
+        cluster.settle();
+    }
+}
+
+#[test]
 fn a_founder_that_boots_from_its_first_disk_takes_in_nobody_until_its_cluster_is_back() {
     let mut cluster = restored(1, 3);
     cluster.nodes[1].disk.clear();
@@ -170,4 +186,51 @@ fn an_unbroken_quorum_goes_on_when_it_meets_a_fork() {
     cluster.run_for(ms(5000));
     let has_view = |index: usize| cluster.nodes[index].process.as_ref().unwrap().view().is_some();
     assert_eq!(Vec::from_iter((0..5).map(has_view)), [false, false, true, true, true]);
+}
+
+/// Most voters have gone on from copies that left no trace. Then every node was killed, and their originals started.
+/// Returns the other voters too.
+fn with_sealed_originals(size: usize, seed: u64) -> (Cluster, Vec<usize>) {
+    let mut cluster = Cluster::of(size, seed);
+    cluster.run_for(ms(1000));
+    let mut moved = Vec::from_iter(cluster.view().voters.iter().map(|node| node.0 as usize));
+    let others = moved.split_off(moved.len() / 2 + 1);
+    let originals = Vec::from_iter(moved.iter().map(|index| cluster.move_away(*index)));
+    moved.iter().for_each(|index| cluster.restart(*index));
+    cluster.settle();
+    cluster.run_for(ms(2000));
+    (0..size).for_each(|index| cluster.kill(index));
+    cluster.views.clear();
+    originals.into_iter().for_each(|original| cluster.move_back(original));
+    (cluster, others)
+}
+
+#[test]
+fn of_two_recoveries_from_one_state_the_second_stops_however_far_it_has_come() {
+    for seed in 0..10 {
+        let (mut cluster, others) = with_sealed_originals(3, seed);
+        cluster.settle();
+        let (mut cluster, good) = (cluster.grown_to(5), others[0]);
+        let disk = cluster.nodes[good].disk.clone();
+        cluster.restart(good);
+        cluster.run_for(ms(10_000));
+        assert!(cluster.is_silent());
+        assert_eq!(cluster.awaited(3), Some(Awaited::Rival(NodeId(good as u32))));
+        assert_eq!((cluster.awaited(good), &cluster.nodes[good].disk), (None, &disk));
+    }
+}
+
+#[test]
+fn sealed_originals_wait_while_a_node_that_never_voted_remembers_the_very_next_version() {
+    for seed in 0..10 {
+        let (mut cluster, others) = with_sealed_originals(6, seed);
+        let witness = (0..6).find(|index| cluster.nodes[*index].process.is_none() && !others.contains(index)).unwrap();
+        cluster.restart(witness);
+        cluster.run_for(ms(30_000));
+        assert!(cluster.views.is_empty());
+        assert!((0..6).any(|index| cluster.awaited(index) == Some(Awaited::Later(NodeId(witness as u32)))));
+        others.into_iter().for_each(|index| cluster.restart(index));
+        cluster.run_until(|cluster| !cluster.is_silent());
+        cluster.settle();
+    }
 }

@@ -27,7 +27,7 @@ mod vdso;
 
 pub use self::interruptions::resume_wait;
 pub use self::prompts::prompt;
-pub use self::secrets::{note_secret, take_secret, watch_for_secrets};
+pub use self::secrets::{note_secret, suspend_watch, take_look, take_secret, watch_for_secrets};
 pub use self::servers::sends_to_client;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};

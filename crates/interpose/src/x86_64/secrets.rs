@@ -1,30 +1,35 @@
-//! Tells a stretch of a thread that has only read clocks from one that may have been given a secret.
+//! Tells a stretch of a thread that has only read clocks, or looked for files, from one that may have been given a
+//! secret.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use super::thread::Thread;
-use crate::Syscall;
+use crate::{Effect, Syscall};
 
 const MAX_WATCHED: usize = 64;
-const INNOCENT: [i64; 14] = [
+/// Beyond those that are harmless.
+const INNOCENT: [i64; 7] = [
     libc::SYS_clock_gettime,
     libc::SYS_gettimeofday,
     libc::SYS_time,
     libc::SYS_times,
     libc::SYS_getrusage,
-    libc::SYS_clock_nanosleep,
-    libc::SYS_nanosleep,
     libc::SYS_pselect6,
-    libc::SYS_futex,
-    libc::SYS_sched_yield,
-    libc::SYS_brk,
-    libc::SYS_munmap,
-    libc::SYS_mremap,
-    libc::SYS_madvise,
+    libc::SYS_rt_sigpending,
+];
+const LOOKS: [i64; 7] = [
+    libc::SYS_stat,
+    libc::SYS_lstat,
+    libc::SYS_newfstatat,
+    libc::SYS_statx,
+    libc::SYS_access,
+    libc::SYS_faccessat,
+    libc::SYS_faccessat2,
 ];
 
 static WATCHED: [AtomicUsize; MAX_WATCHED] = [const { AtomicUsize::new(0) }; MAX_WATCHED];
 static MAY_HAVE_SECRET: AtomicBool = AtomicBool::new(false);
+static HAS_LOOKED: AtomicBool = AtomicBool::new(false);
 
 fn this_thread() -> usize {
     std::ptr::from_ref(Thread::current()).addr()
@@ -37,10 +42,21 @@ pub fn watch_for_secrets(is_beginning: bool) {
     MAY_HAVE_SECRET.fetch_or(!has_place || !Thread::current().is_caught.get(), SeqCst);
 }
 
+/// For the engine's own work, which may interrupt the calling thread in such a stretch.
+pub fn suspend_watch(is_suspended: bool) {
+    let (watched, suspended) = (this_thread(), this_thread() + 1);
+    let (from, to) = if is_suspended { (watched, suspended) } else { (suspended, watched) };
+    WATCHED.iter().for_each(|place| _ = place.compare_exchange(from, to, SeqCst, SeqCst));
+}
+
 /// For an input that the engine fetches on the thread's behalf.
 pub fn note_secret() {
+    note(&MAY_HAVE_SECRET);
+}
+
+fn note(flag: &AtomicBool) {
     if Thread::current().is_claimed.get() && WATCHED.iter().any(|place| place.load(SeqCst) == this_thread()) {
-        MAY_HAVE_SECRET.store(true, SeqCst);
+        flag.store(true, SeqCst);
     }
 }
 
@@ -49,9 +65,13 @@ pub fn take_secret() -> bool {
     MAY_HAVE_SECRET.swap(false, SeqCst)
 }
 
+/// The same for a look at a file's status.
+pub fn take_look() -> bool {
+    HAS_LOOKED.swap(false, SeqCst)
+}
+
 pub(super) fn look_at(call: &Syscall) {
-    let allocates = call.number == libc::SYS_mmap && call.arguments[3] & libc::MAP_ANONYMOUS as usize != 0;
-    if !allocates && !INNOCENT.contains(&call.number) {
-        note_secret();
+    if call.effect() != Effect::Harmless && !INNOCENT.contains(&call.number) {
+        note(if LOOKS.contains(&call.number) { &HAS_LOOKED } else { &MAY_HAVE_SECRET });
     }
 }

@@ -59,6 +59,8 @@ fn next_piece(number: i64, arguments: [usize; 6], moved: usize) -> Option<Piece>
         SYS_writev => of_vector(SYS_write, [second, third], 0),
         SYS_pwritev2 if fourth as i64 == -1 => of_vector(SYS_write, [second, third], 0),
         SYS_sendmsg => of_message(SYS_sendto),
+        // The kernel has overwritten the size of that room, and the rest would lose its ancillary data.
+        SYS_recvmsg if read_words(second + offset_of!(msghdr, msg_control))? != [0] => None,
         SYS_recvmsg if waits_for_all(third) => of_message(SYS_recvfrom),
         SYS_sendmmsg if !is_stream() => rest(1, 2, size_of::<mmsghdr>()),
         SYS_recvmmsg if fourth as c_int & MSG_WAITFORONE == 0 => {

@@ -19,14 +19,15 @@ use upwell_protocol::{
     BlobId, CallerId, Counts, Displaced, Duration, Duty, Epoch, Failure, Forwarded, GroupId, Lsn, MessageBatch, Need,
     NodeId, Prospect, Resources, SessionId, ShardId, TaskId, Time, earliest,
 };
-use upwell_store::tables::{Displacement, Effect, MoveReason, Record};
+use upwell_store::tables::{Displacement, Effect, MoveReason, Record, orphan_sets};
 
 pub use self::execution::recording::{Cue, Player, Recording};
 use self::execution::{Executor, FAREWELL_TIMEOUT, Interruptions, captures};
 use self::inspection::Inspection;
 pub(crate) use self::log::Reached;
 use self::log::{
-    Advances, Deferred, Mark, Messenger, ShardLog, ShardMonitor, Snapshots, Sweeper, Waiter, forwarding, retention,
+    Advances, Deferred, Mark, Messenger, NameTimer, ShardLog, ShardMonitor, Snapshots, Sweeper, Waiter, forwarding,
+    retention,
 };
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
@@ -54,6 +55,7 @@ pub(crate) struct Shard {
     blob_replicator: BlobReplicator,
     shard_monitor: ShardMonitor,
     messenger: Messenger,
+    name_timer: NameTimer,
     flush_predictor: FlushPredictor,
     placer: Placer,
     planner: Planner,
@@ -88,6 +90,9 @@ impl Shard {
             cx.event_buffer.note_notice(cx.now, &Notice::Saved(warning.clone()));
         }
         shard_log.commit(cx, Record::ResumeIn(upwell_protocol::codec::FORMAT_VERSION));
+        if !orphan_sets::keeps_destinations_in(shard_log.tables(), first.epoch) {
+            shard_log.commit(cx, Record::KeepDestinations(first.epoch));
+        }
         for (caller, driver) in leases {
             if driver {
                 callers.expect_back(caller, cx.now..cx.now + retention(cx))
@@ -95,8 +100,11 @@ impl Shard {
                 shard_log.commit(cx, Record::Leave(caller))
             }
         }
+        let mut planner = Planner::default();
+        planner.restarts.begin(cx.now, cx.view, first.epoch);
         Shard {
             termination_check: TerminationCheck::recover(cx.now, &shard_log),
+            planner,
             executor: Executor::new(resources.unwrap_or_default()),
             shard_log,
             advances: Advances::default(),
@@ -106,9 +114,9 @@ impl Shard {
             blob_replicator: BlobReplicator::new(first),
             shard_monitor: ShardMonitor::default(),
             messenger,
+            name_timer: NameTimer::default(),
             flush_predictor: FlushPredictor::default(),
             placer: Placer::default(),
-            planner: Planner::default(),
             quota_timer: QuotaTimer::default(),
             burst: Burst::default(),
             reads: Reads::default(),
@@ -123,6 +131,7 @@ impl Shard {
 
     /// Does something, and then all that follows from it.
     pub fn act(&mut self, cx: &mut Context, act: impl FnOnce(&mut Shard, &mut Context)) {
+        self.name_timer.end_leases(cx, &mut self.shard_log);
         act(self, cx);
         self.follow_up(cx);
     }
@@ -264,7 +273,10 @@ impl Shard {
             Effect::Displacement(group, step) => self.handle_displacement(cx, group, step),
             Effect::AbsencesChanged => self.suspension.hurry(cx.now),
             Effect::Departed(driver) => self.termination_check.begin(cx.now, driver),
-            Effect::Polled(driver, poll) => TerminationCheck::answer(cx, shard_log, driver, poll),
+            Effect::Polled(driver, poll) => {
+                self.suspension.handle_poll(shard_log, driver);
+                TerminationCheck::answer(cx, shard_log, driver, poll)
+            }
             Effect::Answered(answer) => self.termination_check.handle_answer(cx, shard_log, answer),
             Effect::Warned(driver, index) => self.session_router().handle_warning(cx, driver, index),
             Effect::Reserved(group) => self.settle_bundle_slots(cx, group),
@@ -300,9 +312,9 @@ impl Shard {
 
     fn handle_displacement(&mut self, cx: &mut Context, group: GroupId, step: Displacement) {
         match step {
-            Displacement::Lost(shard) => self.planner.handle_lost_bundle(group, shard),
+            Displacement::Lost(_) => {}
             Displacement::KeepFor(shard) => self.bundle_slots.keep_for(group, shard),
-            Displacement::SendTo(shard) => self.placer.send_displaced(cx, &mut self.shard_log, group, shard),
+            Displacement::SendTo(shard) => self.bundle_slots.handle_request(group, shard),
             Displacement::SentBy(shard) => {
                 self.bundle_slots.handle_sent(group, shard);
                 self.settle_bundle_slots(cx, group);
@@ -344,6 +356,7 @@ impl Shard {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
+        self.name_timer.poll(cx, &mut self.shard_log);
         self.collect(cx);
         self.poll_suspension(cx);
         self.move_outgrown_work(cx);
@@ -382,6 +395,7 @@ impl Shard {
             while let Some(worker) = self.executor.worker_pool.poll_retirement(cx.now) {
                 self.session_router().close(cx, worker);
             }
+            self.send_displaced_work(cx);
             self.placer.poll(cx, &mut self.shard_log, &mut self.executor);
             self.poll_surveys(cx);
             if !self.follow_up(cx) {
@@ -405,6 +419,7 @@ impl Shard {
     }
 
     fn move_outgrown_work(&mut self, cx: &mut Context) {
+        self.executor.memory_kills.end_pauses(cx, &self.shard_log);
         for (id, node) in std::mem::take(&mut self.executor.memory_kills.leaving) {
             let is_alive = self.shard_log.tables().work_item(id).is_some_and(|work_item| !work_item.is_dead());
             if is_alive && self.executor.worker_of(id).is_none() {
@@ -427,6 +442,15 @@ impl Shard {
                     self.placer.place_for_good(cx, &mut self.shard_log, &mut self.executor, work_item)
                 }
                 suspension::Step::Settle(group) => self.settle_bundle_slots(cx, group),
+            }
+        }
+    }
+
+    /// Inherited work may be among it.
+    fn send_displaced_work(&mut self, cx: &mut Context) {
+        if self.intake.is_empty() {
+            for (group, to) in self.bundle_slots.poll_requests(self.shard_log.shard) {
+                self.placer.send_displaced(cx, &mut self.shard_log, &mut self.executor, group, to);
             }
         }
     }
@@ -480,6 +504,7 @@ impl Shard {
             self.interruptions.deadline(),
             self.shard_monitor.deadline(),
             self.messenger.deadline(),
+            self.name_timer.deadline(),
             self.placer.deadline(self.shard_log.shard, &self.executor),
             self.planner.deadline(),
             self.quota_timer.deadline(),
@@ -496,6 +521,7 @@ impl Shard {
             self.drain = Some(Drain::begin(cx.now, &self.shard_log, &mut self.executor));
         }
         self.planner.hurry(cx.now);
+        self.planner.restarts.handle_view(cx.now, cx.view);
         self.placer.handle_view(cx, &mut self.shard_log, &mut self.executor);
         self.bundle_slots.kept_groups().into_iter().for_each(|group| self.settle_bundle_slots(cx, group));
     }
@@ -606,8 +632,7 @@ impl Shard {
             .open_work_items()
             .filter(|work_item| !work_item.is_detached)
             .filter_map(|work_item| work_item.actor.as_ref());
-        let hooked = actors
-            .filter(|actor| actor.spec.extra_options.as_ref().is_some_and(|extra_options| extra_options.says_farewell));
+        let hooked = actors.filter(|actor| actor.says_farewell());
         let living = hooked.filter(|actor| actor.death.is_none());
         let max_waits = living.map(|actor| if actor.is_dismissed { FAREWELL_TIMEOUT } else { LAST_CALLS_TIMEOUT });
         max_waits.chain(self.interruptions.has_departing().then_some(FAREWELL_TIMEOUT)).max().unwrap_or_default()

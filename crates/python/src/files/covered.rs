@@ -89,14 +89,17 @@ impl Change {
     /// Waits for a cut, and returns what makes the change. None if the work item is left to its history.
     fn cover<'a>(&'a self, call: &'a Syscall) -> Option<impl Fn() -> i64 + use<'a>> {
         if matches!(self, Change::Naming(_))
-            && (crate::nondeterminism::output_gate::has_drawn() || unlogged::has_read())
+            && (crate::nondeterminism::output_gate::has_drawn()
+                || crate::nondeterminism::races::Races::has_any()
+                || unlogged::has_read())
         {
             held::note_changes(); // A replay would come to another name, or to other contents.
         }
+        let may_cut = cutting::is_possible() && self.close_gate();
         let unsaved = self.note(call);
         let (sign, restores) = (self.sign(), held::restores());
         let released = if let Change::Release(descriptor) = self { Some(*descriptor) } else { None };
-        let outcome = if cutting::is_possible() { held::take_cut(released) } else { Outcome::Refused };
+        let outcome = if may_cut { held::take_cut(released) } else { Outcome::Refused };
         let is_restored = held::restores() != restores;
         let is_superseded = match outcome {
             Outcome::Refused if !is_restored && repeats::save(&unsaved) => return None,
@@ -110,6 +113,14 @@ impl Change {
             Change::Placed(descriptor) | Change::Append(descriptor) => held::change(*descriptor, make),
             Change::Release(_) | Change::Naming(_) => make(),
         })
+    }
+
+    /// Only a current cut keeps the note of a change from being saved ahead of that change's own cut. A replay would
+    /// then fail for a change that was never made. Returns false if cuts are refused.
+    fn close_gate(&self) -> bool {
+        let is_fatal = matches!(self, Change::Placed(it) | Change::Append(it) if !opened::is_log(*it));
+        let is_closed = held::has_changes() && cutting::gate().is_some_and(|it| it.is_covered());
+        !is_fatal || is_closed || (held::note_changes(), !matches!(held::take_cut(None), Outcome::Refused)).1
     }
 
     /// The `sign` and the count of `restores` are from ahead of any cut that may have found the thread in this call.

@@ -80,7 +80,13 @@ pub fn begin() -> bool {
 
 /// Call it [`without_interpreter`].
 pub fn take() -> Outcome {
-    let Some(gate) = gate().filter(|_| begin()) else { return Outcome::Refused };
+    let Some(gate) = gate() else { return Outcome::Refused };
+    if !HAS_BEGUN.load(SeqCst) && !reach_interpreter() {
+        _ = gate.pass_inexact(KEPT, true);
+    }
+    if !HAS_BEGUN.load(SeqCst) {
+        return Outcome::Refused;
+    }
     let cover = || gate.cover_change(&Waiter(Instant::now()));
     // After a refusal cuts rest for a while. That is cut short ever more seldom, since most causes are soon gone.
     let may_insist = || (REFUSALS.fetch_add(1, SeqCst) + 1).is_power_of_two() && reach_interpreter();

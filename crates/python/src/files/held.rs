@@ -7,25 +7,20 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::fd::RawFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
-use std::{fs, thread};
+use std::thread;
 
 use pyo3::prelude::*;
-use rustix::fs::{XattrFlags, fsetxattr, fstat, getxattr};
+use rustix::fs::fstat;
 use upwell_client::{Clock, Site};
-use upwell_files::entries::Stamp;
 
 use super::cutting::{self, Outcome};
 use super::lending::Borrower;
-use super::{barrier, mutexes, opened, unlogged};
+use super::{barrier, marks, mutexes, opened, unlogged};
 
 const MARK: &str = "user.upwell.covered";
-/// A file is dated as a write begins. This allows for a busy processor.
-const WRITE_BEGINS_WITHIN_NS: i64 = 10_000_000;
-/// Stands in a mark for the size, until the change has been made. Its date is then the time at which that began.
-const UNDER_WAY: u64 = u64::MAX;
 const MAX_CHANGED: usize = 4096;
 
 /// A restored process has the same.
@@ -141,7 +136,7 @@ pub fn take_cut(released: Option<RawFd>) -> Outcome {
 /// Ahead of a change that may show what no replay would draw again. Returns whether a cut has been saved.
 pub fn cover_draw() -> bool {
     // A task has been promised that its next attempt reads its secrets afresh, so that is tried first.
-    cover(!crate::nondeterminism::Nondeterminism::may_have_secrets())
+    cover(!crate::nondeterminism::Nondeterminism::must_read_afresh())
 }
 
 /// The same ahead of a send. A replay is tried first while the connection is open, since a cut would find that reset.
@@ -201,15 +196,7 @@ pub fn take_change(inode: u64) -> bool {
 
 /// Has a change made, and leaves this process's mark.
 pub fn marked(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
-    let file = opened::borrow(descriptor);
-    let mark = |(size_bytes, date_ns): Stamp| {
-        let words = [*TOKEN, size_bytes, date_ns.cast_unsigned()].map(u64::to_le_bytes);
-        _ = fsetxattr(file, MARK, words.as_flattened(), XattrFlags::empty());
-    };
-    mark((UNDER_WAY, Clock::Wall.real_ns()));
-    let result = make();
-    opened::stamp_at(descriptor).map(mark);
-    result
+    marks::around(descriptor, MARK, *TOKEN, make)
 }
 
 /// Has a covered change made.
@@ -223,14 +210,6 @@ pub fn change(descriptor: RawFd, make: impl FnOnce() -> i64) -> i64 {
         note_changes();
     }
     result
-}
-
-fn is_last_change_by(path: &Path, token: u64) -> Option<bool> {
-    let (stamp, mut mark) = (opened::stamp_of(&fs::metadata(path).ok()?), [[0; 8]; 3]);
-    getxattr(path, MARK, mark.as_flattened_mut()).ok()?;
-    let [maker, size_bytes, date_ns] = mark.map(u64::from_le_bytes);
-    let is_cut_short = size_bytes == UNDER_WAY && stamp.1 <= date_ns.cast_signed() + WRITE_BEGINS_WITHIN_NS;
-    Some(maker == token && (is_cut_short || stamp == (size_bytes, date_ns.cast_signed())))
 }
 
 #[pyclass(frozen, module = "upwell._native")]
@@ -331,7 +310,7 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn is_last_change_by(path: PathBuf, token: u64) -> bool {
-        is_last_change_by(&path, token).unwrap_or(false)
+        marks::is_last_change_by(&path, MARK, token)
     }
 
     #[staticmethod]

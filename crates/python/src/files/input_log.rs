@@ -68,6 +68,15 @@ impl InputLog {
         self.recorder.record(site, &entry.encode());
     }
 
+    /// Records a change that the log lacks, and for which a save must follow. A race may have led a replay to it.
+    pub fn begin(self, site: Site, entry: &Entry) {
+        if crate::nondeterminism::races::Races::has_any() {
+            // If the session is lost, that save fails too.
+            _ = crate::nondeterminism::output_gate::doubt_new_change(Some(&InSyscall));
+        }
+        self.record(site, entry);
+    }
+
     /// Returns whether all is saved. If not, this attempt is no longer the step's, and must change nothing.
     #[must_use]
     pub fn save(self) -> bool {
@@ -140,6 +149,7 @@ impl InputLog {
             return Some(Output::Bytes(bytes));
         }
         (bytes.len() <= self.recorder.room_bytes()).then_some(())?;
+        crate::nondeterminism::recorded_files::note(bytes.len());
         Some(Output::Kept(self.recorder.keep(&InSyscall, PutKind::File, &bytes)?.to_string()))
     }
 

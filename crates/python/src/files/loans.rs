@@ -38,9 +38,10 @@ fn is_pythons_thread() -> bool {
     !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
 }
 
+/// `PyGILState_Check` is always true once there has been a subinterpreter.
 pub fn has_interpreter() -> bool {
     // SAFETY: it only compares the thread's state with the current one.
-    is_pythons_thread() && unsafe { ffi::PyGILState_Check() } != 0
+    is_pythons_thread() && unsafe { ffi::compat::PyThreadState_GetUnchecked() == ffi::PyGILState_GetThisThreadState() }
 }
 
 /// While it lasts, its thread may borrow, since it is in a part of the engine for which a cut may have to wait.
@@ -104,9 +105,13 @@ pub fn released<T>(work: impl FnOnce() -> T) -> T {
     }
 }
 
-/// It is a loan unless Python has called the engine.
+/// It would unless Python has called the engine.
+pub fn would_lend() -> bool {
+    upwell_interpose::is_exempt() && has_interpreter()
+}
+
 pub fn without_interpreter<T>(work: impl FnOnce() -> T) -> T {
-    if !(upwell_interpose::is_exempt() && has_interpreter()) {
+    if !would_lend() {
         return released(work);
     }
     let _permit = Permit::begin();
@@ -174,7 +179,9 @@ pub unsafe extern "C-unwind" fn timed_wait(
     real: unsafe extern "C-unwind" fn(*mut pthread_cond_t, *mut pthread_mutex_t, *const timespec) -> c_int,
 ) -> c_int {
     // SAFETY: it is the interpreter's own call.
-    unsafe { (real(condition, mutex, deadline), await_turn(mutex, condition)).0 }
+    let result = unsafe { (real(condition, mutex, deadline), await_turn(mutex, condition)).0 };
+    let has_timed_out = result == libc::ETIMEDOUT;
+    if super::protected::handle_wait(has_timed_out, may_borrow) == has_timed_out { result } else { 0 }
 }
 
 /// By this one it waits for a thread that has asked for its lock to take that. One that is held back never would.

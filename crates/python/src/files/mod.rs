@@ -18,11 +18,14 @@ mod former_inodes;
 mod held;
 #[cfg(target_arch = "x86_64")]
 mod input_log;
+#[cfg(target_arch = "x86_64")]
+mod journals;
 mod lending;
 pub mod loans;
 #[cfg(target_arch = "x86_64")]
 mod locks;
 pub mod mapped;
+mod marks;
 mod mutexes;
 #[cfg(target_arch = "x86_64")]
 mod native;
@@ -57,6 +60,10 @@ mod native {
     pub fn is_logging() -> bool {
         false
     }
+}
+#[cfg(not(target_arch = "x86_64"))]
+mod journals {
+    pub fn keep(_journal: super::PathBuf, _proof: super::PathBuf, _is_wanted: bool) {}
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod read_back {
@@ -274,7 +281,7 @@ impl OwnFiles {
         crate::nondeterminism::output_gate::take_draw();
         held::end_task();
         former_inodes::end_task();
-        mapped::forget_unrecorded();
+        mapped::end_task();
         if displaced::has_any() {
             displaced::set(BTreeMap::new());
         }
@@ -300,6 +307,11 @@ impl OwnFiles {
     }
 
     #[staticmethod]
+    fn suspend_logging() {
+        native::suspend();
+    }
+
+    #[staticmethod]
     fn set_rebuilt(places: Vec<PathBuf>) {
         native::set_rebuilt(places.into_iter().collect());
     }
@@ -310,6 +322,11 @@ impl OwnFiles {
     }
 
     #[staticmethod]
+    fn keep_journal(journal: PathBuf, proof: PathBuf, is_wanted: bool) {
+        journals::keep(journal, proof, is_wanted);
+    }
+
+    #[staticmethod]
     fn take_written() -> Vec<OsString> {
         std::mem::take(&mut work_item().written).into_iter().map(PathBuf::into).collect()
     }
@@ -317,6 +334,16 @@ impl OwnFiles {
     #[staticmethod]
     fn sync(py: Python, paths: Vec<PathBuf>) -> io::Result<()> {
         py.detach(|| upwell_files::sync(&paths, claim_thread))
+    }
+
+    #[staticmethod]
+    fn find_append(path: PathBuf, size_bytes: u64, data: &[u8]) -> io::Result<Option<u64>> {
+        upwell_files::appends::find(&path, size_bytes, data, claim_thread)
+    }
+
+    #[staticmethod]
+    fn restore_append(path: PathBuf, position: u64, data: &[u8]) -> io::Result<()> {
+        upwell_files::appends::restore(&path, position, data, claim_thread)
     }
 
     #[staticmethod]

@@ -4,6 +4,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::{fs, ptr};
 
+use rustix::thread::{Pid, gettid};
 use upwell_interpose::read_memory;
 
 const OWNER: u32 = 0x3fff_ffff;
@@ -25,6 +26,22 @@ pub fn held() -> impl Iterator<Item = Held> {
 pub fn is_any_held_here() -> bool {
     const THIS_THREAD: u32 = 0;
     Held::by(THIS_THREAD).is_some()
+}
+
+/// The C library notes a thread's ID before it waits. So one that has been restored meanwhile takes the mutex under
+/// its `former` ID, for which neither it nor the kernel could give that up.
+///
+/// # Safety
+/// The whole mutex must be mapped for writing.
+pub unsafe fn renew_owner(mutex: *mut u32, former: Pid) {
+    let [former, present] = [former, gettid()].map(|it| it.as_raw_pid().cast_unsigned());
+    let renew = |word| (former != present && word & OWNER == former).then_some(word & !OWNER | present);
+    // SAFETY: the caller's promise. Only its owner writes to any of it but the first word.
+    unsafe {
+        if AtomicU32::from_ptr(mutex).fetch_update(SeqCst, SeqCst, renew).is_ok() {
+            _ = AtomicU32::from_ptr(mutex.add(2)).compare_exchange(former, present, SeqCst, SeqCst);
+        }
+    }
 }
 
 impl Held {

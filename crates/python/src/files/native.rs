@@ -289,11 +289,17 @@ fn recall_outcome(input_log: InputLog, site: Site) -> (Option<Entry>, Option<boo
 fn begin(input_log: InputLog, site: Site, request: Request, path: &Path, is_begun: bool) -> bool {
     let began = Instant::now();
     if !is_begun {
-        input_log.record(site, &Entry::Begun(request, path.symlink_metadata().ok().as_ref().map(opened::stamp_of)));
+        input_log.begin(site, &Entry::Begun(request, path.symlink_metadata().ok().as_ref().map(opened::stamp_of)));
     }
     let is_saved = input_log.confirm_past() && input_log.save();
     with_step(input_log, |step| step.waited += began.elapsed());
     is_saved
+}
+
+/// Returns false if the disk has failed.
+fn sync(input_log: InputLog, paths: &[PathBuf]) -> bool {
+    !input_log.is_durable()
+        || !upwell_files::sync(paths, super::claim_thread).is_err_and(|it| upwell_files::is_failure_to_write(&it))
 }
 
 fn done(call: &Syscall, result: i64) -> Entry {
@@ -339,8 +345,11 @@ fn open(input_log: InputLog, call: &Syscall, path: &Path, flags: i32) -> Option<
         input_log.record(site, &done(call, result));
         return Some(result);
     };
-    if is_new && input_log.is_durable() {
-        _ = upwell_files::sync(&paths, super::claim_thread);
+    if is_new && !sync(input_log, &paths) {
+        // SAFETY: the program has not been given it.
+        unsafe { rustix::io::close(result as RawFd) };
+        input_log.record(site, &done(call, FAILED));
+        return Some(FAILED);
     }
     let mut token = [0; 8];
     // SAFETY: it fills only that.
@@ -402,9 +411,7 @@ fn change(input_log: InputLog, call: &Syscall, paths: &[PathBuf]) -> Option<i64>
         let was_there = was_there.or((held::restores() != restores).then_some(is_there));
         if was_there == Some(true) && source.symlink_metadata().is_err() { 0 } else { calls::perform(call) }
     });
-    if input_log.is_durable() {
-        _ = upwell_files::sync(paths, super::claim_thread);
-    }
+    let result = if sync(input_log, paths) { result } else { FAILED };
     input_log.record(site, &done(call, result));
     Some(if input_log.save() { result } else { FAILED })
 }

@@ -18,6 +18,9 @@ impl Observer for Files {
             return Verdict::Answer(result);
         }
         (!call.is_claimed).then(|| super::read_back::go_ahead_of(call));
+        if let Some(result) = is_stand_ins.then(|| super::journals::handle(call)).flatten() {
+            return Verdict::Answer(result);
+        }
         let by_path = calls::by_path(call);
         let unnamed = by_path
             .filter(|(kind, _)| matches!(kind, ByPath::Remove | ByPath::Move) && !upwell_interpose::is_in_handler());
@@ -25,6 +28,7 @@ impl Observer for Files {
         (!is_stand_ins).then(|| unlogged::handle_question(call));
         let result = match by_path {
             None => handle_descriptor(call, is_stand_ins),
+            Some((ByPath::Ask { .. }, _)) if is_stand_ins => (pass_gate_early(call), handle_unlogged(call)).1,
             Some(_) if is_stand_ins => handle_unlogged(call),
             Some((_, arguments)) if arguments.iter().all(|it| is_machines(call, *it)) => None,
             Some((kind, arguments)) => handle_path(call, kind, arguments),
@@ -70,6 +74,14 @@ fn is_stand_ins(call: &Syscall) -> bool {
     call.is_claimed || excuse != Excuse::None
 }
 
+/// For a look at a file. A process that went on from a cut between that and an unrecorded change would make the change
+/// again, though it is meant only for a file that is missing.
+fn pass_gate_early(call: &Syscall) {
+    if !call.is_claimed && super::cutting::is_unrecorded() && super::cutting::has_begun() {
+        crate::nondeterminism::output_gate::hold(call, upwell_interpose::Output::Lasting);
+    }
+}
+
 fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
     note_map(call);
     let kind = calls::by_descriptor(call);
@@ -89,13 +101,16 @@ fn handle_descriptor(call: &Syscall, is_stand_ins: bool) -> Option<i64> {
     if released.is_empty() { result } else { Some(reservations::end_release(&released, give_up)) }
 }
 
-/// A writable one is saved as it is stored to, and the work item's own is in its checkpoints.
+/// A writable one is saved as it is stored to. Cuts would have to carry a large file of the work item's own.
 fn note_map(call: &Syscall) -> Option<()> {
     let descriptor = call.arguments[4] as i32;
     let is_read = call.number == libc::SYS_mmap && !call.is_claimed && call.effect() == Effect::Input;
-    (is_read && upwell_interpose::is_unknown(descriptor)).then_some(())?;
+    let is_users = !upwell_interpose::is_accounted_for(descriptor) || upwell_interpose::is_rewritten(descriptor);
+    (is_read && is_users).then_some(())?;
     let path = std::fs::read_link(opened::link_to(descriptor)).ok()?;
-    (native::is_for_input_log(&path) && path.is_file() && !super::is_own(&path)).then(|| mapped::note_unrecorded(path))
+    native::is_for_input_log(&path).then_some(())?;
+    let is_due = !upwell_interpose::is_unknown(descriptor) || !super::is_own(&path);
+    mapped::note_read_map(path, is_due)
 }
 
 fn handle_unlogged(call: &Syscall) -> Option<i64> {
@@ -138,6 +153,9 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
         }
     }
     note_ownership(&call, kind, arguments);
+    if matches!(kind, ByPath::Open { flags } if flags & libc::O_ACCMODE != libc::O_RDONLY) && mapped::has_read_maps() {
+        arguments[0].absolute(&call).and_then(|path| mapped::note_change(&path));
+    }
     let losing = arguments.last().filter(|_| matches!(kind, ByPath::Remove | ByPath::Move));
     let _doomed = losing.and_then(|it| protected::doom(&it.absolute(&call)?)).inspect(|_| covered::cover_past());
     let is_redirected = places.iter().any(Option::is_some);

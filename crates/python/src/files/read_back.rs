@@ -2,7 +2,7 @@
 //! holds the file open and the library has read it back: restored from there, it would read its own later writes.
 //!
 //! The same goes, with no cut, for a file that Python has opened for both reading and writing, and has given to native
-//! code. A replay does not begin that afresh.
+//! code. A replay does not begin that afresh, unless an attribute says that it has had such a write with no cut.
 
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
@@ -12,7 +12,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor, ByPath};
-use super::{held, opened, unlogged};
+use super::{cutting, held, opened, repeats, unlogged};
+
+const UPDATED: &str = "user.upwell.updated";
 
 /// The inodes of the files that the last cut has open for writing, each with whether it has been read since.
 /// Its holder never allocates, since the C library may read with the allocator's lock held.
@@ -49,6 +51,14 @@ fn is_updated_by_python(descriptor: RawFd) -> bool {
         && super::native::token_of(descriptor) == 0
 }
 
+fn cover_update(descriptor: RawFd) -> Option<()> {
+    unlogged::cover_reads();
+    (unlogged::has_read() && cutting::gate().is_some() && !cutting::is_unrecorded()).then_some(())?;
+    let path = std::fs::read_link(opened::link_to(descriptor)).ok().filter(|it| it.is_file())?;
+    _ = rustix::fs::fsetxattr(opened::borrow(descriptor), UPDATED, b"", rustix::fs::XattrFlags::CREATE);
+    repeats::save(&repeats::note_change(&path, repeats::WriteMode::Tolerable)).then_some(())
+}
+
 /// Ahead of each of the program's own calls on files. A file's size counts as read too.
 pub fn go_ahead_of(call: &Syscall) -> Option<()> {
     (!upwell_interpose::is_in_handler()).then_some(())?;
@@ -56,7 +66,7 @@ pub fn go_ahead_of(call: &Syscall) -> Option<()> {
     match calls::by_descriptor(call) {
         ByDescriptor::Read if !unlogged::has_read() && is_updated_by_python(descriptor) => unlogged::note_read(),
         ByDescriptor::Write | ByDescriptor::Change if unlogged::has_read() && is_updated_by_python(descriptor) => {
-            upwell_interpose::is_rewritten(descriptor).then(unlogged::cover_reads);
+            upwell_interpose::is_rewritten(descriptor).then(|| cover_update(descriptor));
         }
         _ => {}
     }

@@ -4,8 +4,7 @@
 //! given the outcomes and changes nothing. Where the entries end, it goes on with the file, if that is as they left it.
 
 use std::collections::VecDeque;
-use std::fs::{self, File, Metadata};
-use std::io::{Read, Seek, SeekFrom};
+use std::fs::{self, Metadata};
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -13,17 +12,18 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{process, thread};
 
-use rustix::fs::{MemfdFlags, Mode, OFlags, XattrFlags, fgetxattr, fremovexattr, fsetxattr, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, fgetxattr, fremovexattr, memfd_create};
 use upwell_client::Site;
+use upwell_files::appends;
 use upwell_files::entries::{Entry, Outcome, Place, Request, Stamp};
 use upwell_interpose::Syscall;
 
 use super::calls::{self, ByDescriptor};
 use super::input_log::{InputLog, fill};
 use super::opened::{borrow, link_to, stamp_at};
-use super::{barrier, cutting, held, locks, reservations};
+use super::{barrier, cutting, held, locks, marks, reservations};
 
-/// Has the file's stamp after a session's latest change, whose outcome is saved only with the next.
+/// The mark of a session's latest change, whose outcome is saved only with the next.
 const LAST_CHANGE: &str = "user.upwell.last_change";
 const LOCK_TICK: Duration = Duration::from_millis(20);
 /// NFS, Lustre, GPFS, CephFS, BeeGFS, SMB and FUSE.
@@ -175,7 +175,10 @@ impl Session {
             }
         }
         let (stamp, mut marked) = (stamp_at(file.as_raw_fd())?, [0; 8]);
-        let is_marked = fgetxattr(&file, LAST_CHANGE, &mut marked).is_ok() && marked == self.mark_of(stamp);
+        // Formats 35 and 36 leave only a digest.
+        let digest = Site::of(&(self.token, stamp)).0.to_le_bytes();
+        let is_marked = marks::is_last_change_by(&self.path, LAST_CHANGE, self.token)
+            || (fgetxattr(&file, LAST_CHANGE, &mut marked).is_ok() && marked == digest);
         let is_as_expected = self.past.iter().rev().find_map(|entry| match entry {
             Entry::Begun(_, before) => Some(*before == Some(stamp)),
             // Its library had let others in.
@@ -202,8 +205,10 @@ impl Session {
         locks
     }
 
-    fn mark_of(&self, stamp: Stamp) -> [u8; 8] {
-        Site::of(&(self.token, stamp)).0.to_le_bytes()
+    /// The log must not say that a change was made while a power cut could still undo it. Returns any error.
+    fn sync(&self) -> Option<i64> {
+        let error = self.input_log.is_durable().then(|| rustix::fs::fdatasync(borrow(self.descriptor)))?.err()?;
+        upwell_files::is_failure_to_write(&error.into()).then(|| -i64::from(error.raw_os_error()))
     }
 
     pub fn descriptor(&self) -> RawFd {
@@ -257,8 +262,10 @@ impl Session {
         if self.is_author() && kind == ByDescriptor::Close {
             self.is_over |= !self.past.is_empty();
             self.has_changed = !self.is_over;
-            _ = (self.has_changed && self.input_log.is_durable())
-                .then(|| rustix::fs::fdatasync(borrow(self.descriptor)));
+            if let Some(error) = self.has_changed.then(|| self.sync()).flatten() {
+                upwell_interpose::mark_as_closed(self.descriptor);
+                return (calls::perform(call), Step::Answer(error)).1;
+            }
         }
         match kind {
             ByDescriptor::Harmless => return Step::Pass,
@@ -326,19 +333,22 @@ impl Session {
         match kind {
             ByDescriptor::Write | ByDescriptor::Change => {
                 let (stamp, restores) = (stamp_at(self.descriptor), held::restores());
-                self.input_log.record(site, &Entry::Begun(request, stamp));
+                self.input_log.begin(site, &Entry::Begun(request, stamp));
                 if !self.input_log.save() {
                     return Step::Answer(FAILED);
                 }
                 let is_made = || held::restores() != restores && self.has_appended(call, stamp);
                 let make = || if is_made() { calls::written_bytes(call) as i64 } else { calls::perform(call) };
+                let make = || {
+                    if self.only_appends() {
+                        make()
+                    } else {
+                        marks::around(self.descriptor, LAST_CHANGE, self.token, make)
+                    }
+                };
                 let result =
                     barrier::pass(|| if cutting::has_begun() { held::change(self.descriptor, make) } else { make() });
-                if let Some(stamp) = stamp_at(self.descriptor).filter(|_| !self.only_appends()) {
-                    _ = fsetxattr(file, LAST_CHANGE, &self.mark_of(stamp), XattrFlags::empty());
-                }
-                // The log must not say that a change was made while a power cut could still undo it.
-                _ = self.input_log.is_durable().then(|| rustix::fs::fdatasync(file));
+                let result = self.sync().unwrap_or(result);
                 self.has_changed = true;
                 self.log(request, Outcome { result, ..Outcome::default() });
                 Step::Answer(result)
@@ -393,10 +403,8 @@ impl Session {
 
 /// For an attempt that died in the very act of an append, when the file had this size.
 pub fn has_from(descriptor: RawFd, size_bytes: u64, call: &Syscall) -> bool {
-    let (path, mut tail) = (fs::read_link(link_to(descriptor)), Vec::new());
-    let read = |mut file: File| file.seek(SeekFrom::Start(size_bytes)).and_then(|_| file.read_to_end(&mut tail));
-    upwell_files::apart(super::claim_thread, || File::open(path?).and_then(read)).is_ok()
-        && memchr::memmem::find(&tail, &calls::written_data(call)).is_some()
+    let find = |path: PathBuf| appends::find(&path, size_bytes, &calls::written_data(call), super::claim_thread);
+    fs::read_link(link_to(descriptor)).and_then(find).is_ok_and(|it| it.is_some())
 }
 
 /// The address that a call fills.

@@ -15,7 +15,7 @@ use libc::{EOWNERDEAD, pthread_mutex_t};
 use upwell_interpose::exempt;
 
 use super::reservations::{self, Finding, Scope};
-use super::{cutting, held, opened};
+use super::{cutting, held, mutexes, opened};
 
 /// In glibc's mutex, in bytes.
 const OWNER_OFFSET: usize = 8;
@@ -114,16 +114,20 @@ unsafe extern "C" fn handle<const FUNCTION: usize>(
 /// `take` must lock this robust mutex.
 unsafe fn lock(mutex: *mut pthread_mutex_t, descriptor: RawFd, scope: Scope, take: impl Fn() -> c_int) -> c_int {
     // SAFETY: the thread holds the mutex. Its reservation goes on saying that its owner has died.
-    let let_go = || unsafe {
+    let give_up = || unsafe {
         libc::pthread_mutex_consistent(mutex);
-        mem::transmute::<usize, Function>(REAL[UNLOCK].load(SeqCst))(mutex, 0, 0);
+        mem::transmute::<usize, Function>(REAL[UNLOCK].load(SeqCst))(mutex, 0, 0)
     };
     loop {
-        let mut result = take();
+        let (asker, mut result) = (exempt(rustix::thread::gettid), take());
         if ![0, EOWNERDEAD].contains(&result) {
             return result;
         }
-        match exempt(|| reservations::look(descriptor, scope, false, let_go)) {
+        // SAFETY: the program has given the mutex.
+        exempt(|| unsafe { mutexes::renew_owner(mutex.cast(), asker) });
+        let finding = exempt(|| reservations::look(descriptor, scope, false, || _ = as_owner(give_up)));
+        exempt(held::await_locks);
+        match finding {
             Finding::Yielded { .. } => continue,
             Finding::Free => {}
             Finding::Orphaned => {
@@ -138,12 +142,24 @@ unsafe fn lock(mutex: *mut pthread_mutex_t, descriptor: RawFd, scope: Scope, tak
 }
 
 /// A cut finds out by itself which mutexes are held, so this one follows the call.
-fn unlock(descriptor: RawFd, scope: Scope, give_up: impl FnOnce() -> c_int) -> c_int {
+fn unlock(descriptor: RawFd, scope: Scope, give_up: impl Fn() -> c_int) -> c_int {
     exempt(held::await_locks);
     let released = reservations::begin_release(|it| (it.descriptor, it.scope) == (descriptor, scope));
-    let result = give_up();
+    let result = as_owner(give_up);
     if released.iter().any(reservations::Lock::is_reserved) && cutting::has_begun() && !upwell_interpose::is_claimed() {
         exempt(|| super::covered::cover_release(None));
     }
     reservations::end_release(&released, || result)
+}
+
+/// A process that is restored just ahead of the call is refused, since it has yet to take the mutex again.
+fn as_owner(give_up: impl Fn() -> c_int) -> c_int {
+    loop {
+        let process = held::this_process();
+        exempt(held::await_locks);
+        match give_up() {
+            libc::EPERM if held::this_process() != process => {}
+            result => return result,
+        }
+    }
 }

@@ -20,6 +20,10 @@ type Free = extern "C" fn(*mut c_void, *mut c_void);
 const HEADER_FLAGS: [c_ulong; 2] = [ffi::Py_TPFLAGS_HAVE_GC, 1 << 3 | 1 << 4];
 /// Of a tuple in a set, so many are looked at.
 const MAX_ITEMS: isize = 8;
+/// Of a frozen set's table.
+const MAX_SLOTS: usize = 128;
+/// Of tuples and frozen sets within each other.
+const MAX_DEPTH: usize = 4;
 const BUCKETS: usize = 1 << 14;
 
 /// By the address of the object's block of memory.
@@ -163,12 +167,21 @@ pub enum Hashing {
 /// For an object that has been hashed. It runs no Python code, and so takes a class's own hash to be repeatable.
 pub unsafe fn hashing_of(object: *mut ffi::PyObject) -> Hashing {
     // SAFETY: as above.
+    unsafe { hashing_within(object, MAX_DEPTH) }
+}
+
+unsafe fn hashing_within(object: *mut ffi::PyObject, depth: usize) -> Hashing {
+    // SAFETY: as above.
     unsafe {
+        let of_part = |part| if depth == 0 { Hashing::Repeatable } else { hashing_within(part, depth - 1) };
         let (class, by_address) = (ffi::Py_TYPE(object), originals().hash_by_address);
-        if ffi::PyTuple_Check(object) != 0 {
+        if ffi::PyTuple_Check(object) != 0 && ffi::PyTuple_Type.tp_hash.is_some_and(|it| is_hashed_by(class, it)) {
             let items = (0..ffi::PyTuple_GET_SIZE(object).min(MAX_ITEMS)).map(|at| ffi::PyTuple_GET_ITEM(object, at));
-            let plain = items.filter(|item| ffi::PyTuple_Check(*item) == 0);
-            return plain.map(|item| hashing_of(item)).max().unwrap_or(Hashing::Repeatable);
+            return items.map(of_part).max().unwrap_or(Hashing::Repeatable);
+        }
+        if ffi::PyFrozenSet_Check(object) != 0 {
+            let members = crate::sets::next_members(object.cast(), MAX_SLOTS).take(MAX_ITEMS as usize);
+            return members.map(of_part).max().unwrap_or(Hashing::Repeatable);
         }
         if ffi::PyCFunction_Check(object) != 0 {
             let owner = ffi::PyCFunction_GetSelf(object);
@@ -179,8 +192,18 @@ pub unsafe fn hashing_of(object: *mut ffi::PyObject) -> Hashing {
             Some(None) => Hashing::ByFixedAddress,
             Some(Some(number)) if number == by_address(object) => Hashing::ByAddress,
             None if is_hashed_by(class, by_address) => Hashing::ByAddress,
+            None if is_native_number(class) && ffi::PyObject_Hash(object) == by_address(object) => Hashing::ByAddress,
             _ => Hashing::Repeatable,
         }
+    }
+}
+
+/// Such a class hashes its NaNs by their addresses.
+unsafe fn is_native_number(class: *mut ffi::PyTypeObject) -> bool {
+    // SAFETY: as above.
+    unsafe {
+        ffi::PyType_HasFeature(class, ffi::Py_TPFLAGS_IMMUTABLETYPE) != 0
+            && (*class).tp_as_number.as_ref().is_some_and(|slots| slots.nb_float.is_some())
     }
 }
 

@@ -26,6 +26,12 @@ impl LastingIds {
         ARE_KEPT.load(Relaxed)
     }
 
+    /// Whether the object there has, or would be given, another number than its address.
+    pub fn is_renumbered(address: usize) -> bool {
+        let told = TOLD.lock();
+        told.by_address.get(&address).map_or_else(|| told.taken.contains(&address), |id| *id != address)
+    }
+
     pub fn of(address: usize) -> usize {
         let Told { by_address, taken } = &mut *TOLD.lock();
         let free = || (address..).step_by(size_of::<u128>()).find(|id| taken.insert(*id)).expect("they have no end");

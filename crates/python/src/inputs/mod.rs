@@ -1,5 +1,6 @@
 //! The recorder of a worker's inputs, and what stands in for Python's hottest sources of them.
 
+mod cache_fills;
 mod clock;
 mod cpu_clocks;
 mod identities;
@@ -8,6 +9,7 @@ mod lasting_ids;
 pub mod machine;
 mod reprs;
 mod shim;
+mod variable_entries;
 pub mod variables;
 
 use std::sync::{Arc, OnceLock};
@@ -19,6 +21,7 @@ use upwell_interpose::Reading;
 use upwell_protocol::TaskId;
 use upwell_protocol::session::{InputStream, PutKind};
 
+pub use self::cache_fills::watch_cache_fills;
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::identities::{Hashing, hash_none_by_constant, hashing_of, number_plain_objects};
@@ -107,6 +110,11 @@ impl Recorder {
     #[staticmethod]
     fn has_changes_ahead() -> bool {
         recorder().is_some_and(|it| it.has_changes_ahead())
+    }
+
+    #[staticmethod]
+    fn discount_input() {
+        client::tally::take_back();
     }
 
     #[staticmethod]
@@ -208,6 +216,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn doubt_new_change(py: Python) -> PyResult<()> {
+        crate::nondeterminism::output_gate::doubt_new_change(Some(&Interpreter::new(py))).or_raise()
+    }
+
+    #[staticmethod]
     fn send(py: Python) -> PyResult<()> {
         recorder().map_or(Ok(()), |it| it.save_input_log(&Interpreter::new(py), false, false)).or_raise()
     }
@@ -230,6 +243,7 @@ impl Recorder {
 
     #[staticmethod]
     fn keep(py: Python, content: &[u8], is_file: bool) -> Option<String> {
+        is_file.then(|| crate::nondeterminism::recorded_files::note(content.len()));
         let kind = if is_file { PutKind::File } else { PutKind::Input };
         recorder()?.keep(&Interpreter::new(py), kind, content).map(|id| id.to_string())
     }

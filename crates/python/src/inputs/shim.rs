@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{intern, prelude::*};
-use upwell_client::stint;
+use upwell_client::{stint, tally};
 
 /// That of a generator whose draws cannot be intercepted. It is claimed whenever its thread comes back from the engine.
 static UNWATCHED: OnceLock<Py<GeneratorGuard>> = OnceLock::new();
@@ -53,6 +53,7 @@ impl GeneratorGuard {
 
     fn __enter__(&self, py: Python) -> PyResult<()> {
         self.lock.call_method0(py, intern!(py, "acquire"))?;
+        tally::add();
         self.ensure(py).inspect_err(|_| _ = self.lock.call_method0(py, intern!(py, "release")))
     }
 
@@ -79,6 +80,7 @@ impl Shim {
     #[pyo3(signature = (*args, **keywords))]
     fn __call__(&self, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<Py<PyAny>> {
         crate::nondeterminism::excuses::with(upwell_interpose::Excuse::Inputs, || {
+            self.guard.is_some().then(tally::add);
             self.guard.iter().try_for_each(|guard| guard.get().ensure(args.py()))?;
             crate::host::call_or_stay(self.function.bind(args.py()), args, keywords).map(Bound::unbind)
         })

@@ -1,21 +1,31 @@
 //! Records the environment variables that a step reads, since a node that replays it may have others.
 //!
 //! Only the first read of each is logged. A replay is shown that value until its step ends, or sets the variable.
+//! A node's credential is not recorded, since the work must go on with one that is valid.
 
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsStr};
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use pyo3::types::{PyDict, PyTuple, PyType};
 use pyo3::{ffi, intern, prelude::*};
-use upwell_client::{Recorder, Site};
-use upwell_protocol::{Map, TaskId};
+use upwell_client::{Recorder, Site, TaskContext};
+use upwell_interpose::exempt;
+use upwell_protocol::session::Warning;
+use upwell_protocol::{Map, Set, TaskId};
 
 use super::recorder;
+use super::variable_entries::{self as entries, Past};
 
 /// By these a process finds its node and its devices, so a replay must have the present ones.
 const ASSIGNED: [&[u8]; 4] =
     [b"UPWELL_SOCKET", b"UPWELL_NODE_ADDRESS", b"UPWELL_NODE_KEY_FILE", b"CUDA_VISIBLE_DEVICES"];
+const SCRATCH_WORDS: [&[u8]; 6] = [b"TMP", b"TEMP", b"TMPDIR", b"TEMPDIR", b"SCRATCH", b"JOBFS"];
+const MAX_STAGED: usize = 10_000;
 
 /// `None` if it was not set. Native code may keep the string for good.
 type Value = Option<&'static CStr>;
@@ -23,6 +33,7 @@ type ByStep = Map<Option<TaskId>, Value>;
 
 /// What earlier attempts read, by name, where this process has something else.
 static FORMER: LazyLock<Mutex<Map<Vec<u8>, ByStep>>> = LazyLock::new(Mutex::default);
+static SET_BY_PROGRAM: LazyLock<Mutex<Set<Vec<u8>>>> = LazyLock::new(Mutex::default);
 
 fn site_of(name: &[u8]) -> Site {
     Site::of(&("variable", name))
@@ -36,16 +47,52 @@ fn note_read(name: &[u8], present: Option<&[u8]>) {
     let Some(recorder) = recorder().filter(|it| !ASSIGNED.contains(&name) && it.is_first_at(site_of(name))) else {
         return;
     };
-    let entry = present.map(|value| [value, b"\0"].concat()).unwrap_or_default();
-    if let Some(past) = recorder.recall_or_record_aside(site_of(name), &entry).filter(|past| *past != entry) {
-        let value = CString::from_vec_with_nul(past.into()).ok().map(|it| &*Box::leak(it.into_boxed_c_str()));
-        let step = step_of(recorder);
-        FORMER.lock().entry(name.into()).or_default().insert(step, value);
+    let is_nodes_credential = entries::is_credential(name) && !SET_BY_PROGRAM.lock().contains(name);
+    let entry = if is_nodes_credential { vec![entries::LEFT_OUT] } else { exempt(|| entries::encode(name, present)) };
+    let Some(past) = recorder.recall_or_record_aside(site_of(name), &entry).filter(|past| *past != entry) else {
+        return;
+    };
+    match exempt(|| entries::compare(&past, present)) {
+        Past::Same => {}
+        Past::Other(Some(value)) if !exempt(|| keep_usable(name, &value, present, recorder.is_finished())) => {}
+        Past::Other(value) => {
+            let value = value.and_then(|it| CString::new(it).ok()).map(|it| &*Box::leak(it.into_boxed_c_str()));
+            let step = step_of(recorder);
+            FORMER.lock().entry(name.into()).or_default().insert(step, value);
+        }
+        Past::Lost => report_loss(recorder, &String::from_utf8_lossy(name)),
     }
 }
 
+/// Whether the step can go on with its former value, which may be a path that only another machine has.
+///
+/// A scratch folder is made again, with links to what has been staged in this machine's.
+fn keep_usable(name: &[u8], former: &[u8], present: Option<&[u8]>, is_finished: bool) -> bool {
+    let [former, present] = [former, present.unwrap_or_default()].map(|it| Path::new(OsStr::from_bytes(it)));
+    if !(former.is_absolute() && present.is_absolute() && present.exists()) || former.exists() {
+        return true;
+    }
+    let is_scratch = name.split(|byte| *byte == b'_').any(|word| SCRATCH_WORDS.contains(&word));
+    let is_made =
+        is_scratch && present.is_dir() && fs::DirBuilder::new().recursive(true).mode(0o700).create(former).is_ok();
+    for staged in fs::read_dir(present).into_iter().filter(|_| is_made).flatten().flatten().take(MAX_STAGED) {
+        _ = std::os::unix::fs::symlink(staged.path(), former.join(staged.file_name()));
+    }
+    is_made || is_finished
+}
+
+fn report_loss(recorder: Recorder, name: &str) {
+    let Some((session, driver)) = recorder.0.zip(recorder.driver()) else { return };
+    let text = format!(
+        "The environment variable {name} has changed, and work that had read it is replayed with the new value. The \
+         old one was encrypted in case it was a secret, and every node has been down since."
+    );
+    _ = session.warn_once(driver, Warning { key: format!("variable:{name}"), text });
+    _ = TaskContext(session).report_read_afresh();
+}
+
 fn former(name: &[u8]) -> Option<Value> {
-    FORMER.lock().contains_key(name).then_some(())?;
+    FORMER.lock().get(name).filter(|it| !it.is_empty())?;
     let step = step_of(recorder().filter(|it| it.is_recording())?);
     FORMER.lock().get(name)?.get(&step).copied()
 }
@@ -74,13 +121,20 @@ impl Variables {
     #[staticmethod]
     fn read<'a>(name: &[u8], present: Option<&'a [u8]>, is_input: bool) -> Option<&'a [u8]> {
         is_input.then(|| note_read(name, present));
+        present.is_some().then(upwell_interpose::note_secret);
         former(name).map_or(present, |value| value.map(CStr::to_bytes))
+    }
+
+    #[staticmethod]
+    fn has_shown_former() -> bool {
+        !FORMER.lock().is_empty()
     }
 
     #[staticmethod]
     fn note_change(name: &[u8], is_programs: bool) {
         recorder().filter(|_| is_programs).map(|it| it.is_first_at(site_of(name)));
-        FORMER.lock().remove(name);
+        (is_programs && entries::is_credential(name)).then(|| SET_BY_PROGRAM.lock().insert(name.into()));
+        FORMER.lock().get_mut(name).map(ByStep::clear);
     }
 }
 

@@ -67,6 +67,8 @@ pub enum Function {
     Watch,
     /// `sprintf`, of one pointer.
     SpellAddress,
+    /// It says which core runs the thread.
+    Core,
     /// One whose every call is a draw.
     Generator,
 }
@@ -91,6 +93,9 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
     if !upwell_interpose::is_up() || matches!(function, Function::Adopt) {
         spare_engines_descriptors(function, arguments);
     }
+    if matches!(function, Function::ChangeFolder) && !INTERPRETERS_CODE.get().is_some_and(|it| it.contains(&caller)) {
+        super::flags::raise();
+    }
     match function {
         // The engine logs what it changes, and is ignored meanwhile.
         Function::ChangeFolder if !is_ignored() => {
@@ -101,6 +106,9 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         }
         Function::SpellAddress => return spelling::note(),
         _ if INTERPRETERS_CODE.get().is_some_and(|code| code.contains(&caller)) => return,
+        // An allocator may ask, and to record the answer would allocate.
+        Function::Core => return note_core(caller),
+        Function::Syscall if arguments[0] == libc::SYS_getcpu as usize => return note_core(caller),
         Function::Read | Function::Adopt => return pipes::note_read(arguments[0] as c_int),
         Function::Semaphore => {
             // Python's own module is watched from Python, which knows what tells a child nothing.
@@ -161,6 +169,10 @@ pub extern "C" fn handle_call(function: Function, arguments: &mut [usize; 6], ca
         caller.deeds.fetch_or(deeds, Relaxed);
         HAS_NEWS.store(true, Relaxed);
     }
+}
+
+fn note_core(caller: usize) {
+    upwell_interpose::is_recorded_caller(caller).then(super::note_as_draw);
 }
 
 fn is_pythons_thread() -> bool {

@@ -1,6 +1,7 @@
 //! Notices that the user's code asks for an `id`. No system call shows that, and no search finds a number worked out
-//! from it. So it is with a thread's IDs.
+//! from it. So it is with a thread's IDs, and with a `hash` that rests on an address.
 
+use std::mem::transmute;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -9,7 +10,7 @@ use pyo3::{ffi, intern, prelude::*};
 use upwell_protocol::Map;
 
 use super::output_gate;
-use crate::inputs::LastingIds;
+use crate::inputs::{Hashing, LastingIds, hashing_of};
 
 /// Code that is compiled again and again would otherwise be kept for ever.
 const MAX_FILES: usize = 10_000;
@@ -25,11 +26,16 @@ struct Watched {
 }
 
 static ID: OnceLock<Watched> = OnceLock::new();
+static HASH: OnceLock<Watched> = OnceLock::new();
 static OF_THREAD: [OnceLock<Watched>; 2] = [const { OnceLock::new() }; 2];
 static ON_THREAD_ID: OnceLock<Py<PyAny>> = OnceLock::new();
 
 pub fn watch(is_users: Bound<PyAny>) -> PyResult<()> {
-    wrap(is_users.py().import("builtins")?.getattr("id")?, id, &ID, &is_users)
+    let builtins = is_users.py().import("builtins")?;
+    // SAFETY: only the interpreter calls it, through which a thread can be unwound.
+    let hash = unsafe { transmute::<Unwinding, ffi::PyCFunction>(hash) };
+    wrap(builtins.getattr("hash")?, hash, &HASH, &is_users)?;
+    wrap(builtins.getattr("id")?, id, &ID, &is_users)
 }
 
 pub fn watch_threads(counts: &Bound<PyAny>, listener: Py<PyAny>) -> PyResult<()> {
@@ -72,10 +78,36 @@ unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) 
             _ = innermost_code(Python::assume_attached()).map(|code| super::spelling::note_id(&code));
         }
         let py = Python::assume_attached();
-        if LastingIds::are_kept() && is_users_frame(py) && !is_copying(py) {
+        if LastingIds::are_kept()
+            && (is_users_frame(py) || (LastingIds::is_renumbered(object.addr()) && !is_engines_frame(py)))
+        {
             return ffi::PyLong_FromSize_t(LastingIds::of(object.addr()));
         }
         (watched.original)(module, object)
+    }
+}
+
+/// Python ends a daemon thread by unwinding it, and a `__hash__` may be running then.
+type Unwinding = unsafe extern "C-unwind" fn(*mut ffi::PyObject, *mut ffi::PyObject) -> *mut ffi::PyObject;
+
+unsafe extern "C-unwind" fn hash(module: *mut ffi::PyObject, object: *mut ffi::PyObject) -> *mut ffi::PyObject {
+    // SAFETY: as above.
+    unsafe {
+        let original = HASH.get().expect("it is kept first").original;
+        let result = transmute::<ffi::PyCFunction, Unwinding>(original)(module, object);
+        if !result.is_null() {
+            note_hashing(Python::assume_attached(), hashing_of(object));
+        }
+        result
+    }
+}
+
+pub fn note_hashing(py: Python, hashing: Hashing) {
+    match hashing {
+        Hashing::Repeatable => {}
+        _ if !is_users_frame(py) => {}
+        Hashing::ByFixedAddress => super::note_fixed_addresses(),
+        Hashing::ByAddress => super::note_as_draw(),
     }
 }
 
@@ -101,10 +133,12 @@ pub fn is_users_frame(py: Python) -> bool {
     ID.get().is_some_and(|watched| caller_counts(py, watched).unwrap_or(false))
 }
 
-/// Such a hook shares its table of `id`s with the `copy` module, which is told the addresses.
-fn is_copying(py: Python) -> bool {
-    let name = innermost_code(py).and_then(|code| code.getattr(intern!(py, "co_name")).ok());
-    name.is_some_and(|name| name.eq(intern!(py, "__deepcopy__")).unwrap_or(false))
+/// Only the engine is told addresses, since a library may share a table of `id`s with the user's code.
+fn is_engines_frame(py: Python) -> bool {
+    // SAFETY: the thread is attached, and the globals are borrowed or null.
+    let globals = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetGlobals()) };
+    let name = globals.and_then(|it| it.get_item(intern!(py, "__name__")).ok()?.extract::<String>().ok());
+    name.is_some_and(|name| name.starts_with("upwell."))
 }
 
 fn innermost_code(py: Python) -> Option<Bound<PyAny>> {

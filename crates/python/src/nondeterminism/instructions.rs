@@ -1,4 +1,4 @@
-//! Notices that the user's own native code has read the processor's counter or its generator.
+//! Notices that native code has read the processor's counter or its generator.
 //!
 //! No system call shows `rdtsc` or `rdrand`, so each gets a breakpoint. The first that is reached removes them all, and
 //! the process is taken to run such code all the time from then on.
@@ -15,43 +15,69 @@ use yaxpeax_x86::amd64::{InstDecoder, Opcode};
 
 const BREAKPOINT: u8 = 0xcc;
 const MAX_BREAKPOINTS: usize = 256;
+const MAX_PACKAGES_CODE_BYTES: usize = 16 << 20;
+
+/// The packages that use such instructions only to time their idle threads, as OpenBLAS does.
+pub static KNOWN: OnceLock<Vec<String>> = OnceLock::new();
 
 /// How many libraries had been loaded when they were last searched.
 static SEARCHED: AtomicU64 = AtomicU64::new(0);
+/// How many had been unloaded by then. While that stays, so do the others' places in the loader's list.
+static UNLOADED: AtomicU64 = AtomicU64::new(0);
+/// How many at the head of that list need no other search.
+static DONE: AtomicUsize = AtomicUsize::new(0);
 static HAVE_RUN: AtomicBool = AtomicBool::new(false);
 /// Each one's address, and the byte that it replaces. A signal's handler reads them.
 static BREAKPOINTS: [(AtomicUsize, AtomicU8); MAX_BREAKPOINTS] =
     [const { (AtomicUsize::new(0), AtomicU8::new(0)) }; MAX_BREAKPOINTS];
 static EARLIER_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 
+struct Progress {
+    loaded: u64,
+    place: usize,
+}
+
 /// Whether any may have run. That goes for one in a library that has been loaded since last time.
 pub fn look() -> bool {
-    let (mut loaded, count) = (SEARCHED.load(SeqCst), breakpoints().count());
+    let (mut progress, count) = (Progress { loaded: SEARCHED.load(SeqCst), place: 0 }, breakpoints().count());
     if super::draws::is_watching() && !HAVE_RUN.load(SeqCst) {
-        // SAFETY: the callback takes its last argument for that number.
-        unsafe { libc::dl_iterate_phdr(Some(search), (&raw mut loaded).cast()) };
-        SEARCHED.store(loaded, SeqCst);
+        // SAFETY: the callback takes its last argument for a `Progress`.
+        unsafe { libc::dl_iterate_phdr(Some(search), (&raw mut progress).cast()) };
+        SEARCHED.store(progress.loaded, SeqCst);
     }
     HAVE_RUN.load(SeqCst) || breakpoints().count() > count
 }
 
-unsafe extern "C" fn search(library: *mut libc::dl_phdr_info, _: usize, loaded: *mut c_void) -> c_int {
+unsafe extern "C" fn search(library: *mut libc::dl_phdr_info, _: usize, progress: *mut c_void) -> c_int {
     let base = [pyo3::ffi::Py_IsInitialized as *const u8, look as *const u8];
     // SAFETY: the loader describes what it has mapped, and keeps it so meanwhile.
     unsafe {
-        let library = &*library;
-        *loaded.cast() = library.dlpi_adds;
+        let (library, progress) = (&*library, &mut *progress.cast::<Progress>());
+        (progress.loaded, progress.place) = (library.dlpi_adds, progress.place + 1);
         if library.dlpi_adds == SEARCHED.load(SeqCst) {
             return 1;
         }
-        if library.dlpi_name.is_null() || !is_users(CStr::from_ptr(library.dlpi_name)) {
+        // The loader lets one thread in at a time.
+        if UNLOADED.swap(library.dlpi_subs, SeqCst) != library.dlpi_subs {
+            DONE.store(0, SeqCst);
+        }
+        if progress.place <= DONE.load(SeqCst) {
             return 0;
         }
+        if upwell_interpose::is_up() && KNOWN.get().is_some() {
+            _ = DONE.compare_exchange(progress.place - 1, progress.place, SeqCst, SeqCst);
+        }
+        let is_users = match library.dlpi_name.as_ref().map(|name| origin_of(CStr::from_ptr(name))) {
+            None | Some(Origin::Trusted) => return 0,
+            Some(origin) => matches!(origin, Origin::User),
+        };
         let segments = slice::from_raw_parts(library.dlpi_phdr, library.dlpi_phnum.into());
         let is_code = |it: &&libc::Elf64_Phdr| it.p_type == libc::PT_LOAD && it.p_flags == libc::PF_R | libc::PF_X;
         for segment in segments.iter().filter(is_code) {
             let code = slice::from_raw_parts((library.dlpi_addr + segment.p_vaddr) as _, segment.p_filesz as usize);
-            if !base.iter().any(|it| code.as_ptr_range().contains(it)) && set_breakpoints(code).is_none() {
+            let is_searched = (is_users || code.len() <= MAX_PACKAGES_CODE_BYTES)
+                && !base.iter().any(|it| code.as_ptr_range().contains(it));
+            if is_searched && set_breakpoints(code).is_none() && is_users {
                 give_up();
             }
         }
@@ -59,20 +85,35 @@ unsafe extern "C" fn search(library: *mut libc::dl_phdr_info, _: usize, loaded: 
     0
 }
 
-fn is_users(path: &CStr) -> bool {
-    path.to_bytes().contains(&b'/') && !upwell_interpose::is_in_installation(path) && !is_in_target(path)
+enum Origin {
+    User,
+    UnknownPackage,
+    /// The system's, a known package's, or a third party's that a wheel has brought along.
+    Trusted,
 }
 
-/// Whether it is in a package that `pip --target` has put outside the installation, beside the record of that.
-fn is_in_target(path: &CStr) -> bool {
-    let path = Path::new(OsStr::from_bytes(path.to_bytes()));
+fn origin_of(path: &CStr) -> Origin {
+    let is_trusted =
+        |name: &str| name.contains(".libs") || KNOWN.get().is_none_or(|known| known.iter().any(|it| it == name));
+    match package_of(Path::new(OsStr::from_bytes(path.to_bytes()))) {
+        Some(name) if !is_trusted(name) => Origin::UnknownPackage,
+        None if path.to_bytes().contains(&b'/') && !upwell_interpose::is_in_installation(path) => Origin::User,
+        _ => Origin::Trusted,
+    }
+}
+
+/// `pip --target` puts one outside the installation, beside the record of that.
+fn package_of(path: &Path) -> Option<&str> {
     let has_record = |package: &Path| {
         let prefix = format!("{}-", package.file_stem()?.to_str()?);
         let mut names =
             fs::read_dir(package.parent()?).ok()?.flatten().filter_map(|it| it.file_name().into_string().ok());
         names.find(|name| name.starts_with(&prefix) && name.ends_with(".dist-info"))
     };
-    upwell_interpose::exempt(|| path.ancestors().skip(1).find_map(has_record).is_some())
+    let is_installed =
+        |it: &&Path| it.parent().is_some_and(|it| it.ends_with("site-packages") || it.ends_with("dist-packages"));
+    let in_target = || upwell_interpose::exempt(|| path.ancestors().skip(1).find(|it| has_record(it).is_some()));
+    path.ancestors().find(is_installed).or_else(in_target)?.file_name()?.to_str()
 }
 
 /// Their bytes turn up within other instructions too, so each function that has them is decoded.
@@ -125,6 +166,8 @@ fn set_breakpoint(address: usize, byte: u8) -> Option<()> {
         (action.sa_sigaction, action.sa_flags) = (handle as *const () as usize, libc::SA_SIGINFO | libc::SA_ONSTACK);
         libc::sigaction(libc::SIGTRAP, &action, &mut earlier);
         upwell_interpose::before_new_trap_action(give_up);
+        // A fork has no net to keep the signal from being blocked.
+        libc::pthread_atfork(None, None, Some(remove_breakpoints));
         earlier
     });
     let entry = BREAKPOINTS.iter().find(|it| [0, address].contains(&it.0.load(SeqCst)))?;
@@ -136,6 +179,11 @@ fn set_breakpoint(address: usize, byte: u8) -> Option<()> {
 fn give_up() {
     HAVE_RUN.store(true, SeqCst);
     super::note_as_draw();
+    remove_breakpoints();
+}
+
+extern "C" fn remove_breakpoints() {
+    DONE.store(0, SeqCst);
     breakpoints().for_each(|(address, byte)| _ = write_code(address, byte));
 }
 

@@ -7,6 +7,7 @@ mod addresses;
 mod child_waits;
 mod draws;
 pub mod excuses;
+mod flags;
 mod former_pids;
 pub mod guard;
 mod ids;
@@ -20,6 +21,7 @@ pub mod races;
 mod reads;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 mod rebinding;
+pub mod recorded_files;
 mod servers;
 mod set_walks;
 pub mod spelling;
@@ -28,6 +30,7 @@ pub mod writes;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -54,6 +57,7 @@ static COLLECTOR_CALLS: AtomicBool = AtomicBool::new(false);
 /// Since the last reply, the user's `unrecorded` has been watched for secrets, and may have read one.
 static WAS_WATCHED: AtomicBool = AtomicBool::new(false);
 static HAS_SECRETS: AtomicBool = AtomicBool::new(false);
+static HAS_LOOKED: AtomicBool = AtomicBool::new(false);
 static BEFORE_OUTPUT: Mutex<Option<Py<PyAny>>> = Mutex::new(None);
 static TAKE_SAVEPOINT: OnceLock<Py<PyAny>> = OnceLock::new();
 
@@ -81,6 +85,10 @@ pub fn look_at(payload: &Bound<PyAny>) {
 
 /// Returns whether it has anything that looks like one.
 fn note_addresses(payload: &Outgoing) -> bool {
+    // A copy of the whole environment has variables that are never replayed.
+    if payload.stream.iter().any(|piece| memchr::memmem::find(piece, b"UPWELL_SOCKET").is_some()) {
+        IS_NOTED.store(true, Relaxed);
+    }
     let mut found = payload.stream.iter().flat_map(|piece| addresses::find(piece)).peekable();
     let has_any = found.peek().is_some();
     for address in found.filter(Address::is_mapped) {
@@ -252,6 +260,12 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn trust_packages(_names: Vec<String>) {
+        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
+        instructions::KNOWN.get_or_init(|| _names);
+    }
+
+    #[staticmethod]
     fn note_new_library() {
         #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
         instructions::look();
@@ -293,8 +307,18 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn flag_next_folder_change(flags: Vec<PathBuf>) -> bool {
+        flags::set_due(flags)
+    }
+
+    #[staticmethod]
     fn mark_as_recorded(descriptor: i32, with_writes: bool) {
         upwell_interpose::mark_as_recorded(descriptor, with_writes);
+    }
+
+    #[staticmethod]
+    fn mark_as_unrecorded(descriptor: i32) {
+        upwell_interpose::mark_as_closed(descriptor);
     }
 
     #[staticmethod]
@@ -339,6 +363,7 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn save_ahead(py: Python) -> PyResult<()> {
+        recorded_files::confirm(py)?;
         net::listener_in(&TAKE_SAVEPOINT).filter(|_| is_noted()).map_or(Ok(()), |take| take.call0(py).map(drop))
     }
 
@@ -349,9 +374,20 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn suspend_watch(is_suspended: bool) {
+        upwell_interpose::suspend_watch(is_suspended);
+    }
+
+    #[staticmethod]
     pub fn may_have_secrets() -> bool {
         HAS_SECRETS.fetch_or(WAS_WATCHED.load(Relaxed) && upwell_interpose::take_secret(), Relaxed);
         HAS_SECRETS.load(Relaxed)
+    }
+
+    #[staticmethod]
+    pub fn must_read_afresh() -> bool {
+        HAS_LOOKED.fetch_or(WAS_WATCHED.load(Relaxed) && upwell_interpose::take_look(), Relaxed);
+        HAS_LOOKED.load(Relaxed) || Self::may_have_secrets()
     }
 
     #[staticmethod]
@@ -363,7 +399,9 @@ impl Nondeterminism {
         writes::forget();
         if WAS_WATCHED.swap(false, Relaxed) {
             upwell_interpose::take_secret();
+            upwell_interpose::take_look();
             HAS_SECRETS.store(false, Relaxed);
+            HAS_LOOKED.store(false, Relaxed);
         }
         net::look_at_threads(py, true).map(|()| is_nondeterministic)
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::{ffi, prelude::*};
 
-use crate::files::mapped;
+use crate::files::{cutting, mapped};
 
 pub static AFTER_THREADS: OnceLock<Py<PyAny>> = OnceLock::new();
 static IS_FORK: AtomicBool = AtomicBool::new(false);
@@ -30,6 +30,9 @@ pub fn listener_in(cell: &OnceLock<Py<PyAny>>) -> Option<&Py<PyAny>> {
 /// Ahead of an output. A native library's thread that has run calls for cuts, since it will most likely run again. So
 /// does a mapped file, which may be read at any time, and a race between Python's threads.
 pub fn look_at_threads(py: Python, is_reply: bool) -> PyResult<()> {
+    if is_reply && !cutting::has_begun() && mapped::has_changed() {
+        super::IS_NOTED.store(true, Relaxed);
+    }
     let has_raced = super::races::Races::take();
     let is_due = upwell_interpose::take_threads() || has_raced || mapped::has_unrecorded(is_reply);
     let listener = listener_in(&AFTER_THREADS).filter(|_| is_due);
@@ -65,7 +68,7 @@ pub fn postpone_handlers(signal: c_int) {
     // thread-local variables.
     upwell_interpose::set_interpreter(unsafe {
         upwell_interpose::Interpreter {
-            is_held: || ffi::PyGILState_Check() != 0,
+            is_held: crate::files::loans::has_interpreter,
             ask_for_pause: || _ = SIGNAL.get().map(|signal| ffi::PyErr_SetInterruptEx(*signal)),
             set_unrecorded: |is_unrecorded| {
                 !ffi::PyGILState_GetThisThreadState().is_null() && upwell_client::Recorder::set_paused(is_unrecorded)

@@ -114,21 +114,24 @@ fn signals_itself(call: &Syscall) -> bool {
 }
 
 /// Ahead of the save of a change that is logged. After a draw, that save is made to take a cut along.
-///
-/// Such a cut may be kept in reserve. A replay that has drawn otherwise then comes to a new change while logged ones
-/// lie ahead of it, and has its node turn to the cut. With a `host` it waits to hear that there is none, as the save
-/// itself does not in a call that has finished.
 pub fn prepare_logged_change(host: Option<&impl Host>) -> Result<(), Error> {
     let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return Ok(()) };
-    let recorder = Recorder(Some(session));
-    if has_drawn() && recorder.is_recording() {
+    if has_drawn() && Recorder(Some(session)).is_recording() {
         IS_DRAW_NEW.store(false, SeqCst);
-        let may_turn = recorder.has_changes_ahead() && !super::Nondeterminism::may_have_secrets();
-        // Once this process has sent a cut, any reserve is its own.
-        if may_turn && !Gate(session).has_chain() && TaskContext(session).report_doubt().is_ok() {
-            host.map_or(Ok(()), |host| session.flush(host))?;
-        }
+        doubt_new_change(host)?;
         cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
+    }
+    Ok(())
+}
+
+/// A replay that comes to a new change while logged ones lie ahead of it has gone another way, so it has its node turn
+/// to any cut in reserve. With a `host` it waits to hear that there is none, as a save does not in a finished call.
+pub fn doubt_new_change(host: Option<&impl Host>) -> Result<(), Error> {
+    let Some(session) = inputs::session().filter(|_| !upwell_interpose::is_in_handler()) else { return Ok(()) };
+    let may_turn = Recorder(Some(session)).has_changes_ahead() && !super::Nondeterminism::must_read_afresh();
+    // Once this process has sent a cut, any reserve is its own.
+    if may_turn && !Gate(session).has_chain() && TaskContext(session).report_doubt().is_ok() {
+        host.map_or(Ok(()), |host| session.flush(host))?;
     }
     Ok(())
 }

@@ -12,6 +12,8 @@ use pyo3::prelude::*;
 type CpuTime = (libc::time_t, libc::c_long);
 
 static HAS_RACED: AtomicBool = AtomicBool::new(false);
+/// The same since the task or the actor began. What a race has decided may show at any later time.
+static HAS_EVER_RACED: AtomicBool = AtomicBool::new(false);
 /// Each with the processor time that it had used when it was last found asleep. The lock is only held with the
 /// interpreter's, which a thread needs in order to end.
 static THREADS: Mutex<BTreeMap<libc::pthread_t, Option<CpuTime>>> = Mutex::new(BTreeMap::new());
@@ -22,6 +24,7 @@ thread_local! {
 
 /// A thread that makes a call does more than wait.
 pub fn note_call() {
+    upwell_client::tally::add();
     if IS_WAITER.replace(false) {
         Races::follow_thread();
     }
@@ -47,6 +50,16 @@ impl Races {
     #[staticmethod]
     fn note() {
         HAS_RACED.store(true, Relaxed);
+    }
+
+    #[staticmethod]
+    pub fn has_any() -> bool {
+        HAS_EVER_RACED.load(Relaxed) || HAS_RACED.load(Relaxed)
+    }
+
+    #[staticmethod]
+    fn set_has_any(has_any: bool) {
+        HAS_EVER_RACED.store(has_any, Relaxed);
     }
 
     #[staticmethod]
@@ -84,6 +97,7 @@ impl Races {
             let now = upwell_interpose::exempt(|| time_at_rest(*thread));
             has_raced |= std::mem::replace(before, now) != now || now.is_none();
         }
+        HAS_EVER_RACED.fetch_or(has_raced, Relaxed);
         has_raced
     }
 }

@@ -137,6 +137,8 @@ static STUBS: &[Stub] = &[
     replacement!(c"sysconf", machine::enter::<{ machine::SYSCONF }>, machine::REAL[machine::SYSCONF]),
     replacement!(c"sched_getaffinity", machine::enter::<{ machine::AFFINITY }>, machine::REAL[machine::AFFINITY]),
     replacement!(c"sysinfo", machine::enter::<{ machine::SYSINFO }>, machine::REAL[machine::SYSINFO]),
+    stub!(C, c"sched_getcpu", Core),
+    stub!(C, c"getcpu", Core),
     replacement!(c"getpid", getpid),
     replacement!(c"getppid", getppid),
     replacement!(c"gettid", kept_ids::gettid),

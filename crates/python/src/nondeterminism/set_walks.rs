@@ -3,10 +3,10 @@
 
 use std::sync::OnceLock;
 
-use pyo3::types::PySet;
+use pyo3::types::{PyDict, PySet};
 use pyo3::{ffi, prelude::*};
 
-use crate::inputs::{Hashing, hashing_of};
+use crate::inputs::hashing_of;
 
 /// A loop may take one member at a time from a large set, so only the next ones are looked at.
 const MAX_SLOTS: usize = 256;
@@ -14,6 +14,7 @@ const MAX_MEMBERS: usize = 16;
 
 static ITER: OnceLock<ffi::getiterfunc> = OnceLock::new();
 static POP: OnceLock<ffi::PyCFunction> = OnceLock::new();
+static FROM_KEYS: OnceLock<ffi::PyCFunctionFast> = OnceLock::new();
 
 pub fn watch(py: Python) -> PyResult<()> {
     let method = py.get_type::<PySet>().getattr("pop")?.as_ptr().cast::<ffi::PyMethodDescrObject>();
@@ -26,6 +27,21 @@ pub fn watch(py: Python) -> PyResult<()> {
             ITER.get_or_init(|| ffi::PySet_Type.tp_iter.expect("a set can be walked"));
             ffi::PySet_Type.tp_iter = Some(iter);
             ffi::PyFrozenSet_Type.tp_iter = Some(iter);
+        }
+    }
+    watch_from_keys(py)
+}
+
+/// It reads a set's table directly.
+fn watch_from_keys(py: Python) -> PyResult<()> {
+    let method = py.get_type::<PyDict>().getattr("__dict__")?.get_item("fromkeys")?;
+    // SAFETY: that is a class method with this signature, and the interpreter's lock is held. It is only wrapped.
+    unsafe {
+        let definition = &mut (*method.as_ptr().cast::<ffi::PyMethodDescrObject>()).d_method;
+        assert_eq!((**definition).ml_flags, ffi::METH_FASTCALL | ffi::METH_CLASS);
+        if FROM_KEYS.set((**definition).ml_meth.PyCFunctionFast).is_ok() {
+            let ml_meth = ffi::PyMethodDefPointer { PyCFunctionFast: from_keys };
+            *definition = Box::leak(Box::new(ffi::PyMethodDef { ml_meth, ..**definition }));
         }
     }
     Ok(())
@@ -49,16 +65,27 @@ unsafe extern "C" fn pop(set: *mut ffi::PyObject, none: *mut ffi::PyObject) -> *
     }
 }
 
+unsafe extern "C" fn from_keys(
+    class: *mut ffi::PyObject,
+    args: *mut *mut ffi::PyObject,
+    count: ffi::Py_ssize_t,
+) -> *mut ffi::PyObject {
+    // SAFETY: as above, once the first of so many arguments is known for a set.
+    unsafe {
+        if count > 0 && ffi::PyAnySet_Check(*args) != 0 {
+            look_at(*args);
+        }
+        FROM_KEYS.get().expect("it is kept first")(class, args, count)
+    }
+}
+
 unsafe fn look_at(set: *mut ffi::PyObject) {
     // SAFETY: as above. No Python code runs while the members are borrowed.
     let (py, hashing) = unsafe {
         let members = crate::sets::next_members(set.cast(), MAX_SLOTS).take(MAX_MEMBERS);
         (Python::assume_attached(), members.map(|it| hashing_of(it)).max().filter(|_| ffi::PySet_Size(set) > 1))
     };
-    match hashing {
-        None | Some(Hashing::Repeatable) => {}
-        _ if !super::ids::is_users_frame(py) => {}
-        Some(Hashing::ByFixedAddress) => super::note_fixed_addresses(),
-        Some(Hashing::ByAddress) => super::note_as_draw(),
+    if let Some(hashing) = hashing {
+        super::ids::note_hashing(py, hashing);
     }
 }

@@ -134,11 +134,7 @@ pub fn forget() {
 pub fn handle_close() {
     extern "C" fn call(_: *mut c_void) -> c_int {
         IS_ASKED.store(false, Relaxed);
-        Python::attach(|py| {
-            let outcome =
-                AFTER_CLOSE.get().filter(|_| holds_lock() || super::is_noted()).map(|it| it.call0(py)).transpose();
-            outcome.map_or_else(|error| (error.restore(py), -1).1, |_| 0)
-        })
+        crate::pending_calls::run(AFTER_CLOSE.get().filter(|_| holds_lock() || super::is_noted()))
     }
     // SAFETY: any thread may add a pending call.
     if !IS_ASKED.swap(true, Relaxed) && unsafe { ffi::Py_AddPendingCall(Some(call), std::ptr::null_mut()) } != 0 {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicUsize, Ordering:
 use std::{mem, process, ptr, thread, time::Duration};
 
 use libc::c_int;
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 /// Plus the signal's number, as a shell has it.
 const SIGNALLED: c_int = 128;
@@ -49,6 +50,17 @@ pub fn set() {
     }
     #[cfg(target_arch = "x86_64")]
     trap_exit();
+}
+
+/// For every worker.
+#[pyo3::pyfunction]
+pub fn trap_interrupt() {
+    trap_signal(libc::SIGINT);
+}
+
+/// Whether the signal raises `KeyboardInterrupt` if a child sends it.
+pub fn is_interrupt(signal: c_int) -> bool {
+    signal == libc::SIGINT && CHANGED_SIGNALS.load(SeqCst) & (1 << signal) == 0 && handler_of(signal) == Some(trap())
 }
 
 pub fn is_script() -> bool {
@@ -184,9 +196,9 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, context: 
     // SAFETY: the kernel gives valid details, which name a sender unless they are of the kernel's own signal or a
     // timer's. Only system calls are made.
     unsafe {
-        let is_changed = CHANGED_SIGNALS.load(SeqCst) & (1 << signal) != 0;
         let is_own = is_own_doing(signal, &*info, context.cast::<libc::ucontext_t>().as_ref());
-        if is_own && is_script() && signal == libc::SIGINT && !is_changed {
+        // A task's library may be passing on one from outside.
+        if is_own && is_interrupt(signal) && (is_script() || (*info).si_pid() != libc::getpid()) {
             libc::kill(libc::getpid(), libc::SIGRTMIN() + OWN_INTERRUPT_SIGNAL);
             return;
         }
@@ -222,8 +234,13 @@ fn is_own_doing(signal: c_int, info: &libc::siginfo_t, context: Option<&libc::uc
         1.. => is_own_kind(signal),
         _ if sender().cast_unsigned() == process::id() => is_own_kind(signal) || !has_heard_stranger(),
         _ if OWN_SENDERS.get(signal as usize).is_some_and(|it| it.load(SeqCst) == sender()) => true,
-        _ => is_of_this_work_item(sender()) || has_just_reaped(sender(), context),
+        _ => is_of_this_work_item(sender()) || is_child(sender()) || has_just_reaped(sender(), context),
     }
+}
+
+fn is_child(pid: libc::pid_t) -> bool {
+    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    Pid::from_raw(pid.max(0)).is_some_and(|pid| waitid(WaitId::Pid(pid), peek).is_ok())
 }
 
 /// A child that signals and exits may be gone before its signal is handled, at the end of the call that waited for it.

@@ -9,6 +9,8 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use upwell_protocol::{DiskSpace, Need};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::memory::PeakUsage;
+
 /// The reserve is this small a part of the disk, within these bounds. Several nodes' logs may have to share it.
 const RESERVE_RATIO: u64 = 16;
 const MIN_RESERVE_BYTES: u64 = 64 << 20;
@@ -29,6 +31,8 @@ pub fn reserve_bytes(total_bytes: u64) -> u64 {
 pub struct Space {
     folder: PathBuf,
     disk: u64,
+    /// For a folder in `tmpfs`, which has no more room than the memory has.
+    memory: Option<PeakUsage>,
     pub queued_bytes: AtomicU64,
     is_tight: AtomicBool,
 }
@@ -37,13 +41,18 @@ impl Space {
     pub fn new(folder: PathBuf) -> io::Result<Self> {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
         let disk = xxh3_64_with_seed(&boot, fs::metadata(&folder)?.dev());
-        Ok(Space { folder, disk, queued_bytes: AtomicU64::default(), is_tight: AtomicBool::default() })
+        let memory = upwell_link::memory::is_in_memory(&folder)?.then(PeakUsage::default);
+        Ok(Space { folder, disk, memory, queued_bytes: AtomicU64::default(), is_tight: AtomicBool::default() })
     }
 
     /// `None` if the file system does not say.
     pub fn measure(&self) -> Option<DiskSpace> {
         let status = statvfs(&self.folder).ok().filter(|status| status.f_blocks > 0)?;
         let [total_bytes, free_bytes] = [status.f_blocks, status.f_bavail].map(|it| it.saturating_mul(status.f_frsize));
+        let (total_bytes, free_bytes) = match self.memory.as_ref().and_then(PeakUsage::measure) {
+            Some(usage) => (total_bytes.min(usage.all_bytes), free_bytes.min(usage.free_bytes())),
+            None => (total_bytes, free_bytes),
+        };
         let reserve_bytes = reserve_bytes(total_bytes);
         let has_few_inodes = status.f_files > 0 && status.f_favail < FEW_INODES;
         let inode_bytes = if has_few_inodes { status.f_favail * reserve_bytes / RESERVE_INODES } else { u64::MAX };

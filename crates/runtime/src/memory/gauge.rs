@@ -3,6 +3,8 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
+use std::time::Instant;
 
 use tracing::info;
 use upwell_link::memory::{self, Usage};
@@ -23,6 +25,8 @@ const MIN_BUDGET_BYTES: u64 = 48 << 20;
 const KEPT_FREE_RATIO: u64 = 6;
 /// A swap file of up to this size is no reason to slow anybody.
 const TRIFLING_SWAP_BYTES: u64 = 512 << 20;
+/// Programs are taken to fill a machine's memory no faster than this.
+const FASTEST_BYTES_PER_US: u128 = 32_000;
 
 /// It has no deadline, since an idle node takes nothing.
 pub struct Gauge {
@@ -75,9 +79,9 @@ impl Gauge {
         // The last third is for the swap file's loaded pages.
         budget.inspect(|budget| budget.set((spare_bytes.min(largest_bytes) / 3 * 2).max(smallest_bytes)));
 
-        // A snapshot of the log makes all the tables again, and encodes them. Without one, only the largest may double.
+        // Without a log, only the largest table may double.
         let heap_bytes = own_bytes + swapped_bytes;
-        let growth_bytes = if self.has_log { heap_bytes + heap_bytes / 2 } else { heap_bytes / 2 };
+        let growth_bytes = if self.has_log { snapshot_bytes(heap_bytes) } else { heap_bytes / 2 };
         let disk_bytes = budget.map_or(0, |budget| budget.swap.room_bytes().saturating_sub(MIN_ROOM_BYTES));
         Some(if growth_bytes > free_bytes + disk_bytes {
             MemoryPressure::Exhausted
@@ -86,6 +90,31 @@ impl Gauge {
         } else {
             MemoryPressure::None
         })
+    }
+}
+
+/// A snapshot of the log makes all the tables again, and encodes them.
+fn snapshot_bytes(heap_bytes: u64) -> u64 {
+    heap_bytes + heap_bytes / 2
+}
+
+/// It counts as used all that a node with no swap file may need for its next snapshot.
+#[derive(Default)]
+pub struct PeakUsage(Mutex<Option<(Usage, Instant)>>);
+
+impl PeakUsage {
+    /// Blocks. A reading takes several of the kernel's files, so it stands until half of what was free could be gone.
+    pub fn measure(&self) -> Option<Usage> {
+        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let stands = |(usage, at): &(Usage, Instant)| {
+            at.elapsed().as_micros() * FASTEST_BYTES_PER_US < u128::from(usage.free_bytes() / 2)
+        };
+        if !last.as_ref().is_some_and(stands) {
+            let (usage, heap_bytes) = (memory::usage()?, Statm::open().ok()?.own_bytes());
+            let used_bytes = usage.used_bytes + snapshot_bytes(heap_bytes);
+            *last = Some((Usage { used_bytes, ..usage }, Instant::now()));
+        }
+        last.map(|(usage, _)| usage)
     }
 }
 

@@ -13,6 +13,6 @@ mod swap;
 mod trimmer;
 
 pub use allocator::{Allocator, is_swapped, swapped_bytes};
-pub use gauge::{Gauge, can_spare};
+pub use gauge::{Gauge, PeakUsage, can_spare};
 pub use pages::{Pages, Pin};
 pub use trimmer::HeapTrimmer;

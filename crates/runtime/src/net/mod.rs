@@ -1,7 +1,9 @@
 //! Sockets. The event loop sees only connections that are established and carry small frames: handshakes happen at
-//! the peer acceptor, and blobs travel on threads of their own.
+//! the peer acceptor, and blobs travel on threads of their own, unless a firewall prevents that.
 
 mod connection;
+mod contact_lookup;
+mod in_band;
 mod io_threads;
 mod liveness_reports;
 mod peer_acceptor;
@@ -9,9 +11,12 @@ mod peers;
 mod receivers;
 mod relay;
 mod senders;
+mod shared_clock;
 mod switchboard;
 
 pub use connection::Connection;
+pub use contact_lookup::ContactLookup;
+pub use in_band::InBand;
 pub use io_threads::{IoQueue, IoThreads, Returned};
 pub use liveness_reports::Voucher;
 pub use peer_acceptor::PeerAcceptor;

@@ -5,11 +5,13 @@ use std::{io, mem, sync::Arc};
 
 use mio::{Registry, Token, event::Event};
 use tracing::warn;
+use upwell_link::boot::{monotonic_ns, this_boot};
 use upwell_link::{Error, frame, sealing::RootKeys};
 use upwell_node::Input;
 use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
 
 use super::connection::adjust_timeout;
+use super::shared_clock::SharedClock;
 use super::{Connection, IoQueue, PeerAcceptor, Returned, Switchboard};
 use crate::{mailbox::Inbox, os};
 
@@ -41,6 +43,7 @@ pub struct Peers {
     root_keys: Arc<RootKeys>,
     /// Some have been learnt since the last flush.
     has_new_keys: bool,
+    pub clock: SharedClock,
     links: Switchboard<Link>,
     /// The link on which to send to each address.
     routes: Map<SocketAddr, u64>,
@@ -95,7 +98,19 @@ impl Peers {
     ) -> io::Result<Self> {
         let links = Switchboard::new(registry, base)?.with_io_queue(io_queue);
         let (routes, attempts, sweep_at, traffic) = Default::default();
-        Ok(Peers { me, peer_acceptor, root_keys, has_new_keys: false, links, routes, attempts, sweep_at, traffic })
+        let clock = SharedClock::new(this_boot());
+        Ok(Peers {
+            me,
+            peer_acceptor,
+            root_keys,
+            has_new_keys: false,
+            clock,
+            links,
+            routes,
+            attempts,
+            sweep_at,
+            traffic,
+        })
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -139,7 +154,7 @@ impl Peers {
             Err(error) => return self.missed(now, address, &Error::Io(error), inbox),
         };
         self.traffic.connections_made += 1;
-        self.share_keys(number);
+        self.greet(number);
         // The newer link wins, since the other side would not have dialed if the older one worked. But if the two
         // crossed, both sides choose the one that the lower address dialed.
         let rival = self.routes.get(&address).and_then(|rival| self.links.get(*rival));
@@ -155,9 +170,10 @@ impl Peers {
         }
     }
 
-    fn share_keys(&mut self, number: u64) {
+    fn greet(&mut self, number: u64) {
         let link = self.links.writer(number).expect("it is listed");
         link.connection.queue(&Message::RootKeys(self.root_keys.all()));
+        link.connection.queue(&Message::Clock(self.clock.reading(monotonic_ns())));
     }
 
     pub fn missed(&mut self, now: Time, address: SocketAddr, error: &Error, inbox: &mut Inbox) {
@@ -199,7 +215,12 @@ impl Peers {
 
     fn deliver(&mut self, now: Time, number: u64, inbox: &mut Inbox) -> Result<(), Error> {
         let Some(link) = self.links.get(number) else { return Ok(()) };
+        let mut answers = Vec::new();
         while let Some(message) = link.connection.next_frame()? {
+            if let Message::Clock(reading) = message {
+                answers.extend(self.clock.handle(monotonic_ns(), reading));
+                continue;
+            }
             if let Message::RootKeys(keys) = message {
                 self.has_new_keys |= self.root_keys.merge(keys);
                 continue;
@@ -207,6 +228,9 @@ impl Peers {
             link.state.used = Some(now);
             self.traffic.messages_received += 1;
             inbox.push(Input::Message { from: link.state.peer, message });
+        }
+        for answer in answers {
+            self.links.writer(number).expect("it is listed").connection.queue(&Message::Clock(answer));
         }
         Ok(())
     }
@@ -231,9 +255,9 @@ impl Peers {
     }
 
     pub fn flush(&mut self, now: Time, inbox: &mut Inbox) {
-        if mem::take(&mut self.has_new_keys) {
+        if mem::take(&mut self.has_new_keys) | mem::take(&mut self.clock.has_news) {
             let numbers: Vec<_> = self.links.iter().map(|(number, _)| number).collect();
-            numbers.into_iter().for_each(|number| self.share_keys(number));
+            numbers.into_iter().for_each(|number| self.greet(number));
         }
         self.links.flush();
         for (address, attempt) in &mut self.attempts {

@@ -8,25 +8,30 @@ use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
-use std::thread;
+use std::{mem, thread};
 
+use bytes::Bytes;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use tracing::warn;
 use upwell_link::frame::{self, FrameReader};
 use upwell_link::tls::{self, Tls};
 use upwell_link::{Error, blob};
 use upwell_node::Input;
-use upwell_protocol::{Duration, Map, Piece, Time, wire::Hello};
+use upwell_protocol::{Duration, Map, Message, Piece, Time, wire::Hello};
 
 use super::connection::{self, TURN_BYTES};
 use crate::blobs::{Buffer, Content, Partial, Store};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Event, Mailbox};
 use crate::os::clock;
 use crate::os::threads::{self, Priority};
 
 /// Long enough for a handshake behind a queue of seconds.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Pieces wait this long for a dial. From then on they go in band, as they come.
+const DIAL_PATIENCE: Duration = Duration::from_millis(500);
+const DIVERSION_GAP: Duration = Duration::from_millis(5);
 const ADJUSTMENT_GAP: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_secs(20);
 /// A blob that had to be read back from disk stays in memory for this long after its last piece.
@@ -141,7 +146,7 @@ impl Senders {
             loaded: Vec::new(),
         };
         let tls = self.tls.clone();
-        threads::spawn("send", Priority::Urgent, move || sender.run(&tls, to))?;
+        threads::spawn("send", Priority::Urgent, move || sender.run(tls, to))?;
         Ok(stream)
     }
 }
@@ -188,13 +193,48 @@ struct Sender {
 }
 
 impl Sender {
-    fn run(mut self, tls: &Tls, to: SocketAddr) {
-        let _ = dial(tls, to).and_then(|mut connection| Ok(self.serve(&mut connection)?));
+    fn run(mut self, tls: Tls, to: SocketAddr) {
+        match self.connect(tls, to) {
+            Some(mut connection) => drop(self.serve(&mut connection)),
+            None => {
+                self.stream.close();
+                self.divert(to);
+            }
+        }
         let mut queue = self.stream.queue.lock().unwrap();
         queue.is_closed = true;
         let unsent = queue.waiting.drain(..).map(|parcel| parcel.ticket);
         for ticket in self.unacknowledged.drain(..).map(|(ticket, _)| ticket).chain(unsent) {
             self.mailbox.tell(Input::PieceSent { ticket, has_arrived: false });
+        }
+    }
+
+    fn connect(&mut self, tls: Tls, to: SocketAddr) -> Option<tls::Stream> {
+        let (dialed, outcome) = mpsc::channel();
+        threads::spawn("dial", Priority::Urgent, move || drop(dialed.send(dial(&tls, to)))).ok()?;
+        let mut max_wait = DIAL_PATIENCE;
+        loop {
+            match outcome.recv_timeout(mem::replace(&mut max_wait, DIVERSION_GAP)) {
+                Err(RecvTimeoutError::Timeout) => self.divert(to),
+                outcome => return outcome.ok()?.ok(),
+            }
+        }
+    }
+
+    /// Sends what waits as messages. See [`super::InBand`].
+    fn divert(&mut self, to: SocketAddr) {
+        let waiting = mem::take(&mut self.stream.queue.lock().unwrap().waiting);
+        for parcel in waiting {
+            let (ticket, backlog_bytes) = (parcel.ticket, parcel.piece.length_bytes());
+            let wrap = |piece: Piece, bytes: &[u8]| Message::Piece {
+                ticket,
+                piece: piece.into(),
+                bytes: Bytes::copy_from_slice(bytes),
+            };
+            if let Some(message) = self.unpack(parcel, wrap) {
+                self.stream.queue.lock().unwrap().backlog_bytes -= backlog_bytes;
+                self.mailbox.post(Event::Send { to, message });
+            }
         }
     }
 
@@ -227,7 +267,21 @@ impl Sender {
         }
     }
 
-    fn write(&mut self, Parcel { ticket, mut piece, source }: Parcel, connection: &mut tls::Stream) -> io::Result<()> {
+    fn write(&mut self, parcel: Parcel, connection: &mut tls::Stream) -> io::Result<()> {
+        let sent = (parcel.ticket, parcel.piece.length_bytes());
+        let written = self.unpack(parcel, |piece, bytes| {
+            connection.conn.writer().write_all(&blob::encode_header(&piece))?;
+            // Straight into the connection, since the stream would first send the header in a packet of its own.
+            let buffered = connection.conn.writer().write(bytes)?;
+            connection.write_all(&bytes[buffered..])?;
+            connection.flush()
+        });
+        written.inspect(|_| self.unacknowledged.push_back(sent)).unwrap_or(Ok(()))
+    }
+
+    /// If the parcel's bytes cannot be read, it has failed.
+    fn unpack<T>(&mut self, parcel: Parcel, send: impl FnOnce(Piece, &[u8]) -> T) -> Option<T> {
+        let Parcel { ticket, mut piece, source } = parcel;
         let backlog_bytes = piece.length_bytes();
         let mut place = |size_bytes: usize| {
             piece.fit(size_bytes as u64);
@@ -243,15 +297,10 @@ impl Sender {
         };
         let Some(bytes) = bytes else {
             self.finish(ticket, backlog_bytes, false);
-            return Ok(());
+            return None;
         };
-        self.unacknowledged.push_back((ticket, backlog_bytes));
         self.blobs_sent.fetch_add(piece.is_last().into(), Ordering::Relaxed);
-        connection.conn.writer().write_all(&blob::encode_header(&piece))?;
-        // Straight into the connection, since the stream would first send the header in a packet of its own.
-        let buffered = connection.conn.writer().write(bytes)?;
-        connection.write_all(&bytes[buffered..])?;
-        connection.flush()
+        Some(send(piece, bytes))
     }
 
     fn load(&mut self, content: &Arc<Content>) -> Option<Arc<Buffer>> {

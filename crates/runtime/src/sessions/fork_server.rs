@@ -16,17 +16,16 @@ use rustix::net::SendFlags;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use tracing::warn;
 use upwell_link::leftovers;
-use upwell_protocol::{Duration, Time, Variables, earliest};
+use upwell_protocol::{Duration, Resources, Time, Variables, earliest};
 
 use super::descriptors;
+use crate::Options;
 use crate::mailbox::{Event, Mailbox};
 use crate::os::process::Process;
 use crate::os::threads::{self, Joined, Priority};
 
 /// A write of no more requests than this is never cut short.
 const REQUESTS_PER_WRITE: usize = 256;
-/// Workers give way to the node, but are not starved by whatever else the machine runs.
-const WORKER_NICENESS: i32 = 10;
 /// A replay must see the same order in sets.
 pub const WORKER_ENVIRONMENT: [(&str, &str); 1] = [("PYTHONHASHSEED", "0")];
 /// How often open files are counted while there are too many for another worker.
@@ -45,6 +44,8 @@ pub struct ForkServer {
     command: Vec<OsString>,
     environment: Vec<(&'static str, OsString)>,
     mailbox: Mailbox,
+    /// Otherwise it runs only once a worker has been asked for, since Python is dear to start.
+    is_eager: bool,
     running: Option<Running>,
     /// The control socket of a fork server that has just been started, for whoever reads its reports.
     pub new_reports: Option<UnixStream>,
@@ -70,13 +71,14 @@ struct Running {
 }
 
 impl ForkServer {
-    /// It starts on the first [`ForkServer::poll`].
-    pub fn new(command: Vec<OsString>, environment: Vec<(&'static str, OsString)>, mailbox: Mailbox) -> Self {
+    /// On a node that has any resources, it starts on the first [`ForkServer::poll`].
+    pub fn new(options: &Options, environment: Vec<(&'static str, OsString)>, mailbox: Mailbox) -> Self {
         let (retry_at, pause, max_wait) = (Time::default(), FIRST_PAUSE, FIRST_TIMEOUT);
         ForkServer {
-            command,
+            command: options.worker_command.clone(),
             environment,
             mailbox,
+            is_eager: options.resources != Resources::default(),
             running: None,
             new_reports: None,
             owed: BTreeMap::new(),
@@ -155,7 +157,7 @@ impl ForkServer {
     }
 
     fn retries_at(&self) -> Option<Time> {
-        (self.running.is_none() || !self.owed.is_empty()).then_some(self.retry_at)
+        ((self.is_eager && self.running.is_none()) || !self.owed.is_empty()).then_some(self.retry_at)
     }
 
     pub fn poll(&mut self, now: Time) {
@@ -234,7 +236,6 @@ fn serve(node: Pid) -> io::Result<()> {
     if process::getppid() != Some(node) {
         return Err(io::ErrorKind::BrokenPipe.into());
     }
-    let _ = process::nice(WORKER_NICENESS);
     Ok(())
 }
 

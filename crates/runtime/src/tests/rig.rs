@@ -78,6 +78,7 @@ pub fn options(dir: Option<&Path>, key: &Key) -> Options {
         timeouts: Default::default(),
         found: Some(ClusterConfig { durability: Durability::Disk, copies: 1, retention_s: 1, boot: None }),
         contacts: Vec::new(),
+        join: None,
         key: key.clone(),
         key_file: None,
         store_bytes: STORE_BYTES,

@@ -16,7 +16,8 @@ mod tests;
 use std::collections::BTreeMap;
 
 use upwell_protocol::{
-    BundleSlot, CallerId, Class, Duration, Line, Load, Outlook, Resources, Shape, TaskId, Time, UNIT, Want, earliest,
+    BundleSlot, CallerId, Class, Duration, GroupId, Line, Load, Outlook, Resources, Shape, TaskId, Time, UNIT, Want,
+    earliest,
 };
 
 use self::blocked::Blocked;
@@ -71,6 +72,8 @@ pub struct Surplus {
     /// See [`upwell_protocol::Overdue`] for these.
     pub must_leave: bool,
     pub is_for_good: bool,
+    /// Their node is saving up for them, so they leave only for room that is there already.
+    pub is_saved_for: bool,
 }
 
 pub struct Local {
@@ -302,27 +305,40 @@ impl Local {
     }
 
     /// Sets all of these bundles aside, or none.
-    pub fn reserve<'a>(&mut self, bundles: impl Iterator<Item = (BundleSlot, &'a Resources)> + Clone) -> bool {
+    pub fn reserve<'a>(
+        &mut self,
+        group: GroupId,
+        bundles: impl Iterator<Item = (BundleSlot, &'a Resources)> + Clone,
+    ) -> bool {
         let mut all = Resources::default();
         bundles.clone().for_each(|(_, resources)| all.add(resources));
-        if !self.load.free.covers(&all)
+        if !self.has_room_for_group(group, &all)
             || !bundles.clone().all(|(bundle_slot, it)| self.gpus.reserve(bundle_slot, it.gpus()))
         {
             bundles.for_each(|(bundle_slot, _)| self.gpus.release(bundle_slot));
             return false;
         }
+        let overtaken = self.queues.iter().filter(|(key, queue)| !queue.has_claim && !self.has_room_for(key));
+        let overtaken = Vec::from_iter(overtaken.map(|(key, _)| key.clone()));
+        overtaken.into_iter().for_each(|key| self.note_overtaken(self.shares.now, key));
+        bundles.for_each(|(bundle_slot, resources)| self.shares.reserve(bundle_slot, resources));
+        self.claims.remove(&Claimant::Group(group));
         self.load.shrink(&all);
         true
     }
 
     /// Lets work items into bundles that were reserved.
     pub fn open<'a>(&mut self, bundles: impl Iterator<Item = (BundleSlot, &'a Resources)>) {
-        bundles.for_each(|(bundle_slot, resources)| self.load.grow(&bundle_slot.supply(resources)));
+        for (bundle_slot, resources) in bundles {
+            self.shares.open(bundle_slot);
+            self.load.grow(&bundle_slot.supply(resources));
+        }
     }
 
     pub fn release<'a>(&mut self, bundles: impl Iterator<Item = (BundleSlot, &'a Resources)>, were_open: bool) {
         for (bundle_slot, resources) in bundles {
             self.gpus.release(bundle_slot);
+            self.shares.release(bundle_slot, were_open);
             self.load.grow(resources);
             if were_open {
                 let supply = bundle_slot.supply(resources);
@@ -406,6 +422,7 @@ impl Local {
             program: key.2,
             since: queue.shallowest_since(),
             is_for_good: false,
+            is_saved_for: queue.has_claim && self.queues_saved_for().any(|(other, _)| other == key),
             must_leave: !self.load.capacity.covers(&key.0.resources),
         })
     }

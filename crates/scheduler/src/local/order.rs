@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use upwell_protocol::{CallerId, Class, Duration, Time, UNIT};
+use upwell_protocol::{CallerId, Class, Conditions, Duration, Shape, Time, UNIT};
 
 use super::queue::{End, Queue};
 use super::{Key, Local, Mobility, is_coreless};
@@ -34,6 +34,7 @@ const FEW_BLOCKED: u32 = 8;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     is_new_work: bool,
+    displaced_width: Reverse<[i64; 3]>,
     priority: Reverse<i8>,
     due_in_us: i64,
     program_served: (Time, u64),
@@ -78,10 +79,14 @@ impl Local {
         let waited = Some(queue.unserved_for(now)).filter(|waited| *waited >= OVERDUE).unwrap_or_default();
         let us = |length: Duration| length.as_micros() as i64;
         let delay_us = (held * us(WHOLE_NODE_DELAY) as f32) as i64 + us(giving_way);
+        let has_begun = shape.constraints.priority == Conditions::BEGUN;
+        let may_await_others = has_begun && self.has_deeper_rival(shape, *program, queue);
         Rank {
-            is_new_work: shape.class != Class::DisplacedActor,
+            is_new_work: shape.class != Class::DisplacedActor && (!has_begun || may_await_others),
+            displaced_width: Reverse(shape.displaced_width()),
             // No task's priority shuts an actor out.
             priority: match shape.class {
+                Class::Task if may_await_others => Reverse(i8::MIN),
                 Class::Task => shape.constraints.priority,
                 Class::Actor | Class::DisplacedActor => shape.constraints.priority.min(field.top_priority),
             },
@@ -90,7 +95,16 @@ impl Local {
         }
     }
 
-    fn has_room_for(&self, (shape, mobility, _): &Key) -> bool {
+    /// Whether a deeper task of the program waits for resources that these would keep while they were blocked on it.
+    fn has_deeper_rival(&self, shape: &Shape, program: CallerId, queue: &Queue) -> bool {
+        self.queues.iter().any(|((other, _, owner), theirs)| {
+            (*owner, other.class) == (program, Class::Task)
+                && theirs.depth_at(End::Deepest) > queue.depth_at(End::Deepest)
+                && other.resources.other.keys().any(|name| shape.resources.other.contains_key(name))
+        })
+    }
+
+    pub(super) fn has_room_for(&self, (shape, mobility, _): &Key) -> bool {
         let is_free = match shape.class {
             Class::Task if *mobility == Mobility::OversubscribedTask => {
                 shape.resources.cpu <= self.load.free.cpu + OVERSUBSCRIBED_TASK_CPU
@@ -131,7 +145,9 @@ impl Local {
             let ahead = savings.iter().filter(|saving| !is_exempt && saving.rank < Some(place));
             let against = ahead.filter(|saving| saving.is_against(&key.0, &self.load.free));
             let backfills_until = against.map(|saving| saving.backfills_until).min();
-            if backfills_until.is_some_and(|until| until.is_none() || !self.shares.may_backfill(now, key.2)) {
+            if backfills_until.is_some_and(|until| {
+                until.is_none() || key.0.class != Class::Task || !self.shares.may_backfill(now, key.2)
+            }) {
                 is_any_kept_out = true;
                 continue;
             }
@@ -148,7 +164,9 @@ impl Local {
             self.retry_at = self.retry_at.or(is_any_kept_out.then_some(now + OVERDUE));
             return None;
         };
+        // A task that has begun may be waiting for a deeper one, which then needs the resources first.
         let is_turn_spent = is_starved(queue)
+            && key.0.constraints.priority != Conditions::BEGUN
             && (queue.depth_at(End::Oldest) < queue.depth_at(End::Deepest)
                 || self.is_held_back(key, queue.depth_at(End::Oldest)));
         let (key, end) = match is_turn_spent {

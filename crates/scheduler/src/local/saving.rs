@@ -55,14 +55,17 @@ pub(super) struct Saving<'a> {
 impl Saving<'_> {
     /// Whether the work item would take some of it.
     pub fn is_against(&self, shape: &Shape, free: &Resources) -> bool {
-        let is_short = |taken: i64, kept: i64, free: i64| taken > 0 && kept > 0 && taken.saturating_add(kept) > free;
-        let amount = |of: &Resources, name| of.other.get(name).copied().unwrap_or(0);
-        let mut other = shape.resources.other.iter();
         let group = |shape: &Shape| shape.constraints.bundle_slot.map(|bundle_slot| bundle_slot.group);
-        is_short(shape.resources.cpu, self.needs.cpu, free.cpu)
-            || other.any(|(name, taken)| is_short(*taken, amount(self.needs, name), amount(free, name)))
+        cuts_into(&shape.resources, self.needs, free)
             || (self.lacks_devices && shape.gpus() > 0 && group(shape) == self.rank.and_then(|(_, key)| group(&key.0)))
     }
+}
+
+fn cuts_into(taken: &Resources, kept: &Resources, free: &Resources) -> bool {
+    let is_short = |taken: i64, kept: i64, free: i64| taken > 0 && kept > 0 && taken.saturating_add(kept) > free;
+    let amount = |of: &Resources, name| of.other.get(name).copied().unwrap_or(0);
+    is_short(taken.cpu, kept.cpu, free.cpu)
+        || taken.other.iter().any(|(name, taken)| is_short(*taken, amount(kept, name), amount(free, name)))
 }
 
 impl Local {
@@ -85,10 +88,11 @@ impl Local {
         }
     }
 
-    /// The group's owner has done the watching, and is about to ask for bundles.
+    /// The group's owner has done the watching, and is about to ask for bundles. If `max_wait` is zero, it has found
+    /// other room.
     pub fn expect_group(&mut self, now: Time, group: GroupId, max_wait: Duration) {
-        let claim = Claim { needs: Resources::default(), since: now, saves_until: Some(now + max_wait) };
-        self.claims.entry(Claimant::Group(group)).or_insert(claim);
+        let claim = Claim { needs: Resources::default(), since: now, saves_until: None };
+        self.claims.entry(Claimant::Group(group)).or_insert(claim).saves_until = Some(now + max_wait);
         self.shares.forget_backfills(now);
     }
 
@@ -96,8 +100,21 @@ impl Local {
     pub fn save_for_group<'a>(&mut self, group: GroupId, bundles: impl Iterator<Item = &'a Resources>) -> bool {
         let mut needs = Resources::default();
         bundles.for_each(|bundle| needs.add(bundle));
-        let claim = self.claims.get_mut(&Claimant::Group(group)).filter(|_| self.load.capacity.covers(&needs));
+        let may_come = self.may_come_free(&needs);
+        let claim = self.claims.get_mut(&Claimant::Group(group)).filter(|_| may_come);
         claim.map(|claim| claim.needs = needs).is_some()
+    }
+
+    fn may_come_free(&self, needs: &Resources) -> bool {
+        self.load.capacity.covers(needs) || self.is_free_but_for_work_items_after(Time(0), needs)
+    }
+
+    /// Beside what the node began to save up for earlier.
+    pub(super) fn has_room_for_group(&self, group: GroupId, needs: &Resources) -> bool {
+        let own = self.claims.get(&Claimant::Group(group));
+        let is_ahead = |claim: &&Claim| claim.saves_until.is_some() && own.is_none_or(|own| claim.since < own.since);
+        self.load.free.covers(needs)
+            && !self.claims.values().filter(is_ahead).any(|claim| cuts_into(needs, &claim.needs, &self.load.free))
     }
 
     /// The bundles that the node was saving up for have been reserved, or are no longer wanted.
@@ -110,6 +127,7 @@ impl Local {
 
     /// Call before work items are started. Returns the groups that can now be given an answer, either way.
     pub fn poll_claims(&mut self, now: Time, is_gone: impl Fn(TaskId) -> bool) -> Vec<GroupId> {
+        self.shares.now = now;
         if self.claims.is_empty() {
             return Vec::new();
         }
@@ -118,16 +136,17 @@ impl Local {
             let queues = self.claims.keys().filter(|claimant| matches!(claimant, Claimant::Queue(_)));
             Vec::from_iter(queues.cloned()).iter().for_each(|claimant| self.review(now, claimant, &is_gone));
         }
-        let (load, mut settled) = (&self.load, Vec::new());
-        self.claims.retain(|claimant, Claim { needs, saves_until, .. }| {
-            let Claimant::Group(group) = claimant else { return true };
-            let fits = load.free.covers(needs) && self.gpus.has_room_for(None, needs.gpus());
-            let is_over = *saves_until <= Some(now) || !load.capacity.covers(needs);
-            let is_settled = is_over || (fits && *needs != Resources::default());
-            settled.extend(is_settled.then_some(*group));
-            !is_settled
+        let settled = self.claims.iter().filter_map(|(claimant, Claim { needs, saves_until, .. })| {
+            let Claimant::Group(group) = *claimant else { return None };
+            let fits = *needs != Resources::default()
+                && self.has_room_for_group(group, needs)
+                && self.gpus.has_room_for(None, needs.gpus());
+            let is_over = *saves_until <= Some(now) || !self.may_come_free(needs);
+            (is_over || fits).then_some((group, is_over))
         });
-        settled
+        let settled = Vec::from_iter(settled);
+        self.claims.retain(|claimant, _| !matches!(claimant, Claimant::Group(it) if settled.contains(&(*it, true))));
+        settled.into_iter().map(|(group, _)| group).collect()
     }
 
     fn review(&mut self, now: Time, claimant: &Claimant, is_gone: impl Fn(TaskId) -> bool) {
@@ -153,15 +172,26 @@ impl Local {
         (needs.cpu == 0 || needs.cpu - young.cpu <= self.load.free.cpu) && self.load.free.covers_other(&lacking)
     }
 
+    /// Each with when that began.
+    pub(super) fn queues_saved_for(&self) -> impl Iterator<Item = (&Key, Time)> {
+        self.claims.iter().filter_map(|(claimant, claim)| match claimant {
+            Claimant::Queue(key) => claim.saves_until.map(|_| (key, claim.since)),
+            Claimant::Group(_) => None,
+        })
+    }
+
     pub(super) fn saving_ends_at(&self) -> Option<Time> {
         self.claims.values().filter_map(|claim| claim.saves_until).min()
     }
 
     pub(super) fn savings(&self, now: Time, rank: impl Fn(&Key) -> Rank) -> Vec<Saving<'_>> {
         let mut savings = Vec::new();
+        let queues_since = self.queues_saved_for().map(|(_, since)| since).min();
         for (claimant, Claim { needs, since, saves_until }) in &self.claims {
             let Some(until) = saves_until else { continue };
             let (key, bundle_slot, gpus) = match claimant {
+                // Or each would wait for the other.
+                Claimant::Group(_) if queues_since.is_some_and(|first| first < *since) => continue,
                 Claimant::Group(_) => (None, None, needs.gpus()),
                 Claimant::Queue(key) => (Some(key), key.0.constraints.bundle_slot, key.0.gpus()),
             };

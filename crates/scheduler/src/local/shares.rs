@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{CallerId, Class, Duration, Map, Resources, Shape, TaskId, Time};
+use upwell_protocol::{BundleSlot, CallerId, Class, Duration, GroupId, Map, Resources, Shape, TaskId, Time};
 
 /// For how long an idle program is remembered, and how its backfills went.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -11,6 +11,15 @@ const MEMORY: Duration = Duration::from_secs(60);
 pub(super) struct Shares {
     grants: Map<TaskId, Grant>,
     programs: BTreeMap<CallerId, Share>,
+    /// Those that are reserved here, and since when they have been open. Nothing saves up behind one that is not, whose
+    /// group may be waiting for the same room elsewhere.
+    bundles: BTreeMap<BundleSlot, (Option<Time>, Resources)>,
+    /// The latest time that it has been told.
+    pub now: Time,
+    /// When an actor or a group last gave anything back.
+    vacated_at: Option<Time>,
+    /// When an actor last left each group's bundles here.
+    bundles_vacated_at: BTreeMap<GroupId, Time>,
     starts: u64,
     backfills_forgotten_at: Time,
 }
@@ -89,8 +98,30 @@ impl Shares {
             let held = &mut self.of_mut(program).held;
             held.subtract(&taken.resources);
             held.drop_zeros(&taken.resources);
+        } else if taken.resources != Resources::default() {
+            self.vacated_at = Some(self.now);
+            let group = taken.constraints.bundle_slot.map(|it| it.group).filter(|group| self.has_bundle_of(*group));
+            self.bundles_vacated_at.extend(group.map(|group| (group, self.now)));
         }
         Some(taken)
+    }
+
+    fn has_bundle_of(&self, group: GroupId) -> bool {
+        self.bundles.range(BundleSlot { group, bundle: None }..).next().is_some_and(|(it, _)| it.group == group)
+    }
+
+    pub fn reserve(&mut self, bundle_slot: BundleSlot, resources: &Resources) {
+        self.bundles.insert(bundle_slot, (None, resources.clone()));
+    }
+
+    pub fn open(&mut self, bundle_slot: BundleSlot) {
+        self.bundles.entry(bundle_slot).and_modify(|(since, _)| *since = Some(self.now));
+    }
+
+    pub fn release(&mut self, bundle_slot: BundleSlot, was_open: bool) {
+        self.bundles.remove(&bundle_slot);
+        self.bundles_vacated_at.remove(&bundle_slot.group);
+        self.vacated_at = self.vacated_at.max(was_open.then_some(self.now));
     }
 
     pub fn pass_on(&mut self, task: TaskId, next: TaskId) {
@@ -137,24 +168,48 @@ impl Shares {
         }
     }
 
-    /// What the work items hold that have started after then.
+    /// Since when a holder counts as having had its room. Actors and groups mostly stay, so theirs has changed hands no
+    /// later than one of them last left, and `None` is never.
+    fn held_since(&self, since: Time, class: Class) -> Option<Time> {
+        if class == Class::Task { Some(since) } else { Some(since).min(self.vacated_at) }
+    }
+
+    /// What is held, but has changed hands after then.
     pub fn taken_after(&self, then: Time) -> Resources {
         let mut total = Resources::default();
-        self.grants.values().filter(|grant| grant.since > then).for_each(|grant| grant.add_to(&mut total));
+        let grants = self.grants.values().filter(|it| self.held_since(it.since, it.taken.class) > Some(then));
+        grants.for_each(|grant| grant.add_to(&mut total));
+        let bundles = self.bundles.values().take_while(|_| self.vacated_at > Some(then));
+        bundles.filter(|(since, _)| *since > Some(then)).for_each(|(_, held)| total.add(held));
         total
     }
 
-    /// What the tasks outside placement groups hold that have run for at least so long, by their ages. Those within a
-    /// factor of two count as the oldest of them.
+    /// What has been held of the node's own resources for at least so long, by age. Ages within a factor of two count as
+    /// the greatest of them. Of bundles it has what actors hold, but only in the groups that one has left.
     pub fn lasting(&self, now: Time, at_least: Duration) -> Vec<(Duration, Resources)> {
         let mut by_age = BTreeMap::<u32, (Duration, Resources)>::new();
-        for grant in self.grants.values() {
-            let age = now - grant.since;
-            if grant.taken.class == Class::Task && age >= at_least && grant.taken.constraints.bundle_slot.is_none() {
+        let mut count = |since: Option<Time>, add: &dyn Fn(&mut Resources)| {
+            let age = since.map_or(Duration::MAX, |since| now - since);
+            if age >= at_least {
                 let (oldest, total) = by_age.entry(age.as_micros().ilog2()).or_default();
                 *oldest = age.max(*oldest);
-                grant.add_to(total);
+                add(total);
             }
+        };
+        // Nobody else knows a bundle's size, so even its youngest actor must be listed.
+        let listed_since = Time(0) + (now - Time(0)).saturating_sub(at_least);
+        for grant in self.grants.values() {
+            let since = match grant.taken.constraints.bundle_slot.map(|it| self.bundles_vacated_at.get(&it.group)) {
+                None => self.held_since(grant.since, grant.taken.class),
+                Some(Some(vacated_at)) if grant.taken.class != Class::Task => {
+                    Some(grant.since.min(*vacated_at).min(listed_since))
+                }
+                Some(_) => continue,
+            };
+            count(since, &|total| grant.add_to(total));
+        }
+        for (since, held) in self.bundles.values() {
+            count(since.and_then(|since| self.held_since(since, Class::Actor)), &|total| total.add(held));
         }
         by_age.into_values().filter(|(_, total)| *total != Resources::default()).collect()
     }

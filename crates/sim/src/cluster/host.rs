@@ -4,7 +4,7 @@ use bytes::Bytes;
 use upwell_node::{Config, Limits, MemoryPressure};
 use upwell_protocol::{
     CallerId, ClusterConfig, Command, Counts, DiskSpace, Duration, Incarnation, NodeId, NodeInfo, Peer, Resources,
-    SPOT_LABEL, Status, Time, Volume,
+    SPOT_LABEL, ShardId, Status, Time, Volume,
 };
 
 use super::disk::{Damage, Disk};
@@ -97,6 +97,15 @@ impl Host {
 
     pub fn blob_count(&self) -> usize {
         self.process.as_ref().map_or(0, Process::blob_count).max(self.disk.blobs.len())
+    }
+
+    /// How many more blobs its disk takes as new values, if it has a size.
+    pub fn room(&self) -> i64 {
+        self.disk.most_blobs.map_or(i64::MAX, |most| most as i64 - self.disk.blobs.len() as i64)
+    }
+
+    pub fn blobs_of(&self, shard: ShardId) -> i64 {
+        self.disk.blobs.keys().filter(|blob| blob.owner() == shard).count() as i64
     }
 
     pub fn describe(&self) -> Vec<String> {
@@ -320,7 +329,7 @@ impl Host {
     pub fn damage_disk(&mut self, damage: Damage, cx: &mut Context) {
         cx.oracle.power_cuts.note_tails_lost(&self.incarnations);
         match damage {
-            Damage::Emptied => self.disk = Disk::default(),
+            Damage::Emptied => self.disk.most_blobs = std::mem::take(&mut self.disk).most_blobs,
             Damage::Old => self.disk = self.old_disk.clone(),
             Damage::First => (self.disk, self.has_contacts) = (self.old_disk.clone(), false),
             Damage::FlippedBits => self.disk.flip_bits(&mut cx.rng),

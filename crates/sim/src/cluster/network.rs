@@ -19,6 +19,8 @@ const PORT: u16 = 7000;
 /// About how long a connection that has lost a piece takes to break.
 const BREAKING_TIME: Duration = Duration::from_millis(300);
 
+const REDIAL_TIME: Duration = Duration::from_millis(20);
+
 pub fn address_of(host: HostId) -> SocketAddr {
     SocketAddr::from((Ipv4Addr::from(FIRST_ADDRESS + host as u32), PORT))
 }
@@ -93,6 +95,8 @@ pub struct Network {
     fabric: Fabric,
     /// Each with the time at which it ends.
     cuts: Vec<(Cut, Time)>,
+    /// Links whose firewall answers with resets, both ways.
+    pub rejecting: Vec<[HostId; 2]>,
     noise: (Noise, Time),
     pub sicknesses: Sicknesses,
     blobs_stalled_until: Time,
@@ -108,6 +112,7 @@ impl Network {
             costs: setup.costs,
             fabric: Fabric::new(setup),
             cuts,
+            rejecting: Vec::new(),
             noise,
             sicknesses,
             blobs_stalled_until,
@@ -122,6 +127,7 @@ impl Network {
 
     pub fn mend(&mut self) {
         self.cuts.clear();
+        self.rejecting.clear();
     }
 
     pub fn disturb(&mut self, noise: Noise, until: Time) {
@@ -165,7 +171,12 @@ impl Network {
             Cargo::Acknowledgement(_) | Cargo::Breakage(_) | Cargo::Refusal | Cargo::Reset => 0,
         };
         let is_stalled = matches!(packet.cargo, Cargo::Piece { .. }) && now < self.blobs_stalled_until;
-        if is_stalled || self.is_cut(*from, *to, now) || rng.percent(noise.loss_percent) {
+        let is_rejected = self.rejecting.contains(&[*from, *to]) || self.rejecting.contains(&[*to, *from]);
+        if is_rejected && matches!(packet.cargo, Cargo::Message(..)) {
+            let refusal = Packet { from: *to, to: *from, cargo: Cargo::Refusal };
+            agenda.add(now + rng.around(REDIAL_TIME), Event::Packet(refusal));
+        }
+        if is_stalled || is_rejected || self.is_cut(*from, *to, now) || rng.percent(noise.loss_percent) {
             if let Some(breakage) = packet.breakage() {
                 agenda.add(now + rng.around(BREAKING_TIME), Event::Packet(breakage));
             }

@@ -20,6 +20,8 @@ pub enum Promise {
     HeldValues,
     #[error("all is collected in the end")]
     Collection,
+    #[error("copies go where they fit, and what is dropped makes room")]
+    Room,
     #[error("the cluster recovers")]
     Recovery,
     #[error("a node keeps its contracts with its runtime and its clients")]

@@ -3,8 +3,8 @@
 use std::{cell::RefCell, rc::Rc};
 
 use upwell_node::{Input, Output};
-use upwell_protocol::{Durability, Duration, NodeId, SlowPart, View, events::LogEvent};
-use upwell_sim::workload::{Function, Instruction::*, Library};
+use upwell_protocol::{Durability, Duration, NodeId, Placement, SlowPart, View, events::LogEvent, session::Reply};
+use upwell_sim::workload::{Function, FunctionId, Instruction::*, Invocation, Library};
 use upwell_sim::{Fault, HostId, Passage, Promise, Setup, Sickness, Simulation, Trace};
 
 use crate::TIMEOUT;
@@ -19,6 +19,9 @@ struct Ward {
     /// How many requests each node has had from its driver.
     requests: Rc<RefCell<Vec<u64>>>,
     deaths: Rc<RefCell<usize>>,
+    /// Where each step has been run.
+    runs: Rc<RefCell<Vec<HostId>>>,
+    constructor: FunctionId,
 }
 
 /// What one driver did in some time.
@@ -37,21 +40,25 @@ impl Ward {
             [300, 1_000, 50, 50].map(Duration::from_micros);
         setup.max_events = u64::MAX;
         let (requests, deaths) = (Rc::new(RefCell::new(vec![0; machines])), Rc::<RefCell<usize>>::default());
-        let tapped = (requests.clone(), deaths.clone());
+        let runs = Rc::<RefCell<Vec<HostId>>>::default();
+        let tapped = (requests.clone(), deaths.clone(), runs.clone());
         let trace = Trace::tapped(Box::new(move |host, passage| match passage {
             Passage::In(Input::Request { .. }) => tapped.0.borrow_mut()[host] += 1,
             Passage::Out(Output::Event(event)) if matches!(**event, LogEvent::TimedOut { .. }) => {
                 *tapped.1.borrow_mut() += 1
             }
+            Passage::Out(Output::Reply { reply: Reply::Run(_), .. }) => tapped.2.borrow_mut().push(host),
             _ => {}
         }));
-        let mut sim = Simulation::new(setup, Library::default(), trace);
+        let mut library = Library::default();
+        let constructor = library.add(Function::of([]));
+        let mut sim = Simulation::new(setup, library, trace);
         sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).unwrap();
         let round = |slot| [Put { large: false, export: None }, Get(vec![slot]), Compute(2 * TICK)];
         let script = sim.add_script(Function::of(Vec::from_iter((0..PUTS).flat_map(round))));
         (0..machines).for_each(|host| _ = sim.start_driver(script, host));
         sim.run_for(2 * SECOND).unwrap();
-        Ward { sim, requests, deaths }
+        Ward { sim, requests, deaths, runs, constructor }
     }
 
     fn run_for(&mut self, span: Duration) -> Vec<Work> {
@@ -195,4 +202,20 @@ fn of_three_machines_the_slow_one_is_named_and_keeps_its_copies() {
     ward.sim.strike(Fault::Sicken(vec![sick], Sickness::SlowDisk(SECOND / 20), TIMEOUT));
     ward.run_for(6 * SECOND);
     assert_eq!((ward.slow(), ward.sim.is_whole()), (vec![(sick, SlowPart::Disk)], true));
+}
+
+#[test]
+fn a_very_slow_machine_gets_no_new_actor_while_others_have_room() {
+    let mut ward = Ward::new(0, 6);
+    let sick = ward.victim(false);
+    ward.sim.strike(Fault::Sicken(vec![sick], Sickness::SlowDisk(SECOND / 20), TIMEOUT));
+    ward.run_for(6 * SECOND);
+    assert_eq!(ward.slow(), [(sick, SlowPart::Disk)]);
+    let function = ward.constructor;
+    let actor = Actor(Invocation { function, needs: Vec::new(), refs: Vec::new() }, Placement::default(), None);
+    let script = ward.sim.add_script(Function::of([vec![actor; 6], vec![Compute(TIMEOUT)]].concat()));
+    ward.sim.start_driver(script, (sick + 1) % 6);
+    ward.run_for(2 * SECOND);
+    let runs = ward.runs.borrow();
+    assert!(runs.len() == 6 && !runs.contains(&sick), "{runs:?}");
 }

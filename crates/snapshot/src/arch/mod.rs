@@ -32,3 +32,25 @@ pub struct Interruption {
     /// Of the system call that it has just left, if it has.
     pub result: isize,
 }
+
+/// What a child's sequel is to do.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct SequelFrame {
+    /// Where the program goes on. It is zero while the sequel is free.
+    pub back: usize,
+    /// As the program made it.
+    pub whole: Call,
+    pub rest: Call,
+    /// Bytes or messages, before `rest`.
+    pub moved: usize,
+    /// The result if a wait for the socket comes first, and is in vain.
+    pub timed_out: isize,
+    /// For how long the call had been waiting, and when that was.
+    pub waited_ns: i64,
+    pub noted_ns: i64,
+    /// These three are for arguments to point to. A vector of buffers follows the frame.
+    pub timeout: [i64; 2],
+    pub poll: usize,
+    pub message: [usize; 7],
+}

@@ -4,6 +4,8 @@ use std::ffi::c_long;
 
 use serde::{Deserialize, Serialize};
 
+use super::Call;
+
 // Places in the kernel's `user_regs_struct`.
 const RESULT: usize = 10;
 const CALL: usize = 15;
@@ -59,6 +61,12 @@ impl Registers {
         Some(self.0[CALL] as c_long).filter(|number| *number >= 0)
     }
 
+    /// The same, with its arguments.
+    pub fn whole_call(&self) -> Call {
+        let [first, second, third, fourth, fifth, sixth] = self.arguments();
+        [self.0[CALL], first, second, third, fourth, fifth, sixth]
+    }
+
     /// The same, if the kernel would make it again.
     pub fn interrupted_call(&self) -> Option<c_long> {
         self.call().filter(|_| RESTARTS.contains(&self.result()))
@@ -66,6 +74,13 @@ impl Registers {
 
     pub fn restart_unless_handled(&mut self) {
         self.0[RESULT] = RESTART_UNLESS_HANDLED as usize;
+    }
+
+    /// As if it had been stopped in this call, whose instruction has that `end`. It makes it, unless a handler runs.
+    pub fn interrupted_in(self, [number, arguments @ ..]: Call, end: usize) -> Self {
+        let mut registers = self.at(end, RESTART_UNLESS_HANDLED).with_arguments(&arguments);
+        registers.0[CALL] = number;
+        registers
     }
 
     /// Outside any system call. `result` is also the number of one that it is about to make.

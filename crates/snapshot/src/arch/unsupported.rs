@@ -51,6 +51,7 @@ never_called! {
     fn has_optional_registers() -> bool;
     fn allows_optional_registers(usize) -> bool;
     fn asking_code() -> &'static [u8];
+    fn sequel_code() -> &'static [u8];
     fn translator_code(i64) -> Vec<u8>;
     fn lead_up_bytes(&[u8]) -> Option<usize>;
     fn translated_call(usize, usize, usize) -> Vec<u8>;

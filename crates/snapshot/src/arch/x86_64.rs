@@ -1,3 +1,5 @@
+#[path = "sequel.rs"]
+mod sequel;
 #[path = "translator.rs"]
 mod translator;
 
@@ -6,6 +8,7 @@ use std::arch::{asm, global_asm};
 use std::ffi::c_long;
 use std::{io, slice};
 
+pub use self::sequel::sequel_code;
 pub use self::translator::{lead_up_bytes, translated_call, translator_code};
 use super::{Call, Context, Interruption, SWITCH_FAILED};
 use crate::sys::{PAGE_BYTES, address_mut, syscall};

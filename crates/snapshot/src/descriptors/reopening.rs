@@ -217,7 +217,9 @@ impl Reopened {
     ///
     /// # Safety
     /// Nothing that owns a descriptor may run afterwards.
-    pub unsafe fn install(self) -> io::Result<()> {
+    pub unsafe fn install(self, enrol: impl FnOnce()) -> io::Result<()> {
+        // A supervisor may hold any opening until the restored process can answer.
+        let open = (sys::open_descriptors()?, enrol()).0;
         let mut kept: Vec<RawFd> = self.passed.into_iter().map(IntoRawFd::into_raw_fd).collect();
         for (opened, number, closes_on_exec) in self.waiting {
             let flags = if closes_on_exec { libc::O_CLOEXEC as usize } else { 0 };
@@ -229,7 +231,7 @@ impl Reopened {
             let (data, events) = (epoll::EventData::new_u64(data), epoll::EventFlags::from_bits_retain(events));
             epoll::add(borrow(set), borrow(number), data, events)?;
         }
-        for number in sys::open_descriptors()?.into_iter().filter(|number| !kept.contains(number)) {
+        for number in open.into_iter().filter(|number| !kept.contains(number)) {
             // SAFETY: the caller's promise.
             unsafe { sys::close(number) };
         }

@@ -240,7 +240,7 @@ unsafe fn replace_process(
     or_die(Rseq::find().map_or(Ok(()), Rseq::unregister));
     // SAFETY: this process's own code has run for the last time, and the caller trusts the image's.
     unsafe {
-        or_die(descriptors.install());
+        or_die(descriptors.install(|| ()));
         switch.run(manifest.first_thread.stack)
     }
 }

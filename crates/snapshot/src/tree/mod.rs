@@ -12,6 +12,8 @@ mod locks;
 mod questions;
 mod revival;
 mod segments;
+mod sequels;
+mod sleeps;
 mod status;
 mod stopping;
 pub mod supervisor;

@@ -261,12 +261,12 @@ impl Revival<'_> {
         state.directory.is_none().then(|| fs::remove_dir(directory)).transpose()?;
         send(report, Ok(Report { id, scaffold, owners_of_locks }))?;
 
-        self.supervisor.filter(|_| state.is_supervised).inspect(|it| it.enrol());
+        let enrol = || _ = self.supervisor.filter(|_| state.is_supervised).inspect(|it| it.enrol());
         sys::set_signal_mask(u64::MAX);
         or_die(Rseq::find().map_or(Ok(()), Rseq::unregister));
         // SAFETY: this process's own code has run for the last time, and no signal comes until the handlers are there.
         unsafe {
-            or_die(descriptors.install());
+            or_die(descriptors.install(enrol));
             or_die(state.locks.iter().try_for_each(Lock::take_again));
             or_die(apply_settings(state));
             switch.run(0)

@@ -234,10 +234,10 @@ fn check_is_alike(id: i32) -> Result<bool, Declined> {
     let (its, ours) = (status::text_of(id, "status")?, status::text_of(own, "status")?);
     let keys = ["\nUid:", "\nGid:", "\nCapEff:", "\nx86_Thread_features:"];
     let is_other = |key: &&str| sys::field(&its, key) != sys::field(&ours, key);
-    let [its_filters, our_filters] = [&its, &ours].map(|it| sys::field(it, "\nSeccomp_filters:")?.parse::<u32>().ok());
-    let is_supervised = supervisor::descriptor().is_some() && its_filters == our_filters.map(|count| count + 1);
+    let more_filters = supervisor::more_filters(id);
+    let is_supervised = supervisor::descriptor().is_some() && more_filters == 1;
     let has_other_rights =
-        keys.iter().any(is_other) || (!is_supervised && (its_filters != our_filters || is_other(&"\nNoNewPrivs:")));
+        keys.iter().any(is_other) || (!is_supervised && (more_filters != 0 || is_other(&"\nNoNewPrivs:")));
     match has_other_rights || ["root", "ns/mnt", "ns/net", "ns/pid_for_children", "ns/user"].iter().any(differs) {
         true => Err(Declined::Holds("a child process with other rights or namespaces than its own".into())),
         false => Ok(is_supervised),

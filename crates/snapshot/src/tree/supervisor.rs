@@ -3,6 +3,9 @@
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
 
+use super::status;
+use crate::sys;
+
 pub static SUPERVISOR: OnceLock<&dyn Supervisor> = OnceLock::new();
 
 /// The first four are called during a pause. They may keep nothing that they allocate, and free nothing older.
@@ -28,4 +31,15 @@ pub trait Supervisor: Sync {
 
 pub fn descriptor() -> Option<RawFd> {
     SUPERVISOR.get()?.descriptor()
+}
+
+/// Whether the thread has a seccomp filter beyond the process's own and the supervisor's.
+pub(super) fn has_other_filters(thread: i32) -> bool {
+    more_filters(thread) > i32::from(descriptor().is_some())
+}
+
+/// How many more it has than the process.
+pub(super) fn more_filters(thread: i32) -> i32 {
+    let count = |id| sys::field(&status::text_of(id, "status").ok()?, "\nSeccomp_filters:")?.parse::<i32>().ok();
+    count(thread).zip(count(std::process::id() as i32)).map_or(0, |(its, ours)| its - ours)
 }

@@ -6,7 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use std::{io, mem, slice, thread};
 
-use super::supervisor::SUPERVISOR;
+use super::sequels::Unfinished;
+use super::sleeps::LastRun;
+use super::supervisor::{self, SUPERVISOR};
 use crate::arch::{self, Registers};
 use crate::maps::{self, Mapping};
 use crate::process::Stat;
@@ -73,6 +75,7 @@ pub struct Tracee {
     pub mask: u64,
     pub was_nudged: bool,
     is_stopped: bool,
+    pub last_run: Option<LastRun>,
 }
 
 impl Tracee {
@@ -81,12 +84,13 @@ impl Tracee {
         let options = (libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_EXITKILL) as usize;
         // SAFETY: it touches no memory.
         unsafe { syscall(libc::SYS_ptrace, [libc::PTRACE_SEIZE as usize, id as usize, 0, options]) }?;
-        let tracee = Tracee::traced(id);
+        let mut tracee = Tracee::traced(id);
+        tracee.last_run = LastRun::of(id);
         tracee.tell(libc::PTRACE_INTERRUPT, 0).map(|()| tracee)
     }
 
     fn traced(id: i32) -> Self {
-        Tracee { id, registers: Registers::default(), mask: 0, was_nudged: false, is_stopped: false }
+        Tracee { id, registers: Registers::default(), mask: 0, was_nudged: false, is_stopped: false, last_run: None }
     }
 
     /// Waits until it has stopped. From then on no signal reaches it.
@@ -103,12 +107,21 @@ impl Tracee {
         // SAFETY: it writes one set there.
         unsafe { self.request(GET_SIGNAL_MASK, size_of::<u64>(), address_mut(&mut mask)) }?;
         (self.registers, self.mask, self.is_stopped) = (self.present_registers()?, mask, true);
-        self.hide_interruption();
         self.set_mask(u64::MAX)?;
+        if stop == INTERRUPTED {
+            self.send_to_sequel();
+        }
+        self.hide_interruption();
         if stop == INTERRUPTED { Ok(()) } else { Err(io::Error::other("a signal has stopped a child process")) }
     }
 
-    /// The kernel begins most calls again after a stop, but not these. A poll with a timeout would then never end.
+    /// A filter of the program's own might kill it for the calls that this takes.
+    fn send_to_sequel(&mut self) {
+        let call = Unfinished::of(self).filter(|_| !supervisor::has_other_filters(self.id));
+        self.registers = call.and_then(|call| call.go_on().ok()?).unwrap_or(self.registers);
+    }
+
+    /// For a call that has no sequel, and that the kernel would not begin again. A poll with a timeout would never end.
     fn hide_interruption(&mut self) {
         let Some(number) = self.registers.call().filter(|_| self.registers.result() == -libc::EINTR as isize) else {
             return;

@@ -56,6 +56,10 @@ pub(super) struct Fence {
 }
 
 impl Actor {
+    pub fn says_farewell(&self) -> bool {
+        self.spec.extra_options.as_ref().is_some_and(|extra_options| extra_options.says_farewell)
+    }
+
     pub(super) fn new(constructor: &Arc<Spec>) -> Self {
         Actor {
             spec: constructor.without_arguments(),

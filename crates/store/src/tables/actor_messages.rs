@@ -42,9 +42,7 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
         // Its hooks have had a handle to it.
         (ActorMessage::End, None) if state.is_dismissed => {}
         (ActorMessage::End, death) => {
-            let says_farewell =
-                state.spec.extra_options.as_ref().is_some_and(|extra_options| extra_options.says_farewell);
-            if !says_farewell || death.is_some() || !work_item.has_state() {
+            if !state.says_farewell() || death.is_some() || !work_item.has_state() {
                 return end(d, actor);
             }
             work_item.dismiss(d.lsn);
@@ -100,6 +98,11 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
 pub(super) fn bid_farewell(d: &mut Delivery, actor: ActorId) {
     d.effects.push(Effect::Dismissed(actor.task));
     end(d, actor);
+}
+
+pub(super) fn expect_farewell(d: &mut Delivery, actor: TaskId) {
+    let state = d.tables.work_items.named(actor).actor.as_mut().expect("it is an actor");
+    state.spec.extra_options.get_or_insert_default().says_farewell = true;
 }
 
 /// No handle is left, so neither is a tombstone.

@@ -9,7 +9,7 @@ use upwell_protocol::{ExtraOptions, Failure, TaskId};
 
 use super::delivery::Delivery;
 use super::work_item::{StepId, WorkItem};
-use super::{actor_messages, cancel, cuts, progress, restarts, retained_log, unwinding};
+use super::{actor_messages, cancel, cuts, progress, restarts, retained_log, unwinding, waypoints};
 
 /// Forgetting inputs gives up an exact replay, so a crash that may be mere chance gets this many first, at no cost.
 const EXACT_RERUNS: u8 = 3;
@@ -69,8 +69,14 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     if is_own_doing && work_item.has_call_on_trial() && matches!(during, During::Recovery) {
         return unwinding::readmit(d, id);
     }
-    if work_item.crashes >= MAX_DEATHS_ON_CHAIN || (is_own_doing && is_chain_doomed(work_item, &during)) {
+    // A replay that has come as far as the crash has no need of a doomed reserve.
+    let is_last_rerun = is_own_doing && work_item.has_waypoints() && is_last_exact_rerun(work_item, &during);
+    let is_doomed =
+        is_own_doing && (work_item.is_reserve_doomed() || is_last_rerun || is_chain_doomed(work_item, &during));
+    if work_item.crashes >= MAX_DEATHS_ON_CHAIN {
         cuts::discard(d.tables, id);
+    } else if is_doomed && waypoints::handle_doom(d.tables, id) {
+        return;
     }
     let work_item = d.tables.work_items.named(id);
     let extension = work_item.extension.get_or_insert_default();
@@ -79,6 +85,10 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     extension.failed_recoveries += u32::from(is_own_doing && matches!(during, During::Recovery));
     let failed_recoveries = extension.failed_recoveries;
     work_item.crashes = work_item.crashes.saturating_add(1);
+    // The next attempt would give up the chain, though no replay has been seen to come as far as the crash.
+    if is_last_rerun && work_item.has_waypoints() {
+        return;
+    }
 
     let mut steps = if let During::Steps(steps) = during { steps } else { Vec::new() };
     steps.retain(|(index, _)| work_item.is_open(*index));
@@ -99,6 +109,7 @@ pub(super) fn crash(d: &mut Delivery, id: TaskId, Crash { is_own_doing, during }
     for (index, outputs) in steps {
         strike(d, StepId { work_item: id, index }, outputs, may_blame_inputs);
     }
+    waypoints::give_way_to_replay(d.tables, id);
 }
 
 /// A process that has ended itself once may have had bad luck. If it does so again and has got no further, the cause
@@ -116,6 +127,13 @@ fn is_chain_doomed(work_item: &WorkItem, during: &During) -> bool {
         During::Steps(steps) => steps.iter().any(is_stuck),
         During::Rest | During::Recovery => work_item.crashes > 0,
     }
+}
+
+fn is_last_exact_rerun(work_item: &WorkItem, during: &During) -> bool {
+    let (During::Steps(steps), Some(extension)) = (during, &work_item.extension) else { return false };
+    steps.iter().any(|(index, outputs)| {
+        extension.deaths.get(index).is_some_and(|deaths| deaths.after(*outputs).exact_reruns == EXACT_RERUNS)
+    })
 }
 
 /// Whether the attempt that has died was the engine's own idea, so that its restart has been paid for.
@@ -200,6 +218,17 @@ impl WorkItem {
     /// Whether a replay must do without a call that had begun, and on which the actor's other threads may have built.
     pub fn lacks_a_call(&self) -> bool {
         self.extension.as_ref().and_then(|extension| extension.left_out).is_some_and(|index| self.step(index).is_some())
+    }
+
+    /// Whether an open step kept crashing, and its next attempt is given other inputs.
+    pub fn is_meant_to_differ(&self) -> bool {
+        let mut open = self.indices().filter(|index| self.is_open(*index));
+        open.any(|index| self.sees_marker(index) || self.step(index).is_some_and(|step| step.has_redrawn()))
+    }
+
+    /// Whether an open step's last change was to a file that it had looked for.
+    pub fn has_marker(&self) -> bool {
+        self.indices().any(|index| self.is_open(index) && self.step(index).is_some_and(|step| step.has_marker))
     }
 
     /// Whether the step's next attempt is to be shown its marker.

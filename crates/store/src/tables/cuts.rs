@@ -14,7 +14,7 @@ use super::delivery::Delivery;
 use super::record::{By, Record};
 use super::submissions::admit_copied;
 use super::work_item::WorkItem;
-use super::{Effect, Tables};
+use super::{Effect, Tables, waypoints};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chain {
@@ -100,6 +100,11 @@ impl WorkItem {
         self.usable_chain(Standing::InReserve).is_some()
     }
 
+    /// Whether no output has left since its last cut.
+    pub fn is_covered(&self) -> bool {
+        self.current_chain().is_some() || self.has_reserve()
+    }
+
     /// Whether it has a cut in reserve with an open step that has changed the outside, and that is not among these.
     pub fn is_reserve_ahead_of(&self, begun: &[Begun]) -> bool {
         let has_changes = |index| self.is_open(index) && self.step(index).is_some_and(|it| it.has_provisional_inputs());
@@ -119,7 +124,9 @@ impl WorkItem {
 
 pub(super) fn extend(tables: &mut Tables, id: TaskId, link: Link) {
     let Link { state, is_base, holds, has_all_holds, begun, is_reserve } = link;
-    let standing = if is_reserve { Standing::InReserve } else { Standing::Current };
+    waypoints::handle_link(tables.work_items.named(id), is_base);
+    let may_go_back = tables.work_items.named(id).has_gone_to_waypoint();
+    let standing = if is_reserve && !may_go_back { Standing::InReserve } else { Standing::Current };
     let mut freed = Vec::from_iter(admit_copied(tables, &state));
     tables.objects.hold_all(state.holds().chain(holds.iter().copied()));
     let slot = &mut tables.work_items.named(id).extension.get_or_insert_default().chain;
@@ -128,7 +135,7 @@ pub(super) fn extend(tables: &mut Tables, id: TaskId, link: Link) {
         freed.extend(slot.replace(chain.into()).iter().flat_map(|earlier| earlier.holds()));
     } else {
         let chain = slot.as_mut().expect("a delta follows a base");
-        if has_all_holds {
+        if has_all_holds && !may_go_back {
             freed.append(&mut chain.holds);
         }
         chain.deltas.push(state);
@@ -160,10 +167,27 @@ pub(super) fn outdate_reserve(tables: &mut Tables, record: &Record) {
 }
 
 pub(super) fn turn_to_reserve(tables: &mut Tables, id: TaskId) {
-    tables.work_items.named(id).chain_mut().expect("it has one").standing = Standing::Current;
+    let work_item = tables.work_items.named(id);
+    work_item.chain_mut().expect("it has one").standing = Standing::Current;
+    if work_item.is_reserve_doomed() {
+        waypoints::go_back(tables, id);
+    }
+}
+
+pub(super) fn put_in_reserve(tables: &mut Tables, id: TaskId) {
+    tables.work_items.named(id).chain_mut().expect("it has one").standing = Standing::InReserve;
+}
+
+/// It ends after so many `deltas`, the last of which had found these steps `begun`.
+pub(super) fn shorten(tables: &mut Tables, id: TaskId, deltas: usize, begun: Vec<Begun>) {
+    let chain = tables.work_items.named(id).chain_mut().expect("it has one");
+    chain.begun = begun;
+    let later = chain.deltas.split_off(deltas);
+    tables.objects.release_gradually(later.iter().flat_map(Value::holds), tables.release_ration());
 }
 
 pub(super) fn discard(tables: &mut Tables, id: TaskId) {
+    tables.work_items.named(id).forget_waypoints();
     if let Some(chain) = tables.work_items.named(id).extension.as_mut().and_then(|extension| extension.chain.take()) {
         tables.objects.release_gradually(chain.holds(), tables.release_ration());
     }

@@ -54,6 +54,7 @@ impl Delivery<'_> {
 
     /// Writes to another shard, which is not lost. Returns the objects that this one must now hold for it.
     pub fn post(&mut self, to: ShardId, shard_message: ShardMessage) -> Vec<ObjectId> {
+        self.tables.destinations.note_sending(to, &shard_message);
         let mut needs = shard_message.needs();
         needs.sort_unstable();
         needs.dedup();

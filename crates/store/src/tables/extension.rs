@@ -12,6 +12,7 @@ use super::inexact::Inexact;
 use super::retained_log::RetainedLog;
 use super::savepoints::Savepoint;
 use super::unwinding::Unwinding;
+use super::waypoints::Waypoints;
 
 /// Each map goes by the index of a step.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,26 +41,33 @@ pub struct Extension {
     pub(super) unwindings: BTreeMap<u64, Unwinding>,
     #[serde(skip)]
     pub(super) inexact: Option<Inexact>,
+    #[serde(skip)]
+    pub(super) waypoints: Option<Box<Waypoints>>,
 }
 
 /// Encodes a work item's extension as format 35 did, unless it has more.
 pub(super) mod stored {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::{BTreeMap, Chain, Extension, Inexact, Unwinding};
+    use super::{BTreeMap, Chain, Extension, Inexact, Unwinding, Waypoints};
 
     #[derive(Serialize, Deserialize)]
-    enum Stored<A, C, U, I> {
+    enum Stored<A, C, U, I, W> {
         None,
         Plain(A),
         Chained(A, C),
         Unwinding(A, Option<C>, U),
         Inexact(A, Option<C>, U, I),
+        Waypoints(A, Option<C>, U, Option<I>, W),
     }
 
     pub fn serialize<S: Serializer>(extension: &Option<Box<Extension>>, encoder: S) -> Result<S::Ok, S::Error> {
         let stored = match extension.as_ref().map(|extension| (extension, &extension.chain)) {
             None => Stored::None,
+            Some((extension, chain)) if let Some(waypoints) = &extension.waypoints => {
+                let Extension { unwindings, inexact, .. } = &**extension;
+                Stored::Waypoints(extension, chain.as_ref(), unwindings, inexact.as_ref(), waypoints)
+            }
             Some((extension, chain)) if let Some(inexact) = &extension.inexact => {
                 Stored::Inexact(extension, chain.as_ref(), &extension.unwindings, inexact)
             }
@@ -73,7 +81,8 @@ pub(super) mod stored {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(decoder: D) -> Result<Option<Box<Extension>>, D::Error> {
-        Ok(match Stored::<Extension, Box<Chain>, BTreeMap<u64, Unwinding>, Inexact>::deserialize(decoder)? {
+        type Owned = Stored<Extension, Box<Chain>, BTreeMap<u64, Unwinding>, Inexact, Box<Waypoints>>;
+        Ok(match Owned::deserialize(decoder)? {
             Stored::None => None,
             Stored::Plain(extension) => Some(extension.into()),
             Stored::Chained(extension, chain) => Some(Extension { chain: Some(chain), ..extension }.into()),
@@ -82,6 +91,9 @@ pub(super) mod stored {
             }
             Stored::Inexact(extension, chain, unwindings, inexact) => {
                 Some(Extension { chain, unwindings, inexact: Some(inexact), ..extension }.into())
+            }
+            Stored::Waypoints(extension, chain, unwindings, inexact, waypoints) => {
+                Some(Extension { chain, unwindings, inexact, waypoints: Some(waypoints), ..extension }.into())
             }
         })
     }

@@ -77,9 +77,9 @@ pub enum Decision {
 /// The steps by which work that has lost its bundle gets the one that is reserved in its place. No table holds them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Displacement {
-    /// At the owner: this shard has lost a bundle that was open.
+    /// Nothing sends it, but the other variants are stored by their places.
     Lost(ShardId),
-    /// To a node that is asked for bundles: they may take the place of this shard's.
+    /// To a node that is asked for bundles: this shard may have work that had begun in lost ones.
     KeepFor(ShardId),
     /// To that shard: send what had begun to this one.
     SendTo(ShardId),
@@ -122,6 +122,19 @@ impl Groups {
     pub fn layout(&self, group: GroupId, spec: &GroupSpec) -> Layout {
         let site = |index| self.plans.get(&group)?.sites.get(&index).filter(|site| site.stage == Stage::Open);
         (0..spec.bundles.len() as u32).map(|index| Some(site(index)?.node)).collect()
+    }
+
+    /// The round that is under way: each bundle, its node, and whether that has agreed.
+    pub fn asked(&self, group: GroupId) -> impl Iterator<Item = (u32, NodeId, bool)> + Clone {
+        let sites = self.plans.get(&group).into_iter().flat_map(|plan| &plan.sites);
+        sites
+            .filter(|(_, site)| site.stage != Stage::Open)
+            .map(|(index, site)| (*index, site.node, site.stage == Stage::Granted))
+    }
+
+    /// The shards that have had work items in a group that this one owns.
+    pub fn watchers(&self, group: GroupId) -> impl Iterator<Item = ShardId> {
+        self.plans.get(&group).into_iter().flat_map(|plan| &plan.watchers).copied()
     }
 
     pub fn was_whole(&self, group: GroupId) -> bool {
@@ -249,9 +262,6 @@ fn granted(d: &mut Delivery, group: GroupId, by: ShardId, round: Round) {
 /// Bundles that are open elsewhere stay, with their work items. A round that is still under way is called off.
 fn vacate(d: &mut Delivery, group: GroupId, shard: ShardId, round: Round) {
     let Some(plan) = d.tables.groups.plans.get_mut(&group) else { return };
-    if plan.sites.values().any(|site| (site.round, site.node.shard(), site.stage) == (round, shard, Stage::Open)) {
-        d.effects.push(Effect::Displacement(group, Displacement::Lost(shard)));
-    }
     let is_affected = |site: &Site| site.round == round && (site.node.shard() == shard || site.stage != Stage::Open);
     let affected = plan.sites.extract_if(.., |_, site| is_affected(site)).map(|(_, site)| site.node.shard());
     let others: BTreeSet<_> = affected.filter(|other| *other != shard).collect();

@@ -16,6 +16,8 @@ use super::record::{ActorMessage, Envelope, ShardMessage};
 use super::work_item::WorkItem;
 use super::{Tables, actor_messages, cancel, groups, names, streams, succession};
 
+const ENDS_OWNERLESS_TASKS_SINCE: u32 = 37;
+
 /// Where the results of this shard's submissions must come from. Calls are not here, since their call queues tell.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Expectations {
@@ -178,12 +180,15 @@ pub(super) fn bounce(d: &mut Delivery, shard_message: ShardMessage) {
 }
 
 /// Calls to an actor may have vanished in any shard on its route, and later ones must not be applied without them.
+/// A task whose owner is lost ends too, since nobody could read its result or cancel it.
 pub(super) fn bury_if_cut_off(d: &mut Delivery, id: TaskId) {
     let is_cut_off = |work_item: &WorkItem| {
         work_item.actor.iter().flat_map(|actor| actor.route()).any(|at| d.tables.shard_outbox.is_closed(at))
     };
     if d.tables.work_items.get(&id).is_some_and(is_cut_off) {
         actor_messages::bury(d, id, Failure::Lost, None);
+    } else if d.tables.shard_outbox.is_closed(id.owner()) && d.tables.format >= ENDS_OWNERLESS_TASKS_SINCE {
+        cancel::arrive(d, id, Cancel { task: id, force: true, recursive: false, serial: 0 });
     }
 }
 

@@ -26,6 +26,7 @@ mod inexact;
 mod invariants;
 mod leases;
 mod loss;
+pub mod name_leases;
 mod names;
 mod objects;
 pub mod orphan_sets;
@@ -44,6 +45,7 @@ mod succession;
 mod transitions;
 mod unwinding;
 mod warnings;
+mod waypoints;
 mod work_item;
 mod work_items;
 
@@ -113,6 +115,10 @@ pub struct Tables {
     /// That of the last primary, by whose rules its records are applied. It is zero for format 35.
     #[serde(with = "upwell_protocol::codec::appended")]
     format: u32,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    name_leases: name_leases::NameLeases,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    destinations: orphan_sets::Destinations,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -198,6 +204,8 @@ impl Tables {
             sources: Sources::default(),
             stops: Stops::default(),
             format: 0,
+            name_leases: name_leases::NameLeases::default(),
+            destinations: orphan_sets::Destinations::default(),
         }
     }
 

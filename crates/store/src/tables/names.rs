@@ -1,8 +1,9 @@
 //! Names. The registry decides who has each, and in a large cluster other shards answer lookups for it.
 //!
 //! A lookup climbs a route of ever more senior shards until one knows the name, and each that it passed remembers the
-//! answer. A name is free again, and its actor's killer is answered, only once all of those have forgotten it. That a
-//! name is unknown is never remembered, so a lookup finds every name that was claimed before it began.
+//! answer. A name is free again, and its actor's killer is answered, only once all of those have forgotten it, or their
+//! [leases](super::name_leases) have run out. That a name is unknown is never remembered, so a lookup finds every name
+//! that was claimed before it began.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -13,6 +14,7 @@ use upwell_protocol::{ActorId, Failure, Name, ShardId, TaskId, Value, codec};
 
 use super::Tables;
 use super::delivery::Delivery;
+use super::name_leases::Owed;
 use super::record::ShardMessage;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -20,13 +22,13 @@ pub(super) struct Names {
     /// Whom this shard's own lookups ask, in turn. While it is empty they go to the registry,
     /// and nothing is remembered.
     pub route: Vec<ShardId>,
-    listings: BTreeMap<String, Listing>,
-    inquiries: BTreeMap<String, Inquiry>,
-    recalls: BTreeMap<String, Recall>,
+    pub listings: BTreeMap<String, Listing>,
+    pub inquiries: BTreeMap<String, Inquiry>,
+    pub recalls: BTreeMap<String, Recall>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Listing {
+pub(super) struct Listing {
     holder: Holder,
     /// The shard that said so, and will take it back. For the registry that is itself.
     source: ShardId,
@@ -41,11 +43,11 @@ pub(super) struct Holder {
 
 /// A question that is on its way to the first shard of `route`.
 #[derive(Debug, Serialize, Deserialize)]
-struct Inquiry {
-    route: Vec<ShardId>,
-    askers: Vec<Asker>,
+pub(super) struct Inquiry {
+    pub route: Vec<ShardId>,
+    pub askers: Vec<Asker>,
     /// These came after the question had left, so a "no" would be too old for them.
-    latecomers: Vec<Asker>,
+    pub latecomers: Vec<Asker>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,8 +58,8 @@ pub(super) enum Asker {
 
 /// A listing that is gone from here, while shards that were told it may still have it.
 #[derive(Debug, Default, Serialize, Deserialize)]
-struct Recall {
-    awaited: Vec<ShardId>,
+pub(super) struct Recall {
+    pub awaited: Vec<ShardId>,
     sequels: Vec<Sequel>,
 }
 
@@ -126,7 +128,8 @@ pub(super) fn unname(d: &mut Delivery, actor: ActorId, key: &str, killer: Option
 /// `route` is whom to ask if this shard does not know. The registry is given none.
 pub(super) fn look_up(d: &mut Delivery, key: &str, askers: Vec<Asker>, mut route: Vec<ShardId>) {
     let (names, shard_outbox) = (&mut d.tables.names, &d.tables.shard_outbox);
-    if names.listings.contains_key(key) || d.tables.shard == d.tables.registry {
+    let is_known = names.listings.contains_key(key) && !d.tables.name_leases.expired.contains(key);
+    if is_known || d.tables.shard == d.tables.registry {
         return tell(d, key, askers);
     }
     if let Some(inquiry) = names.inquiries.get_mut(key) {
@@ -142,15 +145,16 @@ pub(super) fn look_up(d: &mut Delivery, key: &str, askers: Vec<Asker>, mut route
 }
 
 pub(super) fn hear(d: &mut Delivery, from: ShardId, key: &str, hearsay: Hearsay) {
-    let names = &mut d.tables.names;
+    let Tables { names, name_leases, succession, .. } = &mut *d.tables;
     match hearsay {
+        Hearsay::Tell(_) if name_leases.take_waived(from, key, Owed::Tell) => {}
+        Hearsay::Forgotten if name_leases.take_waived(from, key, Owed::Forgotten) => {}
         // The asker's registry is lost, and it will fail its lookups when it hears.
-        Hearsay::Ask(_) if d.tables.succession.has_happened() => {}
+        Hearsay::Ask(_) if succession.has_happened() => {}
         Hearsay::Ask(route) => look_up(d, key, vec![Asker::Shard(from)], route),
         Hearsay::Tell(holder) => {
             let Some(Inquiry { route, askers, latecomers }) = names.inquiries.remove(key) else { return };
-            let listing = holder.map(|holder| Listing { holder, source: from, told: BTreeSet::new() });
-            names.listings.extend(listing.map(|listing| (key.to_owned(), listing)));
+            remember(d, key, from, holder);
             tell(d, key, askers);
             if !latecomers.is_empty() {
                 look_up(d, key, latecomers, route);
@@ -165,6 +169,21 @@ pub(super) fn hear(d: &mut Delivery, from: ShardId, key: &str, hearsay: Hearsay)
     }
 }
 
+fn remember(d: &mut Delivery, key: &str, source: ShardId, holder: Option<Holder>) {
+    let actor = holder.as_ref().map(|holder| holder.actor);
+    if d.tables.names.listings.get(key).is_some_and(|listing| Some(listing.holder.actor) != actor) {
+        forget(d, key, None);
+    }
+    let Tables { names, name_leases, .. } = &mut *d.tables;
+    let overdue = name_leases.overdue.take(key);
+    if let Some(holder) = holder {
+        let told = names.listings.remove(key).map(|listing| listing.told).unwrap_or_default();
+        names.listings.insert(key.to_owned(), Listing { holder, source, told });
+        name_leases.expired.remove(key);
+        name_leases.expired.extend(overdue);
+    }
+}
+
 /// A lost shard answers nothing more, takes back nothing that it has told, and gives back none of its actors' names.
 pub(super) fn mourn_shard(d: &mut Delivery, lost: ShardId) {
     let (names, me, is_registry) = (&mut d.tables.names, d.tables.shard, lost == d.tables.registry);
@@ -172,9 +191,11 @@ pub(super) fn mourn_shard(d: &mut Delivery, lost: ShardId) {
     let recalled: Vec<_> = names.recalls.keys().cloned().collect();
     let orphaned = names.keys(|it| it.source == lost || (it.source == me && it.holder.actor.owner() == lost));
     let unanswered: Vec<_> = names.inquiries.extract_if(.., |_, it| is_registry || it.route[0] == lost).collect();
+    d.tables.name_leases.mourn_shard(lost);
     recalled.iter().for_each(|key| end_recall_if_done(d, key));
     orphaned.iter().for_each(|key| forget(d, key, None));
     for (key, Inquiry { route, askers, latecomers }) in unanswered {
+        d.tables.name_leases.overdue.remove(&key);
         look_up(d, &key, [askers, latecomers].concat(), route);
     }
 }
@@ -203,9 +224,13 @@ fn tell(d: &mut Delivery, key: &str, askers: Vec<Asker>) {
 }
 
 fn forget(d: &mut Delivery, key: &str, sequel: Option<Sequel>) {
-    let (names, shard_outbox) = (&mut d.tables.names, &d.tables.shard_outbox);
+    let Tables { names, name_leases, shard_outbox, .. } = &mut *d.tables;
     let mut told = names.listings.remove(key).map(|listing| listing.told).unwrap_or_default();
     told.retain(|shard| !shard_outbox.is_closed(*shard));
+    name_leases.expired.remove(key);
+    if !told.is_empty() {
+        name_leases.note_recall(key);
+    }
     let recall = names.recalls.entry(key.to_owned()).or_default();
     recall.awaited.extend(&told);
     recall.sequels.extend(sequel);
@@ -213,11 +238,12 @@ fn forget(d: &mut Delivery, key: &str, sequel: Option<Sequel>) {
     end_recall_if_done(d, key);
 }
 
-fn end_recall_if_done(d: &mut Delivery, key: &str) {
+pub(super) fn end_recall_if_done(d: &mut Delivery, key: &str) {
     let recalls = &mut d.tables.names.recalls;
     let Some(recall) = recalls.get_mut(key).filter(|recall| recall.awaited.is_empty()) else { return };
     let sequels = mem::take(&mut recall.sequels);
     recalls.remove(key);
+    d.tables.name_leases.recalls.remove(key);
     sequels.into_iter().for_each(|sequel| follow_up(d, key, sequel));
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{ActorId, CallerId, GroupId, Lsn, ShardId, Spec, codec};
+use upwell_protocol::{ActorId, CallerId, Epoch, GroupId, Lsn, ShardId, Spec, codec};
 
 use super::delivery::Delivery;
 use super::objects::Objects;
@@ -72,16 +72,45 @@ pub struct Answer {
 impl OrphanSets {
     pub fn note_arrival(&mut self, shard_message: &ShardMessage) {
         if !self.quiet.is_empty() {
-            match shard_message {
-                ShardMessage::WorkItem(work_item) => {
-                    work_item.specs().for_each(|spec| _ = self.quiet.remove(&spec.driver))
-                }
-                ShardMessage::ToActor { actor_message: ActorMessage::Call(call), .. } => {
-                    _ = self.quiet.remove(&call.spec.driver)
-                }
-                _ => {}
-            }
+            each_program(shard_message, |driver| _ = self.quiet.remove(&driver));
         }
+    }
+}
+
+/// The shards that this one has sent work to. Of the drivers of each shard only the latest is kept, and stands for the
+/// earlier ones too. So nothing need ever be removed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Destinations {
+    latest: BTreeMap<ShardId, BTreeMap<ShardId, CallerId>>,
+    /// The first of this shard's epochs in which they were kept. All nodes are upgraded together.
+    pub since: Option<Epoch>,
+}
+
+impl Destinations {
+    pub fn note_sending(&mut self, to: ShardId, shard_message: &ShardMessage) {
+        each_program(shard_message, |driver| {
+            let latest = self.latest.entry(driver.shard).or_default().entry(to).or_insert(driver);
+            *latest = driver.max(*latest);
+        });
+    }
+}
+
+/// Every shard that this one may have sent work of the program to.
+pub fn destinations(tables: &Tables, driver: CallerId) -> impl Iterator<Item = ShardId> {
+    let destinations = tables.destinations.latest.get(&driver.shard).into_iter().flatten();
+    destinations.filter(move |(_, latest)| **latest >= driver).map(|(shard, _)| *shard)
+}
+
+pub fn keeps_destinations_in(tables: &Tables, epoch: Epoch) -> bool {
+    tables.destinations.since.is_some_and(|since| since <= epoch)
+}
+
+/// Visits the driver of all the work that the shard message carries.
+fn each_program(shard_message: &ShardMessage, mut visit: impl FnMut(CallerId)) {
+    match shard_message {
+        ShardMessage::WorkItem(work_item) => work_item.specs().for_each(|spec| visit(spec.driver)),
+        ShardMessage::ToActor { actor_message: ActorMessage::Call(call), .. } => visit(call.spec.driver),
+        _ => {}
     }
 }
 
@@ -190,6 +219,22 @@ pub fn is_busy(tables: &Tables, driver: CallerId) -> bool {
         || tables.work_items.open().any(|(_, work_item)| is_work(work_item))
         || tables.call_queues.unsent().any(|spec| spec.driver == driver)
         || tables.shard_outbox.channels().flat_map(|(_, channel)| channel.unacknowledged()).any(carries_work)
+}
+
+/// Whether all that this shard knows of the program's work waits for groups that have no room, while others have some.
+pub fn waits_behind_its_own_groups(tables: &Tables, driver: CallerId) -> bool {
+    let layout = |group: GroupId| Some(tables.groups.layout(group, tables.work_item(group.task)?.group()?));
+    let lacks_room = |spec: &Spec| spec.group().and_then(layout).is_some_and(|layout| layout.contains(&None));
+    let is_work = |it: &&WorkItem| it.spec().driver == driver && it.group().is_none() && !it.is_dead();
+    let work = || tables.open_work_items().filter(is_work).filter(|it| it.indices().rev().any(|at| it.is_open(at)));
+    groups(tables, driver).filter_map(layout).any(|layout| layout.iter().any(Option::is_some))
+        && work().any(|it| lacks_room(it.spec()) && !it.spec().is_group_probe())
+        && work().all(|it| lacks_room(it.spec()) || tables.lacks_arguments(it.spec().id))
+        && !tables.expectations.abroad().any(|task| task.caller == driver && tables.work_item(task).is_none())
+        && !tables
+            .call_queues
+            .sent()
+            .any(|(call, actor)| call.caller == driver && tables.work_item(actor.task).is_none())
 }
 
 pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::session::{CallSite, Finish, InputStream, Warning};
 use upwell_protocol::{
-    ActorId, BlobId, CallerId, Cancel, Digest, Failure, GroupId, Name, ObjectId, Peer, ShardId, SourceOffer, Spec,
-    TaskId, Value, Yield,
+    ActorId, BlobId, CallerId, Cancel, Digest, Epoch, Failure, GroupId, Name, ObjectId, Peer, ShardId, SourceOffer,
+    Spec, TaskId, Value, Yield,
 };
 
 use super::absences::Absence;
@@ -17,6 +17,7 @@ use super::background::Extent;
 use super::crashes::Crash;
 use super::cuts::Link;
 use super::groups::{Decision, Note};
+use super::name_leases::Lapse;
 use super::names::Hearsay;
 use super::orphan_sets::{Ruling, Word};
 use super::ref_batch::Bag;
@@ -254,6 +255,13 @@ pub enum Record {
         work_item: TaskId,
         reason: String,
     },
+    NameLapse(Lapse),
+    /// The work item's next cut goes with no call, item or reply, so it may yet go back to the present one.
+    Waypoint(TaskId),
+    /// Every shard knows where it has sent the work of the drivers of this epoch, and of later ones.
+    KeepDestinations(Epoch),
+    /// The actor is to have [a last step](TaskId::farewell), whatever it was created with.
+    ExpectFarewell(TaskId),
 }
 
 /// Who asked, and so who holds what was made.

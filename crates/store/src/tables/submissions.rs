@@ -14,6 +14,8 @@ use super::streams::Stream;
 use super::work_item::{Answer, WorkItem};
 use super::{Effect, Tables, actor_messages, names, orphan_sets};
 
+const PINGS_LOST_OWNERS_SINCE: u32 = 37;
+
 pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
     create(tables, by, id, spec.creates(), Some(&spec));
@@ -77,7 +79,8 @@ pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
         }
         &Kind::Ping(actor) => {
             tables.expectations.expect_kill(id, actor);
-            if tables.objects.debts.is_borrowing(actor.object()) {
+            let is_lost = tables.format >= PINGS_LOST_OWNERS_SINCE && tables.shard_outbox.is_closed(actor.owner());
+            if tables.objects.debts.is_borrowing(actor.object()) && !is_lost {
                 // This hold keeps nothing alive yet. The asker tries again.
                 let doubt = Failure::ActorDied { class: actor.to_string(), reason: Failure::MAY_BE_ENDING.into() };
                 return d.answer(id, doubt.into());

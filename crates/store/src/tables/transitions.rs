@@ -10,7 +10,7 @@ use super::record::{By, Record, ShardMessage};
 use super::work_item::Answer;
 use super::{
     Effect, absences, cancel, crashes, cuts, groups, inexact, loss, orphan_sets, progress, restarts, retained_log,
-    savepoints, streams, submissions, succession, unwinding,
+    savepoints, streams, submissions, succession, unwinding, waypoints,
 };
 
 pub(super) fn apply(mut delivery: Delivery, record: Record) {
@@ -18,6 +18,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
     let tables = &mut *d.tables;
     cuts::outdate_reserve(tables, &record);
     inexact::clear_if_covered(tables, &record);
+    waypoints::forget_if_cut(tables, &record);
     unwinding::end_trial(tables, &record);
     match record {
         Record::Submit { by, spec } => submissions::submit(d, by, spec),
@@ -60,6 +61,8 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         }
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
         Record::NameRoute(route) => tables.names.route = route,
+        Record::KeepDestinations(epoch) => tables.destinations.since = Some(epoch),
+        Record::NameLapse(lapse) => super::name_leases::apply(d, lapse),
         Record::Succession { successor, owners } => succession::appoint(d, successor, owners),
         Record::Leave(caller) => {
             let is_driver = tables.leases.get(caller).is_some_and(|lease| lease.driver);
@@ -84,10 +87,12 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::Cut { work_item, link } => cuts::extend(tables, work_item, *link),
         Record::Uncover(work_item) => cuts::uncover(tables, work_item),
         Record::Inexact { work_item, reason } => inexact::note(tables, work_item, reason),
+        Record::Waypoint(work_item) => waypoints::add(tables, work_item),
         Record::DropChain(work_item) => cuts::discard(tables, work_item),
         Record::FallBackFromChain(work_item) => cuts::fall_back(d, work_item),
         Record::TurnToReserve(work_item) => cuts::turn_to_reserve(tables, work_item),
         Record::Unfit { work_item, node } => savepoints::shun(d, work_item, node),
+        Record::ExpectFarewell(actor) => super::actor_messages::expect_farewell(d, actor),
         Record::Farewell(actor) => super::actor_messages::bid_farewell(d, actor),
         Record::LetGo { work_item, before, running, actors } => {
             super::abandonment::let_go(d, work_item, super::Reach { before, running: &running }, &actors)

@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from upwell._commands.slurm import LaunchError, allocation
-from upwell._commands.slurm.node import UPWELL, Node, running_node
+from upwell._commands.slurm.node import UPWELL, WARNINGS, Node, running_node
 from upwell._commands.slurm.notice import Notice
 
 _COPIES = 3
@@ -135,7 +135,7 @@ def _await(condition: Callable[[], T | None], complaint: str) -> T:
 
 
 def _on_stop(handle: Callable[[int], object]) -> None:
-    for stop in signal.SIGTERM, signal.SIGINT:
+    for stop in signal.SIGTERM, signal.SIGINT, *WARNINGS:
         signal.signal(stop, lambda number, _frame: handle(number))
 
 

@@ -13,6 +13,8 @@ from upwell import _launch
 from upwell._commands.slurm import LaunchError
 
 UPWELL = _launch.command("upwell")
+WARNINGS = signal.SIGUSR1, signal.SIGUSR2
+"""What `sbatch --signal` usually sends ahead of a time limit. It too may reach every process."""
 
 
 class Node:
@@ -30,7 +32,11 @@ class Node:
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
         try:
             self._process = subprocess.Popen(
-                [*UPWELL, "node", *own, *flags], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True
+                [*UPWELL, "node", *own, *flags],
+                preexec_fn=_ignore_warnings,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                text=True,
             )
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
@@ -67,6 +73,11 @@ class Node:
     def kill(self) -> None:
         self._process.kill()
         self._process.wait()
+
+
+def _ignore_warnings() -> None:
+    for number in WARNINGS:
+        signal.signal(number, signal.SIG_IGN)
 
 
 @contextlib.contextmanager

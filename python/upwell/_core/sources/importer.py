@@ -9,6 +9,7 @@ import contextlib
 import enum
 import functools
 import io
+import itertools
 import linecache
 import os
 import pkgutil
@@ -51,6 +52,10 @@ choose: Callable[[str, str, Manner], bytes | None] | None = None
 """Given a module's name and file, returns the source to use in place of the disk's. Drivers and workers differ."""
 on_load: Callable[[str, str, bytes, Manner], None] | None = None
 """Is given the name, the file and the source."""
+revised: Callable[[], dict[str, bytes]] = dict
+"""Gives this worker's sources of those modules of its `runtime_env` that have several, by their files."""
+given_path: set[str] = set()
+"""The entries of a worker's search path that no task has put at its front."""
 
 _folders: set[str] = set()
 """All those above a kept file."""
@@ -83,7 +88,7 @@ def inherit(layer: Layer) -> None:
 
 
 def prefer_drivers_modules() -> None:
-    sys.meta_path.insert(sys.meta_path.index(PathFinder), _LocatedFinder(kept.shadowed))
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _ShadowedFinder(kept.shadowed))
 
 
 def _choose_kept(_name: str, file: str, manner: Manner) -> bytes | None:
@@ -144,7 +149,7 @@ def watch() -> None:
 
     @functools.wraps(real)
     def get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
-        file = absolute(os.fspath(self.path))
+        file = absolute(str(self.path))
         if type(self).get_data is not SourceFileLoader.get_data or not _is_own(self.name, file):
             return real(self, fullname)
         manner, present = _manner_of(self.name, sys._getframe(1)), read(file)
@@ -245,3 +250,14 @@ class _LocatedFinder:
     def find_spec(self, fullname: str, _path: object = None, _target: object = None, /) -> ModuleSpec | None:
         file = self._files.get(fullname)
         return spec_from_file_location(fullname, file) if file and os.path.dirname(file) not in kept.native else None
+
+
+class _ShadowedFinder(_LocatedFinder):
+    def find_spec(self, fullname: str, _path: object = None, _target: object = None, /) -> ModuleSpec | None:
+        """It gives way to a folder that the task has put first."""
+        own = PathFinder.find_spec(fullname, tasks_own_path()) if fullname in self._files else None
+        return None if own and own.origin else super().find_spec(fullname)
+
+
+def tasks_own_path() -> list[str]:
+    return list(itertools.takewhile(lambda entry: entry not in given_path, sys.path)) if given_path else []

@@ -10,6 +10,7 @@ import sys
 from importlib.machinery import all_suffixes
 from typing import Any
 
+from upwell._core.process import process
 from upwell._core.sources import importer, ownership
 
 
@@ -30,6 +31,8 @@ class Outline:
         self.shadowed: dict[str, str] = {}
         """And of those for which it leads elsewhere."""
         self._path: list[str] = []
+        self._directory = ""
+        """An entry of that path may be relative."""
         self._folders: set[str] = set()
         self._modules: dict[str, int] = {}
         self._own: dict[str, Any] = {}
@@ -41,6 +44,7 @@ class Outline:
         """Quick enough for every submission. It cannot see a reload."""
         return (
             sys.path == self._path
+            and _later_directory() == self._directory
             and len(sys.modules) == len(self._modules)
             and self._own.items() <= sys.modules.items()
         )
@@ -67,6 +71,7 @@ class Outline:
         self._folders.update(folders)
         self._places |= on_path | tops
         self._sources |= sources
+        self._directory = _later_directory()
         self._own = {name: modules[name] for name in tops}
         self._path, self._modules = path, {name: id(module) for name, module in modules.items()}
         return Change.NONE if is_known else Change.ADDITION
@@ -80,6 +85,10 @@ def would_import_otherwise(path: list[str]) -> bool:
         for name, file in present.items()
         if name not in importer.kept.shadowed
     )
+
+
+def _later_directory() -> str:
+    return attachment.program.later_directory if (attachment := process.attachment) else ""
 
 
 def _conflict(earlier: dict[str, Any], now: dict[str, Any]) -> bool:
@@ -98,7 +107,12 @@ def _places_on(folders: list[str]) -> dict[str, str]:
     """The file to which each top-level name leads, or else the first folder of its namespace package."""
     files: dict[str, str] = {}
     namespaces: dict[str, str] = {}
+    kept: dict[str, dict[str, str]] = {}
+    for file in list(importer.kept.files) if process.is_worker else ():  # Its machine may lack them.
+        folder, name = os.path.split(file.removesuffix(".py").removesuffix("/__init__"))
+        kept.setdefault(folder, {})[name] = file
     for folder in reversed(folders):
+        files |= kept.get(folder, {})
         with contextlib.suppress(OSError):
             its_files, its_namespaces = _listing(folder, os.stat(folder).st_mtime_ns)
             files |= its_files

@@ -4,26 +4,21 @@ from __future__ import annotations
 
 import contextlib
 import os
-import pickle
 import sys
 import threading
 import time
-import zlib
 from collections.abc import Iterable
 
-from upwell._core import environments
-from upwell._core.errors import value_of
-from upwell._core.process import Attachment, Package, Sources, attached, process
-from upwell._core.serialization import dumps
-from upwell._core.sources import importer, ownership, writes
+from upwell._core import directories, environments
+from upwell._core.process import Attachment, Sources, attached, process
+from upwell._core.sources import importer, ownership, scripts, writes
 from upwell._core.sources.collecting import Collector
-from upwell._core.sources.importer import Layer, Manner
+from upwell._core.sources.importer import Manner
 from upwell._core.sources.late import LateModules
+from upwell._core.sources.layers import store
 from upwell._core.sources.outline import Change, Outline
-from upwell._native import Session, digest
 
 _MAX_LAYERS = 16
-_PIECE_BYTES, _MAX_LOGGED_BYTES = 30 << 10, 1 << 20
 
 
 class _Stored:
@@ -57,7 +52,15 @@ def attached_for_new_job() -> Attachment:
         if sys.path != _workers_path:
             revision += list(dict.fromkeys(sys.path)) != list(dict.fromkeys(_workers_path))
             _workers_path[:] = sys.path
-        return attachment
+        if not process.is_script:
+            return attachment
+        if process.has_called_chdir and process.script and process.script.family:
+            directories.follow_script()
+            process.has_called_chdir = False
+        revision += scripts.catch_up()
+        return attached()
+    with _lock:
+        directories.follow_script()
     if writes.named:
         note_writes_of_commands()
     if _written or not _outline.is_current() or _unhandled is not None:
@@ -127,34 +130,9 @@ def sources_for(attachment: Attachment, texts: Iterable[bytes]) -> Sources:
             if stored.is_behind or len(layers) >= _MAX_LAYERS:
                 layers, layer = (), importer.kept
             stored.is_behind = True
-            package = _store(layer, session)
+            package = store(layer, session)
             stored.sources, stored.is_behind = stored.sources._replace(layers=(*layers, package)), False
         return stored.sources
-
-
-def send_reloaded(file: str, source: bytes) -> None:
-    """For a submitted script, whose other sources its submitter has stored. The first layer with a file counts."""
-    session, program = attached()
-    if sources := program.sources:
-        layer = _store(Layer({file: zlib.compress(source, 1)}, {}, set(), {}), session)
-        sources = sources._replace(layers=tuple({it.digest: it for it in (layer, *sources.layers)}.values()))
-        process.attachment = Attachment(session, program.changed(edition=program.edition + 1, sources=sources))
-
-
-def _store(layer: Layer, session: Session) -> Package:
-    """A usual one goes in pieces that fit in the log, so that it needs no room in the object store."""
-    whole = pickle.dumps(tuple(layer))
-    value: object = whole
-    if _PIECE_BYTES < len(whole) <= _MAX_LOGGED_BYTES:
-        value = [session.put_code(dumps(whole[at : at + _PIECE_BYTES])) for at in range(0, len(whole), _PIECE_BYTES)]
-    return Package(digest(dumps(whole)).hex(), session.put_code(dumps(value)))
-
-
-def fetch(package: Package, session: Session) -> Layer:
-    value = value_of(*session.get([package.archive], None))
-    whole = value if isinstance(value, bytes) else b"".join(map(value_of, session.get(value, None)))
-    files, located, native, *shadowed = pickle.loads(whole)  # Format 36 lacks the last.
-    return Layer(files, located, native, dict(*shadowed))
 
 
 def end_program() -> None:

@@ -6,7 +6,6 @@ import contextlib
 import contextvars
 import dataclasses
 import os
-import sys
 import threading
 import traceback
 from collections.abc import Callable
@@ -14,7 +13,7 @@ from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.serialization import VALUE_TAG, dumps, received
-from upwell._native import ObjectRef, adopt
+from upwell._native import ObjectRef, adopt, current_frames
 
 if TYPE_CHECKING:
     from upwell._driver.local.actors import LocalActor
@@ -132,5 +131,5 @@ def once_done(futures: list[Future[Any]], action: Callable[[], None]) -> None:
 
 
 def _is_anyone_debugging() -> bool:
-    frames = (frame for top in sys._current_frames().values() for frame, _ in traceback.walk_stack(top))
+    frames = (frame for top in current_frames().values() for frame, _ in traceback.walk_stack(top))
     return any(frame.f_globals.get("__name__") in ("bdb", "pdb", "pydevd") for frame in frames)

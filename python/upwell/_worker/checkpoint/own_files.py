@@ -21,7 +21,7 @@ from upwell._core.recording import unrecorded
 from upwell._native import ObjectRef, OwnFiles, adopt
 from upwell._worker.effects.files import handles, maps
 from upwell._worker.effects.processes import child_changes, segments
-from upwell._worker.replay import contents, disks, logs, native_reads, owned, rebuilding, twins
+from upwell._worker.replay import contents, disks, logs, lost_folders, native_reads, owned, rebuilding, twins
 
 if TYPE_CHECKING:
     from upwell._native import FileEntry
@@ -62,6 +62,10 @@ class Saved(NamedTuple):
     listed: dict[str, bool] | None = None
     """See `twins.listed`."""
     life: str = ""
+    stocked: dict[str, lost_folders.Stock] | None = None
+    """See `lost_folders.stocked`."""
+    working_folder: str = ""
+    """If it is, or lies in, one of those."""
 
 
 class Outcome(NamedTuple):
@@ -144,7 +148,7 @@ def refs() -> list[ObjectRef[bytes]]:
 def save() -> Saved | None:
     global _chain, _mounts
     with unrecorded(), native_reads.unseen():
-        if OwnFiles.is_empty() and not owned.folders and logs.is_empty():
+        if OwnFiles.is_empty() and not owned.folders and logs.is_empty() and not lost_folders.stocked:
             _chain = None
             return None
         owned.note_use()
@@ -158,9 +162,13 @@ def save() -> Saved | None:
         _extend(chain)
         lines = logs.save(lambda path: bool(disks.disk_among(private, disks.place_of(path))))
         _mark(chain.work_item, (carried := set(OwnFiles.carried())) - chain.marked - appended.keys())
-        folders = (os.path.realpath(it) for it in list(owned.folders))
-        folders_at_risk = tuple(it for it in folders if disks.disk_among(private, os.path.join(it, "*")))
-        if not (carried or lines or folders_at_risk):
+
+        def is_at_risk(folder: str) -> bool:
+            return bool(disks.disk_among(private, os.path.join(folder, "*")))
+
+        folders_at_risk = tuple(filter(is_at_risk, map(os.path.realpath, list(owned.folders))))
+        stocked = {it: stock for it, stock in lost_folders.stocked.copy().items() if is_at_risk(it)}
+        if not (carried or lines or folders_at_risk or stocked):
             return None
         chain.marked, owned.life = carried, owned.life or os.urandom(4).hex()
         _chain, links = chain, [link.ref._id for link in chain.links]
@@ -181,6 +189,8 @@ def save() -> Saved | None:
             logs=lines,
             life=owned.life,
             listed={path: it for path, it in twins.listed.copy().items() if path in carried},
+            stocked=stocked,
+            working_folder=lost_folders.working_folder_within(stocked),
         )
 
 
@@ -277,6 +287,7 @@ def put_back(saved: Saved) -> Outcome:
                 OwnFiles.apply(link, restore.drafts)
             outcome = restore.finish()
             logs.load(saved.logs or {})
+            lost_folders.load(saved.stocked or {}, saved.working_folder)
             owned.life = saved.life
             twins.listed.update(saved.listed or {})
             owned.folders.update(dict.fromkeys(saved.folders))
@@ -325,10 +336,15 @@ class _Restore:
         for path, entry in self._listing.items():
             segments.take_back(path, entry.inode, entry.born_ns)
             found = _stamp_of(self._place_for(path))
-            if found and found[:2] == (entry.inode, entry.born_ns):
+            if found and found[:2] == (entry.inode, entry.born_ns) and not self._is_in_clone(path, entry, found):
                 self._in_place.add(path)
             elif self._is_lost(path, entry, is_absent=found is None):
                 self._make(path, entry, found)
+
+    def _is_in_clone(self, path: str, entry: FileEntry, found: _Stamp) -> bool:
+        """Disks that were made from one image have the same inodes."""
+        is_older = stat.S_ISREG(entry.mode) and found[3] < entry.modified_ns
+        return is_older and disks.is_another(path, disks.disk_among(self._saved.mounts, path))
 
     def _place_for(self, path: str) -> str:
         """Its folder may have been displaced."""
@@ -373,7 +389,7 @@ class _Restore:
             self._in_place.add(path)
             return  # It may have the files of others too.
         place = self._made[path] = self._place_for(path)
-        os.makedirs(folder := os.path.dirname(place), exist_ok=True)
+        lost_folders.make(folder := os.path.dirname(place))
         if place != path:  # An image may have it open.
             self._newly_displaced.append(path)
             owned.displaced[path] = place
@@ -388,6 +404,7 @@ class _Restore:
                 os.mkdir(place, 0o700)
         else:
             os.symlink(entry.target or "", self._displace(path) if disks.exists(place) else place)
+            owned.mark(self._made[path], self._saved.work_item)
 
     def _is_left_over(self, path: str, found: _Stamp, *, is_folder: bool) -> bool:
         """Whether what has the path here is the work item's own, from another attempt."""
@@ -423,6 +440,7 @@ class _Restore:
                 os.remove(carried := logs.carried_name(self._made.pop(path), self._saved.work_item))
             os.link(draft, carried)
             return
+        self._follow_database(path)
         try:
             os.link(draft, self._made[path])
         except FileExistsError:
@@ -430,6 +448,18 @@ class _Restore:
                 self._in_place.add(path)  # Each machine has a copy of it.
             else:
                 os.link(draft, self._displace(path))
+
+    def _follow_database(self, path: str) -> None:
+        """A journal lies beside its database, which has been named by now. One that is there already is of no other."""
+        database = path.rpartition("-")[0]
+        if (suffix := path[len(database) :]) not in owned.JOURNAL_SUFFIXES or database in self._in_place:
+            return
+        if database in self._made and owned.may_be_database(self._made[database]):
+            if self._made[path] != (place := self._made[database] + suffix):
+                self._newly_displaced.append(path)
+                self._made[path] = owned.displaced[path] = place
+            if disks.exists(place):
+                owned.set_aside(place, self._saved.work_item)
 
     def _set_dates(self) -> None:
         """That of a last change cannot be set. So they are changed in the order that they had, a tick apart."""
@@ -508,7 +538,8 @@ def go_on(outcome: Outcome | None) -> None:
         maps.put_back.update(outcome.rebuilt)
         _former[:], owned.starts_over = outcome.former, outcome.starts_over
         for path in outcome.newly_displaced:
-            if os.path.dirname(path) not in outcome.displaced:
+            is_journal = path.endswith(owned.JOURNAL_SUFFIXES) and path.rpartition("-")[0] in outcome.displaced
+            if os.path.dirname(path) not in outcome.displaced and not is_journal:
                 owned.warn_of_displacement(path)
         for link in filter(os.path.islink, outcome.rebuilt if outcome.newly_displaced else ()):
             owned.redirect_link(link)

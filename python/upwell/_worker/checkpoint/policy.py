@@ -45,6 +45,7 @@ class CheckpointPolicy:
 
     def is_due_when_alone(self, actor: ActorInstance, run: Run) -> bool:
         """For a call that may overlap others. Its checkpoint goes with the next reply that does not."""
+        actor.note_open_files()  # What native code has opened is about to be forgotten.
         if gpus.are_present:
             actor.look_for_gpu()
         if _is_nondeterministic(actor):
@@ -56,7 +57,7 @@ class CheckpointPolicy:
     def _is_due(self, actor: ActorInstance, run: Run, is_nondeterministic: bool) -> bool:
         """Whether a replay of the step might not come to the same state."""
         needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
-        locked = self._snapshots.locked_files
+        locked, opened = self._snapshots.locked_files, self._snapshots.open_files
         if is_nondeterministic and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
             self._snapshots.cuts.begin(is_needed=True)
             is_nondeterministic = actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.can_be_had()
@@ -67,7 +68,8 @@ class CheckpointPolicy:
             or (self._probe is not None and self._probe.wants_checkpoint(actor))
             or (actor.uses_gpu and actor.is_due_for_gpu(run))
             or (actor.watch is not None and actor.watch.is_due())
-            or ((maps.paths or self._snapshots.open_files.maps) and self._have_maps_outrun_image(actor))
+            or ((maps.paths or opened.maps) and self._have_maps_outrun_image(actor))
+            or (opened.rewritten and opened.has_closed_rewritten() and actor.has_images_with_replies())
             or (locked.files and (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies())
         )
 

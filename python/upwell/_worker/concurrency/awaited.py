@@ -14,7 +14,7 @@ from types import FrameType
 from typing import Any
 
 from upwell._worker.concurrency.frames import NotAtRestError
-from upwell._worker.concurrency.positions import locals_of
+from upwell._worker.patching.frame_locals import locals_of
 
 _OPERATORS: dict[str, Any] = {"[]": operator.getitem, "+": operator.add, "-": operator.sub, "%": operator.mod}
 

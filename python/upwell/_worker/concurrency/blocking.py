@@ -17,6 +17,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, _base
 from typing import TYPE_CHECKING, Any
 
+from upwell._core.process import process
 from upwell._core.recording import after_pause, pause
 from upwell._worker.concurrency import own_loops, requests
 from upwell._worker.effects import clocks
@@ -158,7 +159,8 @@ def _intercept_threads() -> None:
 
     def is_alive(thread: threading.Thread) -> bool:
         logical_thread = getattr(thread, "_upwell_logical_thread", None)
-        return not logical_thread.is_over if logical_thread else is_alive_for_real(thread)
+        # A forked child has no actor, and none of its threads.
+        return not logical_thread.is_over if logical_thread and process.actor else is_alive_for_real(thread)
 
     threading.Thread.join, threading.Thread.is_alive = join, is_alive  # type: ignore[assignment, method-assign]
 

@@ -13,15 +13,15 @@ from types import FrameType
 from typing import Any
 
 from upwell._core.process import process
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import Nondeterminism, Recorder, current_frames
 from upwell._worker.concurrency import datagrams
 from upwell._worker.concurrency.calls import Call
 from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.mail import Mailbox
-from upwell._worker.concurrency.positions import locals_of
 from upwell._worker.concurrency.transports import Connections, Transport
-from upwell._worker.effects.files import maps
+from upwell._worker.effects.files import handles, maps
 from upwell._worker.effects.network import conversations, relay
+from upwell._worker.patching.frame_locals import locals_of
 from upwell._worker.patching.user_code import users_frames
 from upwell._worker.replay import unwinding
 from upwell._worker.replay.spawning import here
@@ -162,7 +162,7 @@ class Loop(asyncio.SelectorEventLoop):
 
     def halt_suspect(self) -> None:
         """For another thread, while this loop's is stopped."""
-        top = sys._current_frames().get(self.logical_thread.ident)
+        top = current_frames().get(self.logical_thread.ident)
         for frame, _ in traceback.walk_stack(top) if top else ():
             if frame.f_code is Acting._resume.__code__ and (frames := users_frames(top)):
                 return locals_of(frame)["self"].halt_if_suspected(frames[0])  # type: ignore[no-any-return]
@@ -257,6 +257,7 @@ class Acting(Coroutine[Any, Any, Any]):
         try:
             if maps.paths:
                 maps.overlapping.look()
+            handles.catch_up()
             if unwinding.halts and self.coroutine is call.coroutine:
                 halt = logical_thread.halt = unwinding.halts.get(call.id)
                 if halt and halt.is_due(logical_thread):

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
-from upwell._worker.concurrency.positions import locals_of, may_keep_its_locals
+from upwell._worker.patching.frame_locals import locals_of, may_keep_its_locals
 
 _AWAITING = {"GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "YIELD_FROM", "RESUME"}
 _HARMLESS = "LOAD_", "PUSH_NULL", "KW_NAMES", "PRECALL", "BUILD_TUPLE", "BINARY_SUBSCR", "EXTENDED_ARG", "NOP"

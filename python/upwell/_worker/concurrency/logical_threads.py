@@ -49,6 +49,8 @@ class LogicalThread:
     """Set while it is being restored from a checkpoint, and called when it has come back to its wait."""
     is_finished = False
     """It is a step that an earlier run has finished."""
+    input_bytes = 0
+    """Of the inputs for which it could have been refused room."""
     is_stale = False
     """It has come back in an image, and still acts for the background of the process that is gone."""
     must_yield = False

@@ -13,9 +13,9 @@ import functools
 import sys
 from collections.abc import Callable
 from types import CodeType, FrameType
-from typing import Any
 
 from upwell._worker.concurrency.tracers import Tracer
+from upwell._worker.patching.frame_locals import locals_of, may_keep_its_locals
 from upwell._worker.patching.user_code import users_frames
 
 Position = tuple[str, int, int, int, tuple[tuple[str, int], ...]]
@@ -25,8 +25,6 @@ Last come some of the variables in that hash, which rule most visits out at less
 
 # The interpreter reports no tracing event for these, or may stand at them for the call that follows.
 _PRELUDES = {"RESUME", "PRECALL", "EXTENDED_ARG"}
-# To a frame's dict of variables: those of the frame, of whoever looks, and of `getrefcount`.
-_OWN_REFERENCES = 3
 _MAX_COUNTERS = 8
 
 
@@ -56,20 +54,6 @@ def _visit(frames: list[FrameType]) -> int:
         values = [*variables.values(), *getattr(variables.get("self"), "__dict__", {}).values()]
         counters += [frame.f_lineno, *(value for value in values if type(value) is int)]
     return hash(tuple(sorted(counters)))
-
-
-def may_keep_its_locals(code: CodeType) -> bool:
-    """Before Python 3.13, a look at a frame's variables writes them over the dict that `locals()` has given it."""
-    return sys.version_info < (3, 13) and not {"locals", "vars"}.isdisjoint(code.co_names)
-
-
-def locals_of(frame: FrameType) -> dict[str, Any]:
-    snapshot = frame.f_locals
-    copy = dict(snapshot)
-    # A function's would keep the values alive. But its code may have it too, by way of its frame.
-    if type(snapshot) is dict and frame.f_code.co_flags & 1 and sys.getrefcount(snapshot) == _OWN_REFERENCES:
-        snapshot.clear()
-    return copy
 
 
 class Trap:

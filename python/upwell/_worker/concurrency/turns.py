@@ -10,13 +10,12 @@ from __future__ import annotations
 import _thread
 import collections
 import contextlib
-import sys
 import time
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
-from upwell._native import CoveredChanges, Recorder, SessionLost, TaskContext
+from upwell._native import CoveredChanges, Recorder, SessionLost, TaskContext, current_frames
 from upwell._worker.concurrency import blocking
 from upwell._worker.concurrency.activity import Activity
 from upwell._worker.concurrency.logical_threads import LogicalThread, lock_for_real, unlock_for_real
@@ -212,9 +211,7 @@ class Turns:
             halt = logical_thread.halt = unwinding.halt_of(self.task_context, step)
             halt.follow(logical_thread)
             logical_thread.wake()
-            if not logical_thread.is_pinned and (
-                frames := users_frames(sys._current_frames().get(logical_thread.ident))
-            ):
+            if not logical_thread.is_pinned and (frames := users_frames(current_frames().get(logical_thread.ident))):
                 logical_thread.trap.set(frames[0])
         if not self.script.turns and not halt.has_raised:
             self.task_context.end_reads(step)
@@ -352,7 +349,7 @@ class Turns:
         if holder.must_yield:
             holder.preempted_at.append(None)
             return self._preempt(holder)
-        top = sys._current_frames()[holder.ident]
+        top = current_frames()[holder.ident]
         frames = users_frames(top)
         is_between_steps = holder.thread is None or holder.is_in_round
         is_busy = origins[top.f_code.co_filename] is Origin.WAITING if frames else is_between_steps
@@ -367,7 +364,7 @@ class Turns:
         if not is_free:
             holder.trap.set(frames[0])
         # It may have had the interpreter's lock meanwhile.
-        top = sys._current_frames()[holder.ident]
+        top = current_frames()[holder.ident]
         if holder.is_pinned or was_at != (top, top.f_lasti):
             return holder.trap.clear()
         self._preempted_at = time.monotonic()
@@ -462,7 +459,7 @@ class Turns:
         if preemption and (self._has_searched(holder, held_s, took_s) if holder.trap.sought else is_due):
             if holder.trap.is_set and self._is_finishing(holder, held_s):
                 return
-            frames = users_frames(sys._current_frames()[holder.ident])
+            frames = users_frames(current_frames()[holder.ident])
             if preemption.detail[1] or not frames:
                 holder.trap.clear()
             elif not holder.trap.is_set:
@@ -481,7 +478,7 @@ class Turns:
         """Whether to give up on the exact place. A replay may have to import what the first run had at hand."""
         if held_s < _SEARCH_S + _SEARCH_SLOWDOWN * took_s:
             return False
-        frame: FrameType | None = sys._current_frames()[holder.ident]
+        frame: FrameType | None = current_frames()[holder.ident]
         while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
             frame = frame.f_back
         if frame:

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 from upwell._core.process import attached, thread
 from upwell._core.recording import site_of
 from upwell._native import Recorder
+from upwell._worker.effects.files import handles
 from upwell._worker.effects.network import sockets
 from upwell._worker.replay import outside
 from upwell._worker.replay.native_reads import NativeReads
@@ -38,6 +39,7 @@ class CallInputs:
     def end_call(self, run: Run, is_saved_anyway: bool) -> Outgoing | None:
         """Call it if `Recorder.is_worth_a_look()`."""
         sockets.end_call()
+        handles.end_call()
         native_bytes = self.native_reads.take_bytes()
         usage = Recorder.usage()
         read_bytes, is_unrecorded = outside.take_reads()

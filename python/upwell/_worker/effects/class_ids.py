@@ -12,7 +12,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from upwell._core.process import attached, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.serialization import Pickler, dumps
 from upwell._native import digest
 
@@ -31,7 +31,9 @@ def _id_of(cls: Any) -> Any:
     if thread.classes_named is None:
         thread.classes_named = collections.Counter()
     thread.classes_named[cls.__name__] += 1
-    origin = attached().program.token, thread.run.id, cls.__name__, thread.classes_named[cls.__name__]
+    # A script's editions go by its machine's files too, which a replay may find changed.
+    program = attached().program.changed(edition=0, later_directory="") if process.is_script else attached().program
+    origin = program.token, thread.run.id, cls.__name__, thread.classes_named[cls.__name__]
     _ids[cls] = digest(dumps(origin)).hex()
     # The ID covers the class's contents too, since a step that is not deterministic may define another in its place.
     with contextlib.suppress(Exception):  # A checkpoint's pickler takes more than this one does. Any other will raise.

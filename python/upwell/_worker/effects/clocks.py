@@ -31,6 +31,7 @@ _FOR_THEIR_CALLERS = "/timeit.py", "/sched.py"
 """The parts of the standard library that put monotonic time in what they return."""
 _NS_PER_S = 1_000_000_000
 
+before_sleep: Callable[[], object] = bool
 sleep_instead: Callable[[float], bool] | None = None
 """Set by whoever schedules an actor's threads. It returns whether it has seen to the sleep."""
 slept_s = 0.0
@@ -153,6 +154,7 @@ def _watch_sleep() -> None:
 
     def sleep(seconds: float, /) -> None:
         global slept_s
+        before_sleep()
         if not (sleep_instead and sleep_instead(seconds)):
             real(seconds)
             slept_s += seconds if thread.run else 0

@@ -8,7 +8,7 @@ import resource
 from typing import Any
 
 from upwell._core.recording import replayed_aside, site_of
-from upwell._native import Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.files import questions
 from upwell._worker.patching import sites
 from upwell._worker.replay import outside
@@ -21,14 +21,17 @@ _QUESTIONS = {
     "psutil": "net_if_addrs net_if_stats users",
     "psutil:Process": "cpu_affinity cpu_num",
 }
-_CREDENTIALS = {"os": "getuid geteuid getgid getegid getgroups", "getpass": "getuser"}
+_CREDENTIALS = {"os": "getuid geteuid getresuid getgid getegid getresgid getgroups", "getpass": "getuser"}
 """Recorded only for the user's own code. A library compares them with the owners of files that it has just made."""
+_GROUPS = {"os": "getpgid getpgrp getsid"}
+"""Not recorded, since a replay would then signal a group that may have become a stranger's."""
 
 
 def install() -> None:
     """After every other shim of these functions, since this one looks at its caller."""
     questions.replace_all(_QUESTIONS, _asking)
     questions.replace_all(_CREDENTIALS, lambda real, name: _asking(real, name, is_for_libraries=False))
+    questions.replace_all(_GROUPS, _noting)
     real_set_affinity, real_set_limit = os.sched_setaffinity, resource.setrlimit
 
     def set_affinity(pid: int, mask: Any, /) -> None:
@@ -56,9 +59,28 @@ def install() -> None:
 
 def _asking(real: Any, name: str, *, is_for_libraries: bool = True) -> Any:
     def ask(*args: Any, **keywords: Any) -> Any:
-        answer, asker = real(*args, **keywords), outside.asker()
+        asker = outside.asker()
         if not asker or not (is_for_libraries or sites.is_by(asker[0], sites.Author.USER)):
+            return real(*args, **keywords)
+        site = sites.at(asker[0], name, *(it for it in args if type(it) is str), depth=1)
+        try:
+            answer = real(*args, **keywords)
+        except (OSError, KeyError, ValueError) as error:  # It may have no terminal, no such user, or no such name.
+            answer = error
+        try:
+            if isinstance(answer := replayed_aside(site, answer), Exception):
+                raise answer
             return answer
-        return replayed_aside(sites.at(asker[0], name, *(it for it in args if type(it) is str), depth=1), answer)
+        finally:
+            del answer  # An error would refer to itself by this frame, and keep all of its callers' variables.
+
+    return ask
+
+
+def _noting(real: Any, _name: str) -> Any:
+    def ask(*args: Any, **keywords: Any) -> Any:
+        if (frame := sites.caller()) and sites.is_by(frame, sites.Author.USER):
+            Nondeterminism.note()
+        return real(*args, **keywords)
 
     return ask

@@ -17,7 +17,7 @@ from traceback import FrameSummary, StackSummary, TracebackException
 from types import FrameType, TracebackType
 from typing import Any, TypeVar
 
-from upwell._core.process import attached
+from upwell._core.process import attached, process
 from upwell._core.recording import replayed_aside, site_of
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._worker import own_source
@@ -29,6 +29,7 @@ T = TypeVar("T")
 
 _PLACE = "filename", "lineno", "name", "end_lineno", "colno", "end_colno"
 _ARE_LOGGED = site_of("tracebacks are logged")
+_IS_OLDER = site_of("tracebacks were not logged")
 
 are_logged = True
 """False if this actor's history was begun by a release that did not record them."""
@@ -39,16 +40,18 @@ def install() -> None:
     real_init, real_format = TracebackException.__init__, TracebackException.format
 
     def extract_tb(tb: TracebackType | None, limit: int | None = None) -> StackSummary:
-        stack = real_extract_tb(tb, limit)
-        return stack if (site := _site_of(tb)) is None else _first_frames(site, stack)
+        if (site := _site_of(tb)) is None:
+            return real_extract_tb(tb, limit)
+        return _first_frames(site, real_extract_tb(_past_engine(tb), limit))
 
     def extract_stack(f: FrameType | None = None, limit: int | None = None) -> StackSummary:
         stack = real_extract_stack(f or sys._getframe().f_back, limit)
         return _without_engine(stack) if _is_for_program(sys._getframe().f_back) else stack
 
     def init(self: Any, exc_type: Any, exc_value: Any, exc_traceback: Any, **options: Any) -> None:
-        real_init(self, exc_type, exc_value, exc_traceback, **options)
-        if (site := _site_of(exc_traceback)) is not None:
+        site = _site_of(exc_traceback)
+        real_init(self, exc_type, exc_value, exc_traceback if site is None else _past_engine(exc_traceback), **options)
+        if site is not None:
             self.stack = _first_frames(site, self.stack)
             self._upwell_site = site_of("text", site, type(exc_value).__name__)
 
@@ -97,6 +100,19 @@ def _site_of(tb: TracebackType | None) -> int | None:
     return site_of("traceback", [(frame.f_code.co_name, line) for frame, line in own])
 
 
+def _past_engine(tb: TracebackType | None) -> TracebackType | None:
+    """A copy without the engine's frames, which must not count towards a limit."""
+    links, copy = [], None
+    if type(tb) is not TracebackType:  # A library's imitation has no real frames.
+        return tb
+    while tb:
+        links += [] if sites.is_by(tb.tb_frame, Author.ENGINE) else [tb]
+        tb = tb.tb_next
+    for link in reversed(links):
+        copy = TracebackType(copy, link.tb_frame, link.tb_lasti, link.tb_lineno or 0)
+    return copy
+
+
 def _without_engine(stack: StackSummary) -> StackSummary:
     return StackSummary(it for it in stack if sites.author_of(it.filename) is not Author.ENGINE)
 
@@ -115,6 +131,8 @@ def _line_at(place: dict[str, Any]) -> str:
 
 
 def _first(site: int, present: T) -> T:
-    if not are_logged and Recorder.is_replaying():
+    """A task's history is an earlier release's if it has calls ahead, and no entry for this."""
+    is_older = not are_logged if process.actor else replayed_aside(_IS_OLDER, Recorder.is_replaying())
+    if is_older and Recorder.is_replaying():
         TaskContext(attached().session).report_divergence(own_source.OTHER_LINES)
     return replayed_aside(site, present)

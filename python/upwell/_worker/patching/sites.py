@@ -46,11 +46,16 @@ def note_package(folder: str) -> None:
         author_of.cache_clear()
 
 
-def caller() -> FrameType | None:
-    """For a shim: the frame that called it, unless that is the engine's or nothing is being recorded."""
+def caller(past: object = None) -> FrameType | None:
+    """For a shim: the frame that called it, unless that is the engine's or nothing is being recorded.
+
+    If that frame has the code `past`, its own caller counts instead.
+    """
     if not Recorder.is_recording():
         return None
     frame = sys._getframe(1).f_back
+    if past and frame and frame.f_code is past:
+        frame = frame.f_back
     return frame if frame and author_of(frame.f_code.co_filename) is not Author.ENGINE else None
 
 

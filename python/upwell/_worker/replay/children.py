@@ -8,7 +8,7 @@ import weakref
 from typing import Any
 
 from upwell._core.recording import unrecorded
-from upwell._native import Recorder
+from upwell._native import Recorder, read_without_yielding
 from upwell._worker.replay.spawning import here
 
 helpers: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -22,6 +22,21 @@ def has_children() -> bool:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         return True
     return False
+
+
+@unrecorded()
+def has_any_mapped(inode: int) -> bool:
+    for thread in os.listdir("/proc/self/task"):
+        for child in _read(f"/proc/self/task/{thread}/children").split():
+            if b" %d " % inode in _read(f"/proc/{int(child)}/maps"):
+                return True
+    return False
+
+
+def _read(path: str) -> bytes:
+    with contextlib.suppress(OSError):  # It has ended.
+        return read_without_yielding(path)
+    return b""
 
 
 def has_helpers() -> bool:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import functools
+import inspect
 import math
 import sys
 import time
@@ -247,9 +248,13 @@ def _record_deadlines(asyncio: Any) -> None:
 def _record_asyncio(asyncio: Any) -> None:
     real_wait, real_as_completed, real_wait_for = asyncio.wait, asyncio.as_completed, asyncio.wait_for
 
+    def is_single(fs: Any) -> bool:
+        """Python has an error of its own for that."""
+        return bool(asyncio.isfuture(fs) or asyncio.iscoroutine(fs)) and not inspect.isgenerator(fs)
+
     def wait(fs: Any, **options: Any) -> Any:
         site = _loops_site(sites.caller(), "wait")
-        return waiting(site, _in_order(fs), options) if site else real_wait(fs, **options)
+        return waiting(site, _in_order(fs), options) if site and not is_single(fs) else real_wait(fs, **options)
 
     async def waiting(site: int, futures: list[Any], options: Any) -> Any:
         if not futures or not all(map(asyncio.isfuture, futures)):
@@ -266,7 +271,9 @@ def _record_asyncio(asyncio: Any) -> None:
 
     def as_completed(fs: Any, *, timeout: float | None = None) -> Any:
         site = _loops_site(sites.caller(), "as_completed")
-        return _Completions(asyncio, site, _in_order(fs), timeout) if site else real_as_completed(fs, timeout=timeout)
+        if not site or is_single(fs):
+            return real_as_completed(fs, timeout=timeout)
+        return _Completions(asyncio, site, _in_order(fs), timeout)
 
     def wait_for(fut: Any, timeout: float | None) -> Any:
         site = _loops_site(sites.caller(), "wait_for")

@@ -26,17 +26,22 @@ from upwell._native import Recorder, birth_ns, read_without_yielding
 from upwell._worker.replay import native_reads
 
 Disk = tuple[int, ...]
-"""Empty if it is shared. Otherwise its file system's ID, and then where it was seen, unless that ID is unique.
+"""Empty if it is shared. Otherwise its file system's ID, and then where it was seen, or else its label twice.
 A bind mount has a fourth number, for the folder that it shows. An overlay has a fifth, for its upper layer's birth."""
+
+Identity = tuple[int, int | None]
+"""A file's inode, and its birth if that is known."""
 
 REPLAY_VARIABLE = "UPWELL_REPLAY"
 """Set by `upwell replay`: how to debug, and the ID of the step."""
 
-_UNIQUE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
-_LOCAL = *_UNIQUE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
+_MOVABLE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
+"""Such a volume keeps its ID on another machine. But so does a clone of it."""
+_LOCAL = *_MOVABLE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
 _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _MAX_CREATIONS = 4096
 _PUT_BACK = "user.upwell.put_back"
+_LABEL = "user.upwell.disk"
 _CLOCK_OF_FILES = 5
 """CLOCK_REALTIME_COARSE."""
 _FAILURES_TO_WRITE = errno.EIO, errno.ENOSPC, errno.EDQUOT
@@ -64,11 +69,32 @@ def disk_of(path: str) -> Disk:
 
 def _disk_at(folder: str) -> Disk:
     disk = _disk(stat(folder).st_dev, statvfs(folder).f_fsid)
-    if disk and any((sources := _sources()).values()):
+    if disk and (any((sources := _sources()).values()) or len(disk) == 1):
         place = PurePath(place_of(os.path.join(folder, "*")))
-        if source := next((sources[str(it)] for it in place.parents if str(it) in sources), 0):
-            return *(*disk, 0, 0)[:3], source, *disk[4:]
+        point = next((str(it) for it in place.parents if str(it) in sources), os.sep)
+        disk += _label_at(point, *disk) if len(disk) == 1 else ()
+        if source := sources.get(point):
+            return *disk[:3], source, *disk[4:]
     return disk
+
+
+@functools.lru_cache(256)
+def _label_at(point: str, number: int) -> tuple[int, int]:
+    """Tells a volume from its clones. One that cannot be given a label is known by where it was seen."""
+    with unrecorded(), native_reads.unseen():
+        with contextlib.suppress(OSError, ValueError):
+            if statvfs(point).f_fsid == number:  # It may have been mounted since the table was read.
+                with contextlib.suppress(OSError):
+                    os.setxattr(point, _LABEL, os.urandom(7).hex().encode(), os.XATTR_CREATE)
+                    flush(point)
+                return (label := int(os.getxattr(point, _LABEL), 16)), label
+        return _whereabouts()
+
+
+def _whereabouts() -> tuple[int, int]:
+    with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id", "rb") as file:
+        return zlib.crc32(file.read()), zlib.crc32(os.uname().nodename.encode())
+    return 0, 0
 
 
 @functools.cache
@@ -101,15 +127,14 @@ def _disk(device: int, number: int) -> Disk:
     with unrecorded(), native_reads.unseen():
         with open("/proc/self/mountinfo", errors="replace") as table:
             mounts = {line.split()[2]: line.partition(" - ")[2].split()[0] for line in table}
-        with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id", "rb") as file:
-            boot = zlib.crc32(file.read())
+        with contextlib.suppress(OSError):
             kind = mounts.get(f"{os.major(device)}:{os.minor(device)}", "btrfs")  # Its subvolumes are not listed.
             if kind not in _LOCAL:
                 return ()
             # Machines that were made from one image have the same root, by its ID.
-            if kind in _UNIQUE and device != stat(os.sep).st_dev:
+            if kind in _MOVABLE and device != stat(os.sep).st_dev:
                 return (number,)
-            seen = number or device, boot, zlib.crc32(os.uname().nodename.encode())
+            seen = number or device, *_whereabouts()
             # A container that replaces another may have its name, and show the ID of the disk beneath.
             points = (it for _, it, other in _mount_table() if other == kind == "overlay" and _device_of(it) == device)
             return (*seen, 0, born_ns) if (born_ns := birth_of(next(points, ""))) else seen
@@ -166,6 +191,12 @@ def birth_of(path: str) -> int | None:
     return None
 
 
+def identity_of(path: str) -> Identity | None:
+    with contextlib.suppress(OSError, ValueError):
+        return lstat(path).st_ino, birth_of(path)
+    return None
+
+
 @excused
 def date_ns() -> int:
     """That which a file would be given now."""
@@ -188,7 +219,8 @@ def is_lost(path: str, disk: Disk) -> bool:
 def is_another(path: str, disk: Disk) -> bool:
     """Whether this path, which was on that disk, is now on another."""
     present = disk_of(path)
-    is_elsewhere = len(disk) > 1 and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
+    # Formats 35 and 36 have no labels.
+    is_elsewhere = any(disk[1:3]) and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
     is_elsewhere |= any(then != now for then, now in zip(disk[3:], present[3:], strict=False))
     # `upwell replay` shows what the failed run saw, whatever disks it has.
     return not is_debugging() and (disk[:1] != present[:1] or is_elsewhere)

@@ -20,6 +20,8 @@ from upwell.exceptions import OutOfDiskError
 
 _SEED_BYTES = 32
 
+_REFUSAL = b"no room to record this: "
+
 real_urandom = excused(os.urandom)
 _inherited: tuple[bytes, Iterator[int]] | None = None
 """In a step's forked child, which can record nothing: a seed that is recorded, and the count of draws from it."""
@@ -52,15 +54,15 @@ def fresh(size: int) -> bytes:
 def draw(site: int, size: int) -> bytes:
     entropy = Recorder.recall(site)
     if entropy is None:
-        if size >= room.LARGE_BYTES and Recorder.input_stream():
+        if size > room.TRIFLE_BYTES and Recorder.input_stream():
             try:
                 room.require(size)
             except OutOfDiskError as error:
-                Recorder.record(site, str(error).encode())
+                Recorder.record(site, _REFUSAL + str(error).encode())
                 raise
         Recorder.record(site, entropy := fresh(size))
-    elif len(entropy) < room.LARGE_BYTES <= size:
-        raise OutOfDiskError(entropy.decode())
+    elif entropy.startswith(_REFUSAL) or len(entropy) < room.LARGE_BYTES <= size:  # Format 36 has no such mark.
+        raise OutOfDiskError(entropy.removeprefix(_REFUSAL).decode())
     elif _inherited:
         next(_inherited[1])  # Its other threads draw what follows.
     return entropy
@@ -101,8 +103,30 @@ def _record_openssl(ssl: Any) -> None:
     sites.replace(ssl, "RAND_bytes", read)
 
 
+def end_task() -> None:
+    """`uuid1` would move a replayed time past the last that it has given."""
+    if uuid := sys.modules.get("uuid"):
+        vars(uuid)["_last_timestamp"] = None
+
+
+def _clock_sequence(bits: int) -> int:
+    """For `uuid1`, which leaves `random` alone where libuuid would have served. In formats 35 and 36 it did not."""
+    if sys._getframe(1).f_locals.get("node") is not None:
+        return random.getrandbits(bits)
+    site = sites.at(sys._getframe(1), "clock sequence")
+    if (entry := Recorder.recall(site)) is None:
+        is_older = Recorder.is_recording() and (Recorder.is_replaying() or Recorder.has_changes_ahead())
+        Recorder.record(site, entry := b"" if is_older else fresh(2))
+    return int.from_bytes(entry, "little") % 2**bits if entry else random.getrandbits(bits)
+
+
 def _without_libuuid(uuid: Any) -> None:
     """`uuid1` then takes its time and its random part from what is recorded."""
+    if uuid._generate_time_safe:  # A wrapper's frame would change the sites of all that it reads.
+        code = uuid.uuid1.__code__
+        names = tuple(_clock_sequence.__name__ if it == "getrandbits" else it for it in code.co_names)
+        uuid.uuid1.__code__ = code.replace(co_names=names)
+        setattr(random, _clock_sequence.__name__, _clock_sequence)
     uuid._generate_time_safe = None
     # With no network card it would draw from the step's stream, but only in a worker that has not done so before.
     uuid._random_getnode = lambda: int.from_bytes(real_urandom(6), "big") | 1 << 40

@@ -21,11 +21,14 @@ class _Importers(threading.local):
 
     def __init__(self) -> None:
         self.ids: list[int] = []
+        self.module: str | None = None
         self.done: dict[str, bool] = {}
         """The modules that the outermost has imported so far, and whether each has read any input."""
 
 
 _importers = _Importers()
+around_imports: list[Callable[[str | None, str | None], None]] = []
+"""As any begins or ends, each is given the module whose code has been running, and the next. None is a step's own."""
 after_imports: list[Callable[[dict[str, bool]], None]] = []
 """Each is called as an outermost import ends."""
 
@@ -33,6 +36,12 @@ after_imports: list[Callable[[dict[str, bool]], None]] = []
 def importer() -> int | None:
     """The input stream for which the calling thread is importing, if it is."""
     return _importers.ids[0] if _importers.ids else None
+
+
+def _pass_to(module: str | None) -> None:
+    last, _importers.module = _importers.module, module
+    for listener in around_imports:
+        listener(last, module)
 
 
 def install() -> None:
@@ -53,12 +62,15 @@ def install() -> None:
         if input_stream:
             self.upwell_outer = Recorder.enter(input_stream.sibling(site_of("import", self._name)))
             _importers.ids.append(input_stream.id)
+            self.upwell_importer = _importers.module
+            _pass_to(self._name)
 
     def leave(self: Any, *args: Any) -> None:
         if hasattr(self, "upwell_outer"):
             _importers.done[self._name] = Recorder.has_inputs()
             Recorder.enter(self.upwell_outer)
             _importers.ids.pop()
+            _pass_to(self.upwell_importer)
         if hasattr(self, "upwell_reads"):
             self.upwell_reads.__exit__(None, None, None)
         Nondeterminism.set_excuse(self.upwell_excuse)

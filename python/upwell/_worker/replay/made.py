@@ -8,11 +8,12 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from upwell._core.process import process, thread
 from upwell._native import OwnFiles
+from upwell._worker.replay import notices
 
 _MAX_FOLDERS = 64
 _MAX_PATHS = 8
@@ -43,6 +44,10 @@ def note(path: Any, *, step: bytes | None = None) -> None:
                     del noted[oldest]
 
 
+def has_any() -> bool:
+    return bool(_latest)
+
+
 def is_recent(path: str) -> bool:
     return path in _latest.get(os.path.dirname(path), ())
 
@@ -69,9 +74,14 @@ def _open_paths() -> set[str]:
     return paths
 
 
+def note_open(paths: Iterable[str]) -> None:
+    """For writing. A sync just ahead of the opening may have crossed one off."""
+    _unsynced.setdefault(_task(), set()).update(paths)
+
+
 def unsynced() -> set[str]:
     if written := OwnFiles.take_written():
-        _unsynced.setdefault(_task(), set()).update(written)
+        note_open(written)
     return set(_unsynced.get(_task(), ()))
 
 
@@ -79,10 +89,30 @@ def sync(paths: set[str]) -> None:
     """With their folders. A file that is still open may be written to again, so it is not crossed off."""
     if not paths:
         return
-    opened = _open_paths()
-    for noted in list(_unsynced.values()):
+    opened, lists = _open_paths(), list(_unsynced.values())
+    for noted in lists:
         noted -= {path for path in paths if os.path.realpath(path) not in opened}
-    OwnFiles.sync(list(paths))
+    try:
+        OwnFiles.sync(list(paths))
+    except OSError as error:  # Linux reports it only once.
+        for noted in lists:
+            noted |= paths
+        _warn(error)
+        raise
+
+
+def sync_open(descriptor: int, path: str) -> None:
+    """If that fails, the next checkpoint tries again."""
+    try:
+        os.fdatasync(descriptor)
+    except OSError as error:
+        note_open([path])
+        _warn(error)
+        raise
+
+
+def _warn(error: OSError) -> None:
+    notices.warn("sync", f"could not sync the files that it has written, so they may be damaged: {error}")
 
 
 def _task() -> bytes | None:

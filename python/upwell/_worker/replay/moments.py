@@ -15,6 +15,8 @@ from types import CodeType, FrameType
 from typing import Any
 
 from upwell._core import ref_futures
+from upwell._native import current_frames
+from upwell._worker.patching.frame_locals import LocalsKeeper
 from upwell._worker.patching.user_code import users_frames
 
 _OURS = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
@@ -71,7 +73,7 @@ def steps_own_frames(top: FrameType | None) -> list[FrameType]:
 
 def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
     """Acts now if the thread, which stands at `frame`, is in its step's own code, and otherwise when it gets there."""
-    events = 0
+    events, keeper = 0, LocalsKeeper()
 
     def look(frame: FrameType, event: str, _argument: Any) -> None:
         nonlocal events
@@ -79,8 +81,12 @@ def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
         is_there = is_in_steps_own_code(frame.f_back if event == "return" else frame)
         if is_there or events > _MAX_EVENTS:
             sys.setprofile(None)
-        if is_there:
-            act()
+        try:
+            if is_there:
+                act()
+        finally:
+            if keeper.is_refill_due(frame):
+                _ = frame.f_locals
 
     if is_in_steps_own_code(frame):
         act()
@@ -90,14 +96,14 @@ def at_next(frame: FrameType | None, act: Callable[[], object]) -> None:
 
 def is_any_thread_in(code: CodeType) -> bool:
     """A thread's ID would not tell, since the next to be started is given that of the last to have ended."""
-    tops = sys._current_frames()
+    tops = current_frames()
     del tops[threading.get_ident()]
     return any(frame.f_code is code for top in tops.values() for frame, _ in traceback.walk_stack(top))
 
 
 def busy_thread(parked: Collection[int], tops: dict[int, FrameType] | None = None) -> str | None:
     """The name of another thread that could not be carried. A library's, or an idle one of a pool, can."""
-    tops = sys._current_frames() if tops is None else tops
+    tops = current_frames() if tops is None else tops
     tops.pop(threading.get_ident(), None)  # Or else this frame would hold itself, and its callers, in a cycle.
     for ident, top in tops.items():
         frame: FrameType | None = top

@@ -19,11 +19,11 @@ from typing import Any, NamedTuple, TypeVar
 
 from upwell._core import recording, upcalls
 from upwell._core.process import attached, process, thread
-from upwell._core.recording import recall, record, replayed, site_of, unrecorded
-from upwell._native import CoveredChanges, Nondeterminism, Recorder, TaskContext
+from upwell._core.recording import recall, record, replayed, replayed_aside, site_of, unrecorded
+from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import children, disks, markers
+from upwell._worker.replay import children, disks, markers, notices
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
@@ -67,6 +67,8 @@ another goes on to change."""
 restores = 0
 """How often this process has gone on from a cut."""
 is_cut_in_reserve = False
+has_connections: Callable[[], bool] = bool
+"""Whether any is open that a replay makes again."""
 
 
 class _Begun(NamedTuple):
@@ -178,6 +180,8 @@ class Request:
         """Returns whether the process has gone on from a cut meanwhile. The change may then have been made."""
         earlier = restores
         if not self.was_begun:
+            if has_raced() and not (self._path and disks.is_remade(self._path)):
+                Recorder.doubt_new_change()
             self.was_begun, self.intent = True, intent
             for _ in range(2):  # The answer to a save may lie waiting while its machine is frozen.
                 began_at = time.monotonic()
@@ -234,6 +238,8 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     _saves += 1
     if waits:
         _askers.clear()
+    if path and not is_done:
+        ProtectedMaps.note_change(path)
     Nondeterminism.look_at_threads()
     if is_in_unrecorded_task():
         if waits and _is_asked_by_user():  # A library's own files may have other names in each process.
@@ -267,13 +273,35 @@ def doubt_changes_ahead() -> None:
 
 def compare_written(site: int, checksum: int) -> None:
     """The same where it is known what was written."""
-    if may_write_otherwise() and replayed(site_of("written", site), lambda: checksum) != checksum:
+    is_other_draw = _has_drawn() and replayed(site_of("written", site), lambda: checksum) != checksum
+    is_other_race = _has_raced_as_task() and replayed_aside(site_of("written", site), checksum) != checksum
+    if is_other_race and has_connections() and not is_other_draw:  # A cut would find them reset.
+        notices.warn("written", "was recovered after a failure, and may go on with other values than it had written.")
+    elif is_other_race or is_other_draw:
         TaskContext(attached().session).report_doubt()
         attached().session.flush()  # Or its next change would race with its end.
 
 
 def may_write_otherwise() -> bool:
     """Whether a replay may come to the same changes with other bytes."""
+    return _has_drawn() or _has_raced_as_task()
+
+
+def _has_raced_as_task() -> bool:
+    """An actor's threads take recorded turns."""
+    return not process.actor and has_raced()
+
+
+def has_raced() -> bool:
+    """Whether the work item's changes may rest on an order that no log has."""
+    if children.is_child or not process.is_worker or not Recorder.is_recording():
+        return False
+    if not Races.has_any() and not process.actor:
+        Nondeterminism.look_at_threads()
+    return Races.has_any()
+
+
+def _has_drawn() -> bool:
     return is_in_unrecorded_task() or (Nondeterminism.has_drawn() and not children.is_child)
 
 
@@ -294,6 +322,8 @@ def count_saves() -> int:
 def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
     """Ahead of a change that may as well be made twice, provided that it is the same change."""
     markers.note_change(path, is_done=False)
+    if path and not only_reads:
+        ProtectedMaps.note_change(path)
     if (
         (here.logical_thread and here.logical_thread.is_background)
         or (Recorder.usage() or (1,))[0]

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from upwell._core import heritage
 from upwell._core.process import process, thread
 from upwell._core.recording import recall, record, site_of
-from upwell._core.sources import importer, ownership, storing
+from upwell._core.sources import importer, layers, ownership, scripts
 from upwell._core.sources.importer import Layer, Manner
 from upwell._core.sources.late import LateModules
 from upwell._native import Recorder
@@ -51,7 +51,7 @@ def enter(attachment: Attachment) -> None:
         return
     for package in program.sources.layers:
         if package.digest not in _layers:
-            layer = storing.fetch(package, session)
+            layer = layers.fetch(package, session)
             importer.add(layer)
             _layers[package.digest] = frozenset(layer.files)
     if _late is None:
@@ -70,6 +70,7 @@ def _pass_on_to_children(spawner: Any) -> None:
 
     def get_preparation_data(*args: Any, **keywords: Any) -> Any:
         files = (_late.taken if _late else {}) | importer.kept.files
+        files |= {file: zlib.compress(source, 1) for file, source in importer.revised().items()}
         layer = importer.kept._replace(files={file: it for file, it in files.items() if not made.is_recent(file)})
         return real(*args, **keywords) | ({"upwell": _Inheritance(layer)} if layer.files else {})
 
@@ -99,10 +100,11 @@ def is_foreseen(file: str, program: Program) -> bool:
 def note_load(name: str, file: str, source: bytes, manner: Manner | None = None) -> None:
     if (process.actor or not process.task) and not ownership.is_unpacked(file):
         earlier = _unforeseen.pop(name, None)
-        if process.is_script and manner in (Manner.IMPORT, Manner.RELOAD):
+        has_name = manner is not Manner.BY_PATH or importer.absolute(ownership.file_of(sys.modules.get(name))) == file
+        if process.is_script and has_name:
             before = zlib.decompress(earlier[1]) if earlier else importer.kept_source(file)
             if before not in (None, source):
-                storing.send_reloaded(file, source)
+                scripts.send_reloaded(file, source)
         if source != importer.kept_source(file):
             _unforeseen[name] = file, zlib.compress(source, 1)
         for gone in [each for each in list(_unforeseen)[:-_MAX_NAMELESS] if each not in sys.modules]:

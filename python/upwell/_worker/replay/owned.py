@@ -13,6 +13,7 @@ import contextlib
 import os
 import re
 import shutil
+import stat
 import time
 import zlib
 from collections.abc import Callable, Collection
@@ -24,11 +25,15 @@ from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import OwnFiles, Recorder
 from upwell._worker.replay import disks
 
+JOURNAL_SUFFIXES = "-journal", "-wal", "-shm"
+"""SQLite finds these by its database's name, and would apply them to any file that had that."""
+_SQLITE = b"SQLite format 3\0"
 _MAX_ADOPTED_BYTES = 32 << 20
 _MAKER = "user.upwell.maker"
 _MAX_STEM_BYTES = 200
 _MAX_FOLDERS = 4096
-_HIDDEN = re.compile(r"(^|/)\.[^/]+\.upwell-[0-9a-f-]{8,}$")
+_MARKED_LINKS = 17
+_HIDDEN = re.compile(r"(^|/)\.[^/]+\.upwell-[0-9a-f-]{8,}" + f"({'|'.join(JOURNAL_SUFFIXES)})?$")
 
 rebuilt: set[str] = set()
 displaced: dict[str, str] = {}
@@ -100,7 +105,8 @@ def note(path: str, *, is_made: bool = True) -> None:
     with unrecorded():
         OwnFiles.add(path)
         if is_made and (rebuilt or disks.disk_of(path)):
-            mark(path, work_item_name())
+            if not is_marked(path, work_item_name(), by_name=True):  # A mark changes its `ctime`.
+                mark(path, work_item_name())
             note_folder_of(path)
 
 
@@ -143,27 +149,30 @@ def note_link(path: str) -> None:
 def mark(path: str, work_item: str, name: str | None = None) -> None:
     """It is for the `name` that the file is to have. With no attributes, the file will be taken for another's."""
     with contextlib.suppress(OSError):
-        os.setxattr(
-            path,
-            _MAKER,
-            b" ".join([*_mark_of(path, work_item, name or path), former_life.encode()]),
-            follow_symlinks=False,
-        )
+        words = *_mark_of(path, work_item, name or path), former_life.encode()
+        os.setxattr(*_attribute_of(path), b" ".join(words))
 
 
 def is_marked(path: str, work_item: str, *, by_name: bool = False) -> bool:
     """Whether an attempt of this work item has made it. If `by_name`, no other may have renamed it since."""
     with contextlib.suppress(OSError):
         words = 3 if by_name else 2
-        found = os.getxattr(path, _MAKER, follow_symlinks=False).split()
+        found = os.getxattr(*_attribute_of(path)).split()
         return found[:words] == _mark_of(path, work_item, path)[:words]
     return False
+
+
+def is_as_left(path: str, identity: disks.Identity | None) -> bool:
+    """Whether it is that very file of the work item's. A clone of its disk may have the inode, but not the mark."""
+    with unrecorded():
+        is_same = identity is not None and identity[1] is not None and identity == disks.identity_of(path)
+        return is_same and is_marked(path, work_item_name()) and not is_rebuilt(path)
 
 
 def is_made_after(path: str, saved_life: str) -> bool:
     """Whether its maker had been restored from a checkpoint of that life."""
     with contextlib.suppress(OSError):
-        return os.getxattr(path, _MAKER, follow_symlinks=False).split()[3:] == [saved_life.encode()]
+        return os.getxattr(*_attribute_of(path)).split()[3:] == [saved_life.encode()]
     return False
 
 
@@ -178,10 +187,19 @@ def maker_of(path: str) -> str | None:
     return None
 
 
-def _mark_of(path: str, work_item: str, name: str) -> list[bytes]:
-    """A copy of the file may be given its attributes."""
+def _attribute_of(path: str) -> tuple[str, str]:
+    """A symbolic link can have none, so its folder has a few for the latest."""
     with unrecorded():
-        return f"{work_item} {os.lstat(path).st_ino} {zlib.crc32(os.fsencode(PurePath(name).name)):x}".encode().split()
+        if stat.S_ISLNK((status := os.lstat(path)).st_mode):
+            return os.path.dirname(path), f"{_MAKER}.{status.st_ino % _MARKED_LINKS}"
+    return path, _MAKER
+
+
+def _mark_of(path: str, work_item: str, name: str) -> list[bytes]:
+    """A copy of the file may be given its attributes, and a link's mark outlasts the link."""
+    with unrecorded():
+        number = os.lstat(path).st_ino ^ ((os.path.islink(path) and disks.birth_of(path)) or 0)
+        return f"{work_item} {number} {zlib.crc32(os.fsencode(PurePath(name).name)):x}".encode().split()
 
 
 def note_all(path: str) -> None:
@@ -244,16 +262,16 @@ def is_childs(path: str, size_bytes: int) -> bool:
 
 
 def note_opening(path: str, flags: int, *, is_afresh: bool) -> None:
+    if is_afresh and is_log(flags):
+        appended[path] = 0
+    elif not is_log(flags):
+        appended.pop(path, None)
     with unrecorded():
         if is_afresh:
             note(os.path.realpath(path))
             note_use()
         elif is_log(flags) and path not in appended and maker_of(path) not in (None, work_item_name()):
             unmark(path)  # It is no longer its maker's alone.
-    if is_afresh and is_log(flags):
-        appended[path] = 0
-    elif not is_log(flags):
-        appended.pop(path, None)
 
 
 def is_log(flags: int) -> bool:
@@ -428,12 +446,25 @@ def set_aside(path: str, work_item: str, own_folders: Collection[str] = ()) -> N
     starts_over = True
     note_use()
     with unrecorded():
-        folder, name = os.path.split(hidden_name(path, work_item))
+        folder = os.path.dirname(disks.place_of(path))
         while OwnFiles.has(folder) or folder in own_folders:
             if os.path.ismount(folder) or not os.access(os.path.dirname(folder), os.W_OK):
                 break
             folder = os.path.dirname(folder)  # Its own folders are to be as it had them.
-        shutil.move(path, os.path.join(folder, f"{name}-{os.urandom(4).hex()}"))
+        for each in *_journals_of(path), path:
+            name = os.path.basename(hidden_name(each, work_item))
+            shutil.move(each, os.path.join(folder, f"{name}-{os.urandom(4).hex()}"))
+
+
+def may_be_database(path: str) -> bool:
+    """A new one is empty."""
+    with contextlib.suppress(OSError):
+        return os.path.isfile(path) and OwnFiles.read(path, [(0, len(_SQLITE))])[0] in (b"", _SQLITE)
+    return False
+
+
+def _journals_of(path: str) -> list[str]:
+    return [path + suffix for suffix in JOURNAL_SUFFIXES if os.path.isfile(path + suffix) and may_be_database(path)]
 
 
 def is_hidden(entry: Any) -> bool:
@@ -444,6 +475,8 @@ def is_hidden(entry: Any) -> bool:
 
 def _discard(hidden: str) -> None:
     with unrecorded(), contextlib.suppress(FileNotFoundError):
+        for journal in _journals_of(hidden):
+            os.remove(journal)
         shutil.rmtree(hidden) if disks.is_folder(hidden) else os.remove(hidden)
 
 

@@ -1,27 +1,33 @@
 """No record has the order in which threads change the memory that they share. So a work item that has had two gets
 cuts.
 
-The one exception is a *waiter*: a thread that a task's own code keeps in order to wait for refs.
+The one exception is a *waiter*: a thread that a task's own code keeps in order to wait for refs, and that hands each
+result over by releasing a lock. Whoever waits for that lock cannot tell when it woke.
 """
 
 from __future__ import annotations
 
 import _queue
+import _thread
+import gc
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Callable
 from types import FrameType
 from typing import Any
 
 from upwell._core import objects
 from upwell._core.process import attached, process
+from upwell._core.recording import recall, record, site_of
 from upwell._native import Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay.spawning import here
 
 _WAITS = objects.get.__code__, objects.wait.__code__
+_INHERITED = site_of("inherited")
 _MAX_LINES = 32
 """Of the user's, between a waiter's start and its first wait."""
 
@@ -72,6 +78,27 @@ def note_waiters() -> None:
         TaskContext(attached().session).report_read_afresh()
 
 
+def note_inheritance() -> None:
+    """No record has the order in which tasks came to this worker either. A replay, on a clean one, must be told."""
+    Races.set_has_any(True)
+    _for_all_threads(record, True)
+
+
+def recall_inheritance() -> bool:
+    return bool(_for_all_threads(recall))
+
+
+def _for_all_threads(use: Callable[..., Any], *entry: Any) -> Any:
+    if not (input_stream := Recorder.input_stream()):
+        return None
+    outer = Recorder.enter(input_stream.sibling(_INHERITED))
+    try:
+        Recorder.note_change_site(_INHERITED)
+        return use(_INHERITED, *entry)
+    finally:
+        Recorder.enter(outer)
+
+
 def is_librarys(starter: FrameType) -> bool:
     while starter.f_back and sites.is_by(starter, Author.ENGINE):
         starter = starter.f_back
@@ -97,8 +124,17 @@ def _begin_racer() -> None:
         Races.follow_thread()
 
 
+def _has_lock_to_release(frame: FrameType) -> bool:
+    """One that is held, in a local variable of the user's or an attribute of one."""
+    frames = [it for it, _ in traceback.walk_stack(frame) if sites.is_by(it, Author.USER)]
+    values = [value for it in frames for value in it.f_locals.values()]
+    parts = gc.get_referents(*values)
+    values += *parts, *gc.get_referents(*(it for it in parts if type(it) is dict))
+    return any(type(it) is _thread.LockType and it.locked() for it in values)
+
+
 class _Trial:
-    """Until it waits for a ref, a waiter calls only the user's own functions, and takes one piece of work at most."""
+    """Until it waits for a ref, a waiter calls only the user's own functions, and takes one piece of work."""
 
     _lines = _takes = 0
 
@@ -108,12 +144,12 @@ class _Trial:
         sys.setprofile(self._look)
 
     def _look(self, frame: FrameType, event: str, callee: Any) -> Any:
-        is_waiter = frame.f_code in _WAITS
-        if Races.is_collecting() or (not is_waiter and self._is_idle(frame, event, callee)):
+        is_waiting = frame.f_code in _WAITS
+        if Races.is_collecting() or (not is_waiting and self._is_idle(frame, event, callee)):
             return self._look
         sys.settrace(None)
         sys.setprofile(None)
-        if not is_waiter:
+        if not (is_waiting and self._takes and _has_lock_to_release(frame)):
             return Races.follow_thread()
         waiters.add(threading.get_ident())
         return Races.begin_waiter()

@@ -44,7 +44,7 @@ def doubt() -> None:
 
 def turn_to_reserve() -> None:
     """For a replay that has said something else than the log has. If nondeterminism may be why, a cut knows better."""
-    if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
+    if Recorder.has_changes_ahead() and (Nondeterminism.take_for_draw() or outside.has_raced()):
         doubt()
 
 
@@ -55,8 +55,8 @@ def differs(place: int, *parts: object) -> bool:
 
 def refuse_second_version() -> None:
     """The same for one that `differs`. If there is no cut the work item fails, since the other side would get both."""
+    turn_to_reserve()
     if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
-        doubt()
         task_context = TaskContext(attached().session)
         task_context.report_read_afresh()
         task_context.report_divergence("it made another request to a server than before")

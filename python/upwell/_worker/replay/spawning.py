@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
 from upwell._core.process import thread as current
+from upwell._native import current_frames
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.user_code import count_as_users, users_frames, users_request
 
@@ -78,7 +79,7 @@ def adopt_threads(cls: type, get_turns: Callable[[], Turns] | None) -> None:
 
 def refuse_strangers() -> None:
     """For a checkpoint. It would not hold such a thread, and nothing would start that again."""
-    tops = sys._current_frames() if _strangers else {}
+    tops = current_frames() if _strangers else {}
     for thread in list(_strangers):
         if thread.is_alive() and (frames := users_frames(tops.get(thread.ident or 0))):
             raise RuntimeError(f"a thread that takes no turns is running its {frames[-1].f_code.co_name}")
@@ -101,6 +102,8 @@ def run_as(logical_thread: LogicalThread, thread: Any, run: Callable[[], None]) 
         logical_thread.begin_in_background()
         try:
             run()
+        except BaseException:  # Python would report it only after a `join` had returned.
+            thread._invoke_excepthook(thread)
         finally:
             logical_thread.end()
 

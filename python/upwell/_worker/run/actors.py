@@ -18,14 +18,14 @@ from upwell._core.process import process, thread
 from upwell._core.ray_libraries import has_own_recovery
 from upwell._core.recording import excused, unrecorded
 from upwell._core.serialization import forwarded
-from upwell._native import CoveredChanges, Nondeterminism, Recorder, Restore, Run, TaskContext
+from upwell._native import CoveredChanges, Nondeterminism, Races, Recorder, Restore, Run, TaskContext
 from upwell._remote.extras import is_async
 from upwell._remote.interface import ActorSettings, decode, description_of, method_of
 from upwell._worker.checkpoint.image.marks import Marks, Midway
 from upwell._worker.checkpoint.pickle import actor_state
 from upwell._worker.effects import gpus, randomness, tracebacks
 from upwell._worker.effects.call_inputs import CallInputs
-from upwell._worker.effects.files import maps
+from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import leftovers
 from upwell._worker.replay import finalizers, made, queues, unwinding
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
@@ -62,7 +62,7 @@ class ActorInstance:
     """The last call that has asked for savepoints."""
     has_unsaved_nondeterminism = False
     """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
-    is_replying = has_begun_hooks = has_turned_to_cuts = _has_named_cost = False
+    is_replying = has_begun_hooks = has_turned_to_cuts = _has_named_cost = _expects_farewell = False
 
     def __init__(
         self, order: Run | Restore, checkpointer: Checkpointer, loaded: Loaded, stage: Stage, past: list[PastTurns]
@@ -151,6 +151,7 @@ class ActorInstance:
             self._past.clear()
             has_only_loops = bool(self.settings.concurrency and self.settings.concurrency.is_async)
             self._stage.snapshots.cuts.begin(is_precaution=has_only_loops)
+            Races.set_has_any(Races.has_any() or not has_only_loops)
         return self.background
 
     def begin_exit(self) -> None:
@@ -166,6 +167,12 @@ class ActorInstance:
             return False
         return hasattr(self, "settings") and not self.settings.restarts_after_exit
 
+    def note_open_files(self) -> None:
+        """Ahead of a reply. Without hooks, it would otherwise be killed when its last handle goes."""
+        if not self._expects_farewell and buffers.is_any_unfinished(self._instance):
+            TaskContext(self._loaded.attachment.session).expect_farewell()
+            self._expects_farewell = True
+
     def clean_up(self) -> None:
         """For an actor that ends in good order. One whose last handle has gone has run its hooks as a call."""
         self._cleaning.acquire()  # For good: any other thread that comes here waits for the process to end.
@@ -174,7 +181,21 @@ class ActorInstance:
         if not self.has_begun_hooks:
             self.overlap.run_alone(None, self._run_hooks) if self.overlap else self._run_hooks()
         atexit._run_exitfuncs()
+        if self._expects_farewell or buffers.is_any_unfinished(self._instance):
+            self._finalise_attributes(buffers.open_files())
+            buffers.close_wrappers()
+            buffers.flush_all()
         CoveredChanges.await_appends()
+
+    def _finalise_attributes(self, files: list[Any]) -> None:
+        """An archive among them then writes its last bytes. Threads may still need all the rest."""
+        attributes = getattr(self._instance, "__dict__", {})
+        for name in list(reversed(attributes)):
+            is_file = any(attributes.get(name) is it for it in files)
+            is_closable = any(hasattr(type(attributes.get(name)), it) for it in ("__del__", "close"))
+            if not self.background or (is_closable and not is_file):
+                attributes.pop(name, None)
+        gc.collect()
 
     def _run_hooks(self) -> Any:
         """Returns a coroutine if the actor is async."""
@@ -188,6 +209,7 @@ class ActorInstance:
                 traceback.print_exc()
             with contextlib.suppress(Exception):  # Frames and cycles may still refer to the instance.
                 self._instance.__del__()
+            buffers.flush_all()
 
         self.has_begun_hooks = True
         is_on_loop = self.overlap and self.settings.concurrency and self.settings.concurrency.is_async
@@ -239,13 +261,17 @@ class ActorInstance:
         return not ((self._asks_for_pickles() and not self.has_turned_to_cuts) or self.uses_gpu)
 
     def turn_to_cuts(self) -> None:
-        """No replay would give its reply, and no pickle could be made. A class that saves itself may have a secret.
+        """No replay would give its reply, and no pickle could be made.
 
         Cuts would slow every call of one with threads, so that turns to them only for a draw, which is sure to differ.
         """
-        is_needed = self.background is None or Nondeterminism.has_drawn()
-        self.has_turned_to_cuts |= is_needed and not hasattr(self.cls, "__upwell_save__")
+        if self.background is None or Nondeterminism.has_drawn():
+            self.allow_cuts()
         self._stage.snapshots.cuts.begin(is_needed=True)
+
+    def allow_cuts(self) -> None:
+        """Though it may have asked for pickles. A class that saves itself may have a secret."""
+        self.has_turned_to_cuts = not hasattr(self.cls, "__upwell_save__")
 
     def _asks_for_pickles(self) -> bool:
         has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)
@@ -296,6 +322,7 @@ class ActorInstance:
     def begin_recovered_call(self, run: Run) -> None:
         self.has_finalizers |= self._held_calls.begin_call(run, may_hold=self.background is None)
         unwinding.begin(TaskContext(self._loaded.attachment.session), run)
+        handles.catch_up()
 
     def is_due_at_birth(self, run: Run) -> bool:
         """Whether its constructor's reply needs a checkpoint."""

@@ -19,7 +19,7 @@ _SHARED = type, types.ModuleType, types.FrameType
 
 
 class Captures:
-    def __init__(self, code: tuple[Any, list[Any]]) -> None:
+    def __init__(self, code: tuple[Any, ...]) -> None:
         """Takes the function, and the definitions that came with it, in the tuple by which the cache has them."""
         self._code = code
         self._ways: dict[int, Any] = {}
@@ -51,7 +51,7 @@ class Captures:
         self._counts = self._count()
 
 
-def _ways_to_refs(code: tuple[Any, list[Any]], earlier: list[ObjectRef[Any]]) -> tuple[dict[int, Any], dict[int, int]]:
+def _ways_to_refs(code: tuple[Any, ...], earlier: list[ObjectRef[Any]]) -> tuple[dict[int, Any], dict[int, int]]:
     """Also returns how many references the code has to each."""
     own = {id(code[1]), *map(id, code[1])}
     found: dict[int, Any] = {id(ref): ref for ref in earlier}

@@ -13,12 +13,13 @@ import signal
 from typing import Any, NoReturn
 
 from upwell._core.process import process
+from upwell._core.recording import unrecorded
 from upwell._native import Recorder, TaskContext, die_with_children, trap_termination
 
 _HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
 _STOPS = {signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
 _OWN_INTERRUPT = signal.SIGRTMIN + 5
-"""A SIGINT from outside ends a worker. One that its own code sends raises `KeyboardInterrupt`, as anywhere else."""
+"""A SIGINT from outside ends a worker. One that its own code or a child sends raises `KeyboardInterrupt`."""
 
 
 def install() -> None:
@@ -26,6 +27,7 @@ def install() -> None:
     real_exit, real_kill, real_raise, getpid = os._exit, os.kill, signal.raise_signal, os.getpid
     real_kill_group, real_kill_thread = os.killpg, signal.pthread_kill
     real_interrupt = _thread.interrupt_main
+    real_kill_by_descriptor: Any = getattr(signal, "pidfd_send_signal", None)  # Some builds of Python lack it.
     signal.signal(_OWN_INTERRUPT, signal.default_int_handler)
 
     @functools.wraps(real_exit)
@@ -60,8 +62,17 @@ def install() -> None:
 
     @functools.wraps(real_kill_thread)
     def kill_thread(thread: int, number: int, /) -> None:
-        _prepare_for(number)
+        _prepare_for(number := _to_oneself(number))
         real_kill_thread(thread, number)
+
+    @functools.wraps(real_kill_by_descriptor)
+    def kill_by_descriptor(descriptor: int, number: int, /, *rest: Any) -> None:
+        real_kill_by_descriptor(descriptor, 0, *rest)  # It checks the arguments.
+        if _stands_for(descriptor, getpid()):
+            _prepare_for(number := _to_oneself(number))
+        elif number:
+            Recorder.note_unrecorded()
+        real_kill_by_descriptor(descriptor, number, *rest)
 
     def replacing(real: Any) -> Any:
         @functools.wraps(real)
@@ -79,6 +90,9 @@ def install() -> None:
         vars(module).update(_exit=exit_now, kill=kill, killpg=kill_group, execv=execv, execve=execve)
     raise_signal.__module__ = kill_thread.__module__ = signal.__name__
     vars(signal).update(raise_signal=raise_signal, pthread_kill=kill_thread)
+    if real_kill_by_descriptor:
+        kill_by_descriptor.__module__ = signal.__name__
+        vars(signal).update(pidfd_send_signal=kill_by_descriptor)
     vars(_thread).update(interrupt_main=interrupt_main)
 
 
@@ -98,6 +112,12 @@ def _hear_warning(*_: object) -> None:
 
 def has_users_handler(number: int) -> bool:
     return callable(handler := signal.getsignal(number)) and handler is not _hear_warning
+
+
+@unrecorded()
+def _stands_for(descriptor: int, pid: int) -> bool:
+    with open(f"/proc/self/fdinfo/{descriptor}") as info:
+        return f"Pid:\t{pid}\n" in info or os.path.samestat(os.fstat(descriptor), os.stat("/proc/self"))
 
 
 def _to_oneself(number: int) -> Any:

@@ -27,7 +27,7 @@ _TWINS_BYTES, _MIN_TWINS = 2 << 20, 2
 
 
 class Loaded(NamedTuple):
-    code: tuple[Any, list[Any]]
+    code: tuple[Any, list[Any], classes.CodeClasses]
     attachment: Attachment
     path: list[str]
     captures: Captures | None
@@ -44,8 +44,9 @@ class Loaded(NamedTuple):
     def definitions(self) -> list[Any]:
         return self.code[1]
 
-    def has_inherited(self) -> bool:
-        return self.inheritance is not None and self.inheritance.has_any(*self.code)
+    @property
+    def own_classes(self) -> classes.CodeClasses:
+        return self.code[2]
 
 
 class Library:
@@ -66,12 +67,15 @@ class Library:
             _remember(self._by_id, run.code_id, loaded)
         if loaded.attachment.program.token != self._surroundings.token or loaded.path not in self._surroundings.paths:
             self._enter(loaded.attachment, loaded.path)
-        classes.of_code = set(map(id, loaded.definitions))
+        loaded.own_classes.enter()
         self._surroundings.check_files()
         return loaded
 
-    def has_inherited(self, run: Run) -> bool:
-        return self._by_id[run.code_id].has_inherited()
+    def inherits_deeper(self, loaded: Loaded) -> bool:
+        for each in self._by_content.values():
+            if each.inheritance:
+                each.inheritance.note_names(each.target, each.definitions)
+        return loaded.inheritance is not None and loaded.inheritance.is_found_deeper(loaded.definitions)
 
     def check_files(self) -> None:
         self._surroundings.check_files()
@@ -87,15 +91,17 @@ class Library:
             self._enter(attachment, parcel.path)
             self._surroundings.check_files()
             likeness = self._make_room(parcel)
-            code = parcel.unpack()
+            (own_classes := classes.CodeClasses()).enter()
+            code = *classes.load_from(classes.Source.CODE, Parcel.unpack, parcel), own_classes
+            del own_classes  # It would pass for a leak.
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
-            inheritance = None if isinstance(code[0], type) else Inheritance(code[1])
+            inheritance = None if isinstance(code[0], type) else Inheritance(code[1], has_refs=has_refs)
             loaded = Loaded(code, attachment, parcel.path, captures, likeness, inheritance)
             _remember(self._by_content, content, loaded)
         else:
             self._enter(loaded.attachment, loaded.path)
-        classes.of_code = set(map(id, loaded.definitions))
+            loaded.own_classes.enter()
         return loaded
 
     def _make_room(self, parcel: Parcel) -> bytes:

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import collections
+import functools
 import os
 import pickle
 import sys
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell._core import errors
+from upwell._core import classes, errors, recording
 from upwell._core.process import process, thread
 from upwell._core.recording import Excuse, told
 from upwell._core.submission import unpack
@@ -26,19 +27,21 @@ from upwell._native import (
     Session,
     SessionLost,
     TaskContext,
+    Variables,
     adopt,
+    watch_cache_fills,
 )
 from upwell._remote.interface import ActorExit
 from upwell._worker import drill
 from upwell._worker.checkpoint.image import restoring
 from upwell._worker.checkpoint.image.imaging import Snapshotter
-from upwell._worker.checkpoint.pickle import actor_state
+from upwell._worker.checkpoint.pickle import actor_state, origins
 from upwell._worker.checkpoint.policy import CheckpointPolicy
 from upwell._worker.effects import gpus, nondeterminism, randomness, variables
-from upwell._worker.effects.files import maps
+from upwell._worker.effects.files import buffers, maps
 from upwell._worker.effects.processes import leftovers
 from upwell._worker.replay import appends, importing, owned, queues, races, unwinding
-from upwell._worker.run import inheritance, interruptions
+from upwell._worker.run import cached_results, inheritance, inherited_settings, interruptions
 from upwell._worker.run.actors import ActorInstance
 from upwell._worker.run.library import Library, Loaded
 from upwell._worker.run.output import Output
@@ -56,11 +59,16 @@ if TYPE_CHECKING:
 _take_nondeterminism, _take_races, _set_excuse = Nondeterminism.take_at_reply, Races.take, Nondeterminism.set_excuse
 
 
+def _repeat_reads() -> bool:
+    """Of what earlier tasks have been told of their process. Returns whether earlier attempts were shown the same."""
+    return variables.repeat_reads() & recording.repeat_locations()
+
+
 class Worker:
     def __init__(self, socket: str, surroundings: Surroundings) -> None:
         process.is_worker = True
         self._session = Session.worker(socket, surroundings.origin.key)
-        self._origin = surroundings.origin
+        self._origin, self._note_removals = surroundings.origin, surroundings.note_removals
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
         self._task_context = TaskContext(self._session)
@@ -82,6 +90,7 @@ class Worker:
             self._probe.cuts = self.snapshots.cuts
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
         interruptions.listen(self._task_context)
+        Nondeterminism.trust_packages([*origins.KNOWN, "nvidia"])
         importing.after_imports.append(inheritance.note_imports)
 
     def serve(self) -> NoReturn:
@@ -178,6 +187,8 @@ class Worker:
 
     def finish_call(self, outcome: Outcome, checkpoint: Outgoing | None = None) -> None:
         self._output.finish_lines()
+        if process.actor:
+            process.actor.note_open_files()
         self._orders.finish(outcome[0], checkpoint, outcome[1])
 
     def _run_first(self, run: Run) -> None:
@@ -185,28 +196,38 @@ class Worker:
         self._is_new = False
         if run.kind != "task":
             Recorder.note_unrecorded()
+        elif self.snapshots.capturer.saves:
+            watch_cache_fills(cached_results.note_fill)
+            inherited_settings.watch()
         try:
             self._run(run)
         finally:
             Recorder.note_unrecorded()
             self._minds_inheritance = self.snapshots.capturer.saves
 
-    def _begin_warm_task(self, run: Run, loaded: Loaded) -> None:
+    def _begin_warm_task(self, run: Run, loaded: Loaded, positional: Any, keywords: dict[str, Any]) -> None:
         """No replay could rest on what earlier tasks have left here, and so no replay may find any."""
-        if run.replaying and (loaded.has_inherited() or not variables.repeat_reads_of_imports()):
-            self._library.give_up_worker()
-        Nondeterminism.before_first_output(self._cover_inheritance)
+        assert loaded.inheritance is not None
+        has_inherited = loaded.inheritance.is_found_quickly(
+            loaded.target, loaded.definitions, [*positional, *keywords.values()]
+        )
 
-    def _cover_inheritance(self) -> None:
-        variables.repeat_reads_of_imports()
-        if (run := self.snapshots.cuts.task) and self._library.has_inherited(run):
-            nondeterminism.trace("Noise: a variable that has changed since its code was loaded")
-            self.snapshots.cuts.begin(is_needed=True)
+        def cover() -> None:
+            _repeat_reads()
+            if self.snapshots.cuts.task and (has_inherited or self._library.inherits_deeper(loaded)):
+                nondeterminism.trace("Noise: what earlier tasks may have left in this worker")
+                self.snapshots.cuts.begin(is_needed=True)
+                races.note_inheritance()
+
+        if not run.replaying:
+            Nondeterminism.before_first_output(cover)
+        elif has_inherited or self._library.inherits_deeper(loaded) or not _repeat_reads():
+            self._library.give_up_worker()
 
     def _run(self, run: Run) -> None:
         label, returns, args, needed = run.open()
         thread.run, thread.label = run, label
-        kind, digest_of, checkpoint, captures = run.kind, None, None, None
+        kind, digest_of, checkpoint, captures, begin = run.kind, None, None, None, None
         if run.gpus:
             gpus.use(run.gpus)
         results: list[Outgoing | Failure]
@@ -230,8 +251,9 @@ class Worker:
                     process.task = label, driver, run.max_retries
                     self.snapshots.cuts.task = run
                     _take_races()
+                    Races.set_has_any(run.replaying and races.recall_inheritance())
                     if self._minds_inheritance and not run.deterministic:
-                        self._begin_warm_task(run, loaded)
+                        begin = functools.partial(self._begin_warm_task, run, loaded)
                     if run.replaying:
                         if races.waiters:
                             races.note_waiters()
@@ -252,12 +274,15 @@ class Worker:
                 _set_excuse(Excuse.NONE)
                 if run.manner is None:
                     positional, keywords = unpack(args, needed)
+                    if begin:
+                        begin(positional, keywords)
                     returned = function(*positional, **keywords)
                     results = results_of(label, returns, returned)
                     del returned
                     digest_of = nondeterminism.shim_for(run, results) if kind != "task" else None
                 else:
                     task_run = TaskRun(self._session, run, (label, returns, args, needed))
+                    task_run.begin = begin
                     self._count_call(function, task_run.manner.max_calls)
                     if process.actor:
                         task_run.save_actor = process.actor.save_in_call
@@ -287,8 +312,11 @@ class Worker:
                 actor.background.end_call()
             if actor.is_exiting:
                 raise ActorExit
+            actor.note_open_files()
             checkpoint = self.policy.with_reply(actor, run, checkpoint)
         else:
+            if buffers.files:
+                buffers.flush_all()
             self.snapshots.cuts.end_task()
             randomness.end_task()
             _take_nondeterminism()
@@ -299,9 +327,12 @@ class Worker:
             if self.snapshots.is_in_use:
                 self.snapshots.end_task(run)
             told.clear()
+            if recording.has_told_former or (run.replaying and Variables.has_shown_former()):
+                self._task_context.retire()  # A cache may have kept that, and it is not true for later tasks.
             if captures is not None:
                 function = thread.function = None
                 self._library.hold_leaked(captures)
+        self._note_removals()
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
@@ -360,6 +391,7 @@ class Worker:
     def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> ActorInstance:
         self._output.driver = order.driver  # A module may print as it is imported.
         loaded = self._library.load(payload)
+        classes.give_to_actor(loaded.own_classes, loaded.target)
         self._output.owner = loaded.target.__name__
         checkpointer = actor_state.Checkpointer(loaded.target, code, loaded.definitions, frozenset())
         process.actor = ActorInstance(order, checkpointer, loaded, self, self._past_turns)

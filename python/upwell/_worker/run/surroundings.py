@@ -4,21 +4,20 @@ from __future__ import annotations
 
 import contextlib
 import importlib
-import itertools
 import os
 import sys
 from pathlib import Path
 
 from upwell._core import ray_libraries
-from upwell._core.code import planters
+from upwell._core.directories import planters
 from upwell._core.marks import JOB_VARIABLE, Mark
-from upwell._core.process import Attachment, Package, process
+from upwell._core.process import Attachment, Package, Program, process
 from upwell._core.recording import unrecorded
-from upwell._core.sources import outline
+from upwell._core.sources import importer, outline
 from upwell._native import TaskContext
 from upwell._worker.effects import gpus
-from upwell._worker.replay import own_modules
-from upwell._worker.run import cores
+from upwell._worker.replay import children, own_modules
+from upwell._worker.run import cores, inherited_settings
 from upwell._worker.startup.fork_server import Origin, expand, is_set_later
 from upwell._worker.startup.freshness import Preloaded
 from upwell.exceptions import RuntimeEnvSetupError
@@ -39,12 +38,10 @@ class Surroundings:
         self._folders: list[Path] = []
         """Those of the `runtime_env`."""
         self._leading: list[str] = []
-        self._given: set[str] = set()
-        """The entries of the search path that no task has put at its front."""
 
     def enter(self, attachment: Attachment, path: list[str]) -> None:
         program = attachment.program
-        tasks_own = list(itertools.takewhile(lambda entry: entry not in self._given, sys.path)) if self._given else []
+        tasks_own = importer.tasks_own_path()
         if is_new := self._first is None:
             self._leading = self._enter_first(attachment, path)
         # The driver has these ahead of the folder from which its `working_dir` was made.
@@ -60,14 +57,19 @@ class Surroundings:
             sys.path[:], self.paths = merged, []
         if path not in self.paths:
             self.paths.append(path)
-        self._given.update(set(merged) - set(tasks_own))
+        importer.given_path.update(set(merged) - set(tasks_own))
         own_modules.enter(attachment)
         cores.use(program)
         self.token = program.token
 
     def check_files(self) -> None:
         """Before each step, since /tmp may have been cleaned."""
-        if not self._folders or not (attachment := self._first):
+        if not (attachment := self._first):
+            return
+        if (program := attachment.program).later_directory and not (process.actor or program.environment.working_dir):
+            with unrecorded():  # Its script may have made another under that name.
+                _enter_directory(program.later_directory, program)
+        if not self._folders:
             return
         from upwell._worker.startup.packages import is_intact
 
@@ -80,6 +82,13 @@ class Surroundings:
             except FileNotFoundError:  # Another worker may have made it again.
                 with contextlib.suppress(OSError):
                     os.chdir(os.readlink("/proc/self/cwd").removesuffix(" (deleted)"))
+
+    def note_removals(self) -> None:
+        """After each step."""
+        if self._folders:
+            from upwell._worker.startup import inventory
+
+            inventory.end_step(self._folders, children.has_children)
 
     def _enter_first(self, attachment: Attachment, path: list[str]) -> list[str]:
         """Returns what the `runtime_env` puts at the front of the search path."""
@@ -95,14 +104,11 @@ class Surroundings:
             raise Outdated
         folders = _unpack([environment.working_dir, *environment.modules], attachment)
         sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
-        directory = folders[0] if environment.working_dir else program.directory
-        # This machine may not have it, and most code does not care. Or a stranger may have made it here.
+        directory = folders[0] if environment.working_dir else program.later_directory or program.directory
         with contextlib.suppress(OSError):
             process.stray_directory = os.getcwd()
-        if planters(directory) <= {os.geteuid(), *program.directory_owners}:
-            with contextlib.suppress(OSError):
-                os.chdir(directory)
-                process.stray_directory = None
+        _enter_directory(directory, program)
+        inherited_settings.note_folder()
         leading = self._set_variables(environment.env_vars, folders, directory)
         if program.mark:
             Mark(program.mark)
@@ -130,6 +136,14 @@ class Surroundings:
             os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [ray_libraries.FOLDER, inherited]))
         gpus.show()
         return [os.path.normpath(os.path.join(directory, it)) for it in entries]
+
+
+def _enter_directory(directory: str, program: Program) -> None:
+    """This machine may not have it, and most code does not care. Or a stranger may have made it here."""
+    if planters(directory) <= {os.geteuid(), *program.directory_owners}:
+        with contextlib.suppress(OSError):
+            os.chdir(directory)
+            process.stray_directory = None
 
 
 def _unpack(packages: list[Package | None], attachment: Attachment) -> list[str]:

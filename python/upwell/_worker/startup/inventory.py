@@ -1,74 +1,148 @@
 """Tells whether a folder that was unpacked still has all its files, since anything may clean /tmp.
 
-A list of them lies beside it. The program may remove files itself, and those must stay away. So once it may have done
-that, only the list is looked for: it is as old as any file, and a cleaner takes it no later.
+A list of them lies beside it. The program may remove files itself, and those must stay away. So a worker raises a flag
+before it does anything that could: a removal, a command, or a change to a folder by native code. Once its step has
+ended, it notes what is missing as the program's doing, and lowers the flag.
+
+While any flag is up, only the list is looked for: it is as old as any file, and a cleaner takes it no later.
 """
 
 from __future__ import annotations
 
 import contextlib
 import os
+import resource
+import shutil
 import sys
+import threading
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Any
 
 from upwell._core.recording import excused, unrecorded
+from upwell._native import Nondeterminism
 
-_LIST, _EDITED = ".list", ".edited"
+_LIST, _REMOVED, _FLAGS = ".list", ".removed", ".flags"
 _REMOVALS = frozenset({"os.remove", "os.rename", "os.rmdir", "shutil.rmtree"})
-_EVENTS = _REMOVALS | {"subprocess.Popen", "os.system", "os.posix_spawn"}
+_EVENTS = _REMOVALS | {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
 _REST_PER_LOOK = 100
 """A large folder is looked through for only about one part in this many of the time."""
+_QUICK_LOOK_S = 0.005
+"""So much processor time is spent on any step that has raised its flag."""
 
 _next_look_s: dict[Path, float] = {}
+_next_lowering_s = 0.0
+_flag_name = ""
+_is_flag_up = False
+_childrens_usage = 0
 
 
 def write(folder: Path, names: list[str]) -> None:
+    folder.with_suffix(_FLAGS).mkdir(exist_ok=True)
     draft = folder.with_suffix(f".{os.getpid()}")
-    draft.write_bytes(b"".join(os.fsencode(name) + b"\0" for name in names))
+    draft.write_bytes(_joined(names))
     draft.rename(folder.with_suffix(_LIST))
 
 
 def remove(folder: Path) -> None:
-    for suffix in _LIST, _EDITED:
+    for suffix in _LIST, _REMOVED:
         folder.with_suffix(suffix).unlink(missing_ok=True)
+    shutil.rmtree(folder.with_suffix(_FLAGS), ignore_errors=True)
+
+
+def removed(folder: Path) -> set[str]:
+    """By the program."""
+    with contextlib.suppress(FileNotFoundError):
+        return _read(folder.with_suffix(_REMOVED))
+    return set()
 
 
 def is_whole(folder: Path) -> bool:
     if not os.path.exists(f"{folder}{_LIST}"):
         return False
-    if (began_s := time.monotonic()) < _next_look_s.get(folder, 0):
+    if time.monotonic() < _next_look_s.get(folder, 0):
         return True
     try:
-        with open(os.open(f"{folder}{_LIST}", os.O_RDONLY | os.O_NOATIME), "rb") as file:
-            paths = [b"%b/%b" % (bytes(folder), name) for name in file.read().split(b"\0")]
-            listed_ns = os.fstat(file.fileno()).st_mtime_ns
-        if not all(map(os.path.lexists, paths)) and not _is_edited(folder, paths, listed_ns):
-            return False
+        missing = _missing(folder)
+        # In this order, since a flag is lowered only after its removals have been noted.
+        return bool(os.listdir(folder.with_suffix(_FLAGS))) or missing <= removed(folder) or _is_edited(folder)
     except OSError:
         return False
-    _next_look_s[folder] = began_s + (time.monotonic() - began_s) * _REST_PER_LOOK
-    return True
 
 
-def _is_edited(folder: Path, paths: list[bytes], listed_ns: int) -> bool:
-    """Native code that has changed one file may have removed another, as a database does its journal."""
-    is_changed = any(os.path.isfile(path) and os.stat(path).st_mtime_ns > listed_ns for path in paths)
-    return is_changed or os.path.exists(f"{folder}{_EDITED}")
+def _missing(folder: Path) -> set[str]:
+    began_s = time.thread_time()
+    missing = {name for name in _read(folder.with_suffix(_LIST)) if not os.path.lexists(f"{folder}/{name}")}
+    _next_look_s[folder] = time.monotonic() + (time.thread_time() - began_s) * _REST_PER_LOOK
+    return missing
+
+
+def _is_edited(folder: Path) -> bool:
+    """Not all native code is seen. One that has changed a file may have removed another, as a database its journal."""
+    listed_ns = folder.with_suffix(_LIST).stat().st_mtime_ns
+    files = (folder / name for name in _read(folder.with_suffix(_LIST)) if not name.endswith(".py"))
+    return any(file.is_file() and file.stat().st_mtime_ns > listed_ns for file in files)
+
+
+def _joined(names: Iterable[str]) -> bytes:
+    return b"".join(os.fsencode(name) + b"\0" for name in names)
+
+
+def _read(file: Path) -> set[str]:
+    with open(os.open(file, os.O_RDONLY | os.O_NOATIME), "rb") as opened:
+        return set(os.fsdecode(opened.read()).split("\0")[:-1])
+
+
+def _flag_of(folder: Path) -> str:
+    global _flag_name
+    _flag_name = _flag_name or os.urandom(8).hex()
+    return f"{folder}{_FLAGS}/{_flag_name}"
+
+
+def _raise_flag(folders: Iterable[Path]) -> None:
+    global _is_flag_up
+    for folder in folders:
+        _is_flag_up = True
+        with contextlib.suppress(OSError):
+            os.symlink("-", _flag_of(folder))
+
+
+@excused
+@unrecorded()
+def watch_native_code(folders: Iterable[Path]) -> None:
+    Nondeterminism.flag_next_folder_change(list(map(_flag_of, folders)))
+
+
+@excused
+@unrecorded()
+def end_step(folders: Collection[Path], has_children: Callable[[], bool]) -> None:
+    global _is_flag_up, _next_lowering_s, _childrens_usage
+    earlier, _childrens_usage = _childrens_usage, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+    if not _is_flag_up and (earlier != _childrens_usage or has_children()):  # Not every start of one is audited.
+        _raise_flag(folders)
+    _is_flag_up |= not Nondeterminism.flag_next_folder_change(list(map(_flag_of, folders)))
+    if not _is_flag_up or time.monotonic() < _next_lowering_s or has_children() or threading.active_count() > 1:
+        return
+    _is_flag_up, began_s = False, time.thread_time()
+    for folder in folders:
+        with contextlib.suppress(OSError):
+            if missing := _missing(folder) - removed(folder):
+                with open(folder.with_suffix(_REMOVED), "ab") as file:
+                    file.write(_joined(missing))
+            os.unlink(_flag_of(folder))
+    _next_lowering_s = time.monotonic() + (time.thread_time() - began_s - _QUICK_LOOK_S) * _REST_PER_LOOK
 
 
 def watch_for_removals(folders: Collection[Path]) -> None:
-    """By the program. A command may remove anything."""
+    """By Python. A child process may remove anything."""
 
     @excused
     @unrecorded()
     def note(removed: Any) -> None:
         with contextlib.suppress(OSError, TypeError):
-            for folder in list(folders):
-                if removed is None or os.path.abspath(os.fsdecode(removed)).startswith(f"{folder}/"):
-                    folder.with_suffix(_EDITED).touch(0o600)
+            path = None if removed is None else os.path.abspath(os.fsdecode(removed))
+            _raise_flag(it for it in list(folders) if path is None or path.startswith(f"{it}/"))
 
     events, is_finalizing = _EVENTS, sys.is_finalizing  # A hook outlives our globals.
 

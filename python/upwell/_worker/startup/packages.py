@@ -18,9 +18,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.errors import value_of
-from upwell._core.process import attached, process
+from upwell._core.process import RELOADED, attached, process
 from upwell._native import Capturer, TaskContext, make_private_folder, scratch_folder
-from upwell._worker.startup import inventory
+from upwell._worker.startup import inventory, revisions
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
@@ -56,13 +56,15 @@ inventory.watch_for_removals(_in_use)
 def folder_of(package: Package, job: str, session: Session, cache_folder: Path | None = None) -> str:
     """Puts back whatever has been cleaned away."""
     try:
-        folder = (cache_folder or own_cache_folder()) / f"{job}-{package.digest}"
-        while not is_intact(folder):
+        folder = (cache_folder or own_cache_folder()) / f"{job}-{package.first_digest}"
+        while not ((is_whole := is_intact(folder)) and revisions.adopt(folder, package)):
             (payload,) = session.get([package.archive], None)
             if isinstance(archive := value_of(payload), str):
                 raise FileNotFoundError(archive)
             _sweep(folder.parent)
-            _unpack(archive, folder)
+            if not is_whole:
+                _unpack(archive, folder)
+            revisions.add(folder, package, *_reloaded_in(archive))
     except (OSError, zipfile.BadZipFile) as error:
         raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
     return str(folder)
@@ -123,6 +125,7 @@ def _lock(folder: Path) -> bool:
     if folder in _in_use:  # Another of that name, which has been removed.
         os.close(_in_use[folder])
     _in_use[folder], _identities[folder] = descriptor, os.fstat(descriptor)
+    inventory.watch_native_code(_in_use)
     return _is_locked(folder)
 
 
@@ -133,10 +136,13 @@ def _is_locked(folder: Path) -> bool:
 
 
 def _unpack(data: bytes, folder: Path) -> None:
+    removed = inventory.removed(folder)
     draft = tempfile.mkdtemp(prefix=f"{folder.name}-", dir=folder.parent)
     try:
         with zipfile.ZipFile(io.BytesIO(data)) as archive:
             for info in archive.infolist():
+                if info.filename.startswith(RELOADED) or info.filename.rstrip("/") in removed:
+                    continue
                 path = archive.extract(info, draft)
                 if info.external_attr >> 16 & 0o100:
                     os.chmod(path, 0o700)
@@ -146,6 +152,13 @@ def _unpack(data: bytes, folder: Path) -> None:
         inventory.write(folder, names)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
+
+
+def _reloaded_in(data: bytes) -> tuple[revisions.Modules, revisions.Modules]:
+    """As they were at first, and as they are now."""
+    with zipfile.ZipFile(io.BytesIO(data)) as archive:
+        names = [name.removeprefix(RELOADED) for name in archive.namelist() if name.startswith(RELOADED)]
+        return {name: archive.read(name) for name in names}, {name: archive.read(RELOADED + name) for name in names}
 
 
 def _move_missing(source: str, target: str) -> None:
@@ -178,5 +191,6 @@ def _sweep(cache_folder: Path) -> None:
                 stack.callback(os.close, descriptor)
                 fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 inventory.remove(folder)
+                revisions.remove(folder)
                 # Renamed first, so that a sweep that is cut short leaves nothing that looks whole.
                 shutil.rmtree(folder.rename(folder.with_suffix(".gone")))

@@ -10,6 +10,7 @@ from upwell._core import errors, unread
 from upwell._core.process import Engine, process
 from upwell._core.recording import excused
 from upwell._native import TaskContext
+from upwell._worker.effects.processes import process_groups
 from upwell._worker.replay import disks, entropy
 
 if TYPE_CHECKING:
@@ -30,6 +31,7 @@ _last_names: dict[str, str] = {}
 
 
 def payload_of(session: Session, run: Run, label: str, error: BaseException) -> Outgoing:
+    process_groups.replay_if_member_is_lost(error)
     if process.engine is not Engine or run.finished:  # Local mode has no node to tell.
         return errors.payload_of(label, error)
     cause, traceback = errors.summary(error)
@@ -43,6 +45,7 @@ def payload_of(session: Session, run: Run, label: str, error: BaseException) -> 
 
 def cause_of_death(session: Session, run: Run, error: BaseException) -> str:
     """Of an actor whose constructor has raised."""
+    process_groups.replay_if_member_is_lost(error)
     _, traceback = errors.summary(error)
     hint = _report(session, run, error, unread.CONSTRUCTOR, f"The constructor of {run.label} raised:\n{traceback}")
     return f"{errors.CONSTRUCTOR_RAISED}:\n{traceback}{hint}"

@@ -54,6 +54,8 @@ class TaskRun:
         """Set for a call of a concurrent actor. However it then ends, its results say that it was cancelled."""
         self.save_actor: Callable[[], tuple[Outgoing | None] | None] | None = None
         """Set for a call of a plain actor."""
+        self.begin: Callable[[Any, dict[str, Any]], None] | None = None
+        """It is given the arguments, ahead of the first attempt."""
         self.checkpoint: Outgoing | None = None
         """To be sent with the results."""
         self._run, self._id = run, run.id
@@ -74,6 +76,8 @@ class TaskRun:
             try:
                 self._yielded = []
                 positional, keywords = unpack(self._args, self._needed)
+                if self.begin and retries == self.manner.retries:
+                    self.begin(positional, keywords)
                 results = await self._take(find_function()(*positional, **keywords))
                 return self.cancelled() if self.is_cancelled else (results, nondeterminism.shim_for(self._run, results))
             except SystemExit:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import functools
 import threading
 from collections.abc import Callable
@@ -75,6 +76,7 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
 
     default_n_jobs = -1
     supports_retrieve_callback = True
+    parallel: Any
 
     def __init__(self, nesting_level: int | None = None, ray_remote_args: Any = None, **others: Any) -> None:
         super().__init__(nesting_level=nesting_level, **others)
@@ -90,6 +92,10 @@ class RayBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         return max(1, whole_cpus() + 1 + n_jobs)
 
     def configure(self, n_jobs: int | None = 1, parallel: Any = None, **others: Any) -> int:
+        if self._executor and parallel is not self.parallel:  # All under one `parallel_config` are given this backend.
+            parallel._backend = own = copy.copy(self)
+            own._executor, own._stored = None, {}
+            return own.configure(n_jobs, parallel, **others)
         self.parallel, self._n_jobs = parallel, self.effective_n_jobs(n_jobs)
         # Ray's backend is made of actors, so its users may pass what only those can have.
         for_actors = option_parsing.ACTOR.checks.keys() - option_parsing.TASK.checks.keys()

@@ -20,9 +20,11 @@ if TYPE_CHECKING:
 
 
 class Feed:
-    def __init__(self, submissions: Iterator[Chunk], width: int, on_end: Callable[[Feed], object]) -> None:
+    def __init__(self, submissions: Iterator[tuple[Chunk, int]], width: int, on_end: Callable[[Feed], object]) -> None:
         self.width = width
-        self._submissions: Iterator[Chunk] | None = submissions
+        self.call_counts: dict[Chunk, int] = {}
+        """Of the chunks that have not been read."""
+        self._submissions: Iterator[tuple[Chunk, int]] | None = submissions
         self._on_end = on_end
         self._changed = threading.Condition()
         self._under_way: dict[Chunk, None] = {}
@@ -31,6 +33,9 @@ class Feed:
         self._is_reading_input = self._is_stopped = False
         self._thread: threading.Thread | None = None
         self._error: Exception | None = None
+
+    def __setstate__(self, state: dict[str, object]) -> None:
+        vars(self).update({"call_counts": {}} | state)  # Format 36 lacks it.
 
     def take(self, finished: Chunk | None = None) -> list[Chunk]:
         """For the reader: the chunks that are new. Unless a thread does that, it submits one."""
@@ -90,7 +95,7 @@ class Feed:
     def _submit_next(self) -> None:
         chunk = None
         try:
-            chunk = next(self._submissions or iter(()), None)
+            chunk, call_count = next(self._submissions or iter(()), (None, 0))
         except Exception as error:  # The reader gets it in its place, after the results before it.
             self._error = error
         finally:  # A generator that has raised is at its end.
@@ -101,6 +106,7 @@ class Feed:
                     self._under_way[chunk] = None
                     if self._untaken is not None:
                         self._untaken.append(chunk)
+                        self.call_counts[chunk] = call_count
                 self._changed.notify_all()
 
     def _feed(self) -> None:

@@ -157,7 +157,7 @@ class Pool:
         if chunksize is None:
             chunksize = math.ceil(len(calls) / (len(self._actor_pool) * _CHUNKS_PER_PROCESS)) or 1
         with batch():
-            chunks = list(self._submissions(func, iter(calls), chunksize))
+            chunks = [chunk for chunk, _ in list(self._submissions(func, iter(calls), chunksize))]
         return self._result(chunks, callback, error_callback)
 
     def imap(self, func: Function, iterable: Iterable[Any], chunksize: int | None = 1) -> OrderedIMapIterator:
@@ -219,13 +219,15 @@ class Pool:
             self._with_callbacks.add(result)
         return result
 
-    def _submissions(self, func: Function, calls: Iterator[Iterable[Any]], chunksize: int | None) -> Iterator[Chunk]:
-        """Submits each chunk as it is asked for."""
+    def _submissions(
+        self, func: Function, calls: Iterator[Iterable[Any]], chunksize: int | None
+    ) -> Iterator[tuple[Chunk, int]]:
+        """Submits each chunk as it is asked for, and gives it with its number of calls."""
         self._check_running()
         if chunksize is not None and chunksize < 1:
             raise ValueError(f"Chunksize must be 1+, not {chunksize}")
         chunks = iter(lambda: list(itertools.islice(calls, chunksize or 1)), [])
-        return (self._submit(func, chunk, {}) for chunk in chunks)
+        return ((self._submit(func, chunk, {}), len(chunk)) for chunk in chunks)
 
     def _feed(self, func: Function, iterable: Iterable[Any], chunksize: int | None) -> Feed:
         submissions = self._submissions(func, zip(iterable), chunksize)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -142,6 +143,8 @@ class _Callbacks:
 class IMapIterator:
     """Keeps a chunk under way for each process. As in Ray, a call that raised gives a `PoolTaskError`."""
 
+    _has_warned = False
+
     def __init__(self, feed: Feed) -> None:
         self._feed, self._attachment = feed, process.attachment
         self._running: list[Chunk] = []
@@ -153,6 +156,8 @@ class IMapIterator:
 
     def __del__(self) -> None:
         # Not in a forked child, after a shutdown, or as Python ends.
+        if sys.is_finalizing():
+            return
         if process.attachment and self._attachment and process.attachment.session is self._attachment.session:
             with contextlib.suppress(RuntimeError):
                 self._feed.lose_reader()
@@ -171,10 +176,14 @@ class IMapIterator:
             if chunk := self._readable():
                 del self._finished[chunk]
                 self._unread.remove(chunk)
-                self._values += _outcomes_of(chunk)
+                outcomes, call_count = _outcomes_of(chunk), self._feed.call_counts.pop(chunk, 1)
+                self._values += outcomes * call_count if len(outcomes) == 1 else outcomes  # It may have failed whole.
             else:
                 self._await_any(left_s)
-        return self._values.popleft()
+        if type(value := self._values.popleft()) is PoolTaskError and not self._has_warned:
+            self._has_warned = True
+            print(f"upwell: a call of imap has raised, and as in Ray its result is {value!r}.", file=sys.stderr)
+        return value
 
     __next__ = next
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Backlog, Reply, Warning};
-use upwell_protocol::{BlobId, Body, Duration, Failure, ObjectId, Purpose, SessionId, TaskId, Time, Value, earliest};
+use upwell_protocol::{BlobId, Body, Duration, ObjectId, Purpose, SessionId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Extent, Progress, Record, StepId, WorkItem};
 
 use super::attempt::Attempt;
@@ -123,25 +123,6 @@ enum Checkpoint {
         background: Extent,
         state: Value,
     },
-}
-
-/// Ends an actor whose replay of a finished step meets a loss where the first run may have had a value. It would
-/// otherwise go on from a state that contradicts its earlier replies. Returns whether it did.
-pub(crate) fn end_if_replay_is_lost(
-    cx: &mut Context,
-    shard_log: &mut ShardLog,
-    step: StepId,
-    values: &[Value],
-) -> bool {
-    let is_lost = has_loss(values) && shard_log.tables().step(step).is_some_and(|step| step.progress != Progress::Open);
-    if is_lost {
-        shard_log.commit(cx, Record::Fail { work_item: step.work_item, failure: Failure::Lost });
-    }
-    is_lost
-}
-
-pub(crate) fn has_loss(values: &[Value]) -> bool {
-    values.iter().any(|value| matches!(value.body, Body::Failure(Failure::Lost)))
 }
 
 fn cost_of(state: Option<&Value>, pause: Duration) -> Cost {
@@ -270,8 +251,7 @@ impl ActorInstance {
         if self.stalled || self.is_leaving() || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
             return None;
         }
-        // Calls that come faster than checkpoints can cut them would fill every copy's memory.
-        if self.schedule.has_heavy_arguments() && (self.is_imaging || self.is_copying_checkpoint()) {
+        if self.holds_calls_until().is_some_and(|until| cx.now < until) {
             return None;
         }
         let next = self.next.or_else(|| self.restore(cx, shard_log))?;
@@ -305,15 +285,19 @@ impl ActorInstance {
             shard_log.ask_for(cx, needs);
         }
         let (id, values) = (StepId { work_item: self.work_item, index }, values.ok()?);
-        if end_if_replay_is_lost(cx, shard_log, id, &values) {
-            return None;
-        }
         self.next = Some(index + 1);
-        if has_loss(&values) {
-            self.handle_loss();
-        }
         self.in_flight.push_back(id);
         Some((id, values))
+    }
+
+    /// Calls that come faster than checkpoints can cut them would fill every copy's memory.
+    pub fn holds_calls_until(&self) -> Option<Time> {
+        self.schedule.may_gather_more_at().filter(|_| self.is_imaging || self.is_copying_checkpoint())
+    }
+
+    /// A checkpoint that anything waits for does not keep to its share of the link.
+    pub fn checkpoint_purpose(&self) -> Purpose {
+        if self.is_leaving() || self.holds_calls_until().is_some() { Purpose::Awaited } else { Purpose::Checkpoint }
     }
 
     pub fn read_ahead(&mut self, cx: &mut Context, shard_log: &ShardLog) {
@@ -434,7 +418,7 @@ impl ActorInstance {
         }
     }
 
-    /// No replay can tell whether the first run had a lost value, so the actor is saved while it still has its state.
+    /// Its history may name values that it had, and that are now gone. So it is saved while it still has its state.
     pub fn handle_loss(&mut self) {
         (self.schedule.spoilt_before, self.reminders) = (self.next, MAX_REMINDERS);
     }
@@ -503,13 +487,16 @@ impl ActorInstance {
     }
 
     /// Warns if it is the network or the state's size that keeps a checkpoint back, and not the actor's own calls.
+    /// One that would go on from a cut has nothing to replay.
     pub fn warn_if_far_behind(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         let is_held_back = self.steps_to_cover().is_some() || matches!(self.checkpoint, Checkpoint::Copying { .. });
         if self.schedule.is_far_behind(cx.now)
             && is_held_back
-            && let Some(spec) = shard_log.tables().work_item(self.work_item).map(WorkItem::spec)
+            && let Some(work_item) = shard_log.tables().work_item(self.work_item)
+            && work_item.current_chain().is_none()
             && !std::mem::replace(&mut self.is_known_to_lag, true)
         {
+            let spec = work_item.spec();
             let text = format!(
                 "The checkpoints of {} are falling behind, because its state is large or the network is full. Nothing \
                  is at risk, but if its machine died now, one such actor would take at least {} s to come back. A smaller \
@@ -624,7 +611,7 @@ impl ActorInstance {
         pacer: &mut Pacer,
     ) {
         let Checkpoint::Copying { index, background, state } = &self.checkpoint else { return };
-        let purpose = if self.is_leaving() { Purpose::Awaited } else { Purpose::Checkpoint };
+        let purpose = self.checkpoint_purpose();
         if !blob_replicator.secure(cx, shard_log, Waiter::WorkItem(self.work_item), state, purpose) {
             return;
         }

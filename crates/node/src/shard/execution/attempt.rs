@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{InputStream, Reply};
-use upwell_protocol::{Digest, Lsn, SessionId, Spec, TaskId, Time};
+use upwell_protocol::{Digest, Lsn, SessionId, Set, ShardId, Spec, TaskId, Time};
 use upwell_scheduler::Spell;
 use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId, WorkItem};
 
@@ -47,6 +47,8 @@ pub(crate) struct Attempt {
     pub is_timed: bool,
     /// The children that it has made private.
     pub private: Vec<TaskId>,
+    /// The shards whose blobs it has been given, if it is an actor's.
+    pub blob_owners: Set<ShardId>,
     /// It began at a savepoint, in a worker of its own.
     pub is_resumed: bool,
     /// The input stream that its next requests come from.
@@ -64,6 +66,8 @@ pub(crate) struct Attempt {
     pub is_warm: bool,
     /// It has read what no log has, so that its differences are not those of a cache.
     pub has_read_afresh: bool,
+    /// It has made a traceback whose text, in an earlier release, it cannot repeat.
+    pub has_other_lines: bool,
     /// It replays a history that is inexact.
     pub is_after_inexact: bool,
     /// If its process ends, that is not for anything in its input log.
@@ -126,6 +130,7 @@ impl Attempt {
             borrower: None,
             is_timed: false,
             private: Vec::new(),
+            blob_owners: Set::default(),
             is_resumed: step.is_some_and(|step| step.is_cut),
             input_stream: InputStream::MAIN,
             is_behind: step.is_some_and(|step| !step.spec.deterministic && step.has_run()),
@@ -136,6 +141,7 @@ impl Attempt {
                 .is_some_and(|step| step.history.iter().any(|event| event.input_stream != InputStream::MAIN)),
             is_warm: false,
             has_read_afresh: false,
+            has_other_lines: false,
             is_after_inexact: step.is_some_and(Step::has_run)
                 && shard_log.tables().work_item(id.work_item).is_some_and(|it| it.why_inexact().is_some()),
             keeps_inputs: false,
@@ -205,7 +211,15 @@ impl Attempt {
 
     /// The answer of the logged call that this one is taken for, though it has other values in it.
     pub fn recall_alike(&mut self, step: &Step, question: Question) -> Option<Answer> {
-        Some(self.matcher.claim_alike(&step.history, question.input_stream, question.site?)?.answer.clone())
+        let event = match (question.site, question.asks) {
+            (Some(site), _) => self.matcher.claim_alike(&step.history, question.input_stream, site),
+            (None, Asks::Submission(spec)) if self.has_other_lines => {
+                let is_alike = |event: &Event| step.callee_of(event) == Some(&spec.label);
+                self.matcher.claim_next_call(&step.history, question.input_stream, is_alike)
+            }
+            _ => None,
+        };
+        Some(event?.answer.clone())
     }
 
     /// For a finished call, which has no other choice: the answer of the input stream's next request, if that was of

@@ -95,7 +95,8 @@ impl Death {
             true if instance.is_restoring() || !running.is_empty() => During::Recovery,
             true => During::Rest,
         };
-        self.has_begun.then_some(Crash { is_own_doing: self.is_own_doing, during })
+        let is_own_doing = self.is_own_doing && !running.iter().any(|attempt| attempt.keeps_inputs);
+        self.has_begun.then_some(Crash { is_own_doing, during })
     }
 }
 

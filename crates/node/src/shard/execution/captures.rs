@@ -62,8 +62,7 @@ pub(crate) fn advance(
     executor: &mut Executor,
     worker: SessionId,
 ) {
-    let is_leaving = executor.host_on(worker).is_some_and(|instance| instance.is_leaving());
-    let purpose = if is_leaving { Purpose::Awaited } else { Purpose::Checkpoint };
+    let purpose = executor.host_on(worker).map_or(Purpose::Checkpoint, |instance| instance.checkpoint_purpose());
     let point = executor.pending_checkpoints.advance(cx, shard_log, blob_replicator, worker, purpose);
     let actor = executor.actor_on(worker).filter(|_| !executor.pending_checkpoints.is_under_way(worker));
     executor.alarms.extend(actor.map(|actor| (cx.now, actor)));
@@ -94,8 +93,7 @@ pub(super) fn restore_task(cx: &mut Context, shard_log: &mut ShardLog, executor:
     let has_retained_log = work_item.has_retained_log();
     let tenant = work_item.demand().tenant;
     let Ok(mut fetched) = shard_log.fetch(cx, Waiter::WorkItem(id), vec![state]) else {
-        executor.worker_pool.release(id);
-        return true;
+        return executor.worker_pool.put_off(shard_log, id);
     };
     let checkpoint = fetched.remove(0);
     if let Body::Failure(failure) = checkpoint.body {
@@ -123,8 +121,7 @@ pub(super) fn restore_task(cx: &mut Context, shard_log: &mut ShardLog, executor:
 
 fn restore_task_from_chain(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: TaskId) -> bool {
     let Ok(fetched) = cuts::fetch(cx, shard_log, id) else {
-        executor.worker_pool.release(id);
-        return true;
+        return executor.worker_pool.put_off(shard_log, id);
     };
     let Some((chain, work_item)) = fetched.zip(shard_log.tables().work_item(id)) else { return false };
     let Some(worker) = executor.worker_pool.claim_unused(id, work_item.demand().tenant) else { return false };

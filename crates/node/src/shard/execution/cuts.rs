@@ -15,7 +15,7 @@ use crate::shard::log::{Lack, ShardLog, Waiter};
 const DELTAS_PER_REPLY: usize = 64;
 
 /// The work item that a worker is running.
-fn work_item_on(executor: &Executor, worker: SessionId) -> Option<TaskId> {
+pub(crate) fn work_item_on(executor: &Executor, worker: SessionId) -> Option<TaskId> {
     executor.actor_on(worker).or_else(|| executor.waiter(worker, None))
 }
 
@@ -57,7 +57,8 @@ pub(crate) fn outruns_replay(cx: &mut Context, shard_log: &mut ShardLog, executo
         && turn_to_reserve(cx, shard_log, step.work_item)
 }
 
-/// Follows the cut's requests. One that is not kept breaks the chain, since each delta rests on the last.
+/// Follows the cut's requests, and `is_quiet` if they all are. One that is not kept breaks the chain, since each delta
+/// rests on the last.
 pub(crate) fn record(
     cx: &mut Context,
     shard_log: &mut ShardLog,
@@ -65,6 +66,7 @@ pub(crate) fn record(
     worker: SessionId,
     Cut { state, is_base, holds, has_all_holds, begun, is_reserve, .. }: Cut,
     may_keep: bool,
+    is_quiet: bool,
 ) {
     let work_item = work_item_on(executor, worker)
         .and_then(|id| shard_log.tables().work_item(id))
@@ -89,6 +91,10 @@ pub(crate) fn record(
     if let Some(mut begun) = begun {
         begun.sort_unstable_by_key(|it| it.index);
         begun.dedup_by_key(|it| it.index);
+        let keeps_holds = !has_all_holds || work_item.has_gone_to_waypoint();
+        if is_quiet && keeps_holds && !is_base && work_item.is_covered() {
+            shard_log.commit(cx, Record::Waypoint(id));
+        }
         let link = Link { state, is_base, holds, has_all_holds, begun, is_reserve };
         shard_log.commit(cx, Record::Cut { work_item: id, link: link.into() });
     } else if is_broken {
@@ -137,24 +143,28 @@ pub(crate) fn turn_to_reserve(cx: &mut Context, shard_log: &mut ShardLog, id: Ta
         shard_log.commit(cx, Record::Readmit(id));
         return true;
     }
-    // A step that kept crashing has been made to differ.
-    let is_meant = |work_item: &WorkItem, index| {
-        work_item.is_open(index)
-            && work_item.step(index).is_some_and(|step| step.has_redrawn() || step.has_seen_marker())
+    let work_item = shard_log.tables().work_item(id);
+    let Some(work_item) = work_item.filter(|it| it.has_reserve() && !it.is_dead() && !it.is_meant_to_differ()) else {
+        return false;
     };
-    let work_item =
-        shard_log.tables().work_item(id).filter(|work_item| work_item.has_reserve() && !work_item.is_dead());
-    let turns = work_item.is_some_and(|work_item| !work_item.indices().any(|index| is_meant(work_item, index)));
-    if turns {
-        shard_log.commit(cx, Record::TurnToReserve(id));
+    // Code that finds its marker takes another way.
+    if work_item.is_reserve_doomed() && !work_item.has_marker() {
+        let Spec { label, driver, .. } = work_item.spec();
+        let text = format!(
+            "{label} keeps ending its own process, so it goes on from an earlier output snapshot. It may repeat its \
+             latest side effects."
+        );
+        shard_log.commit(cx, Record::Warn(*driver, Warning { key: format!("waypoint:{label}"), text }));
     }
-    turns
+    shard_log.commit(cx, Record::TurnToReserve(id));
+    true
 }
 
 /// For a work item that is about to be given a worker, which could not add to a chain that it was not restored from.
 pub(super) fn drop_if_behind(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) {
     if shard_log.tables().work_item(id).is_some_and(|work_item| {
-        work_item.has_chain() && work_item.current_chain().is_none() && !work_item.has_reserve()
+        let is_of_use = || work_item.has_reserve() && !work_item.is_meant_to_differ();
+        work_item.has_chain() && work_item.current_chain().is_none() && !is_of_use()
     }) {
         shard_log.commit(cx, Record::DropChain(id));
     }

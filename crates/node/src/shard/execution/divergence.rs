@@ -180,7 +180,10 @@ impl Replay<'_> {
     pub fn report(&mut self, cx: &mut Context, shard_log: &mut ShardLog, reason: String) {
         if reason != OTHER_LINES {
             self.judge(cx, shard_log, &Difference::Reported(reason));
-        } else if let Some(instance) = &mut self.instance {
+            return;
+        }
+        self.attempt.has_other_lines = true;
+        if let Some(instance) = &mut self.instance {
             instance.lacks_inputs = true;
         }
     }

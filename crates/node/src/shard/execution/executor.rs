@@ -20,8 +20,8 @@ use super::memory_kills::{self, MemoryKills};
 use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::vitals::Vitals;
-use super::worker_pool::WorkerPool;
-use super::{captures, carriers, cuts, dispatch_batch, outcome, unwinding};
+use super::worker_pool::{WorkerPool, keeps_resources};
+use super::{captures, carriers, cuts, dispatch_batch, losses, outcome, unwinding};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{ShardLog, Visibility, Waiter};
@@ -286,6 +286,9 @@ impl Executor {
             return true;
         };
         let (tenant, gpus) = (work_item.demand().tenant, self.worker_pool.local.gpus_of(id));
+        if self.memory_kills.is_paused(id) {
+            return false;
+        }
         if work_item.actor.is_some() {
             if self.backoffs.contains_key(&id) {
                 return false;
@@ -306,7 +309,7 @@ impl Executor {
             self.pump(cx, shard_log, blob_replicator, id);
             return true;
         }
-        if memory_kills::holds_back(cx.now, shard_log, self, work_item) {
+        if self.worker_pool.is_fetching(id) || memory_kills::holds_back(cx.now, shard_log, self, work_item) {
             return false;
         }
         // It may have moved since, but several nodes' workers may be killed together.
@@ -319,8 +322,7 @@ impl Executor {
         let (needs, visibility) =
             (work_item.spec().needs.clone(), Visibility::of_arguments(work_item.spec(), work_item.spec()));
         let Ok(values) = shard_log.gather(cx, Waiter::WorkItem(id), &needs, 0, visibility) else {
-            self.worker_pool.release(id);
-            return true;
+            return self.worker_pool.put_off(shard_log, id);
         };
         let must_be_cold = self.findings.contains_key(&id) || self.evicted.contains_key(&id);
         let Some((session, is_warm)) = self.worker_pool.claim_for_task(id, tenant, must_be_cold) else { return false };
@@ -366,6 +368,7 @@ impl Executor {
             attempt.depth = work_item.depth;
             self.most_moves = self.most_moves.max(work_item.moves);
         }
+        self.worker_pool.end_wait(id);
         self.attempts.insert(id, attempt);
         self.running.insert(session, id);
     }
@@ -409,8 +412,12 @@ impl Executor {
     ) {
         if let Some(instance) = self.instances.get_mut(&id) {
             instance.stalled = false;
-            self.pump(cx, shard_log, blob_replicator, id);
-        } else if let Some(task) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_none()) {
+            return self.pump(cx, shard_log, blob_replicator, id);
+        }
+        if !self.worker_pool.end_wait(id) {
+            return;
+        }
+        if let Some(task) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_none()) {
             // Its arguments are here now, so here is best. Only this node knows what an evicted task has printed.
             let at_most = if self.evicted.contains_key(&id) { Mobility::Settled } else { Mobility::Reluctant };
             self.enqueue(cx.now, task, mobility_of(task, shard_log.shard).min(at_most));
@@ -468,6 +475,9 @@ impl Executor {
             attempt.is_pending = run.is_announced() && !attempt.is_resumed;
             attempt.outputs_before = self.instances[&actor].outputs;
             self.attempts.insert(run.spec.id, attempt);
+            if !losses::admit(cx, shard_log, self, run.spec.id, &run.spec.needs, &run.values) {
+                return;
+            }
             cx.reply(session, Reply::Run(run));
         }
         let instance = self.instances.get_mut(&actor).expect("running a step removes no host");
@@ -494,6 +504,10 @@ impl Executor {
         }
         self.alarms.extend(instance.request_checkpoint(cx.now, &mut self.checkpoints).map(|at| (at, actor)));
         instance.order_checkpoint_if_granted(cx, shard_log);
+        if instance.holds_calls_until().is_some_and(|until| cx.now < until && self.alarms.insert((until, actor))) {
+            // Its image has just become urgent.
+            captures::advance(cx, shard_log, blob_replicator, self, session);
+        }
     }
 
     pub fn handle_checkpoint(
@@ -680,15 +694,23 @@ impl Executor {
         !steps.is_empty()
     }
 
-    /// The next task of its dispatch batch, if there is one, inherits its worker and all that it had taken.
-    fn end_attempt(&mut self, now: Time, shard_log: &mut ShardLog, task: TaskId) -> Attempt {
-        let mut attempt = self.attempts.remove(&task).expect("only a running step ends");
+    /// A task is left with its resources.
+    fn remove_attempt(&mut self, shard_log: &mut ShardLog, task: TaskId) -> Attempt {
+        let attempt = self.attempts.remove(&task).expect("only a running step ends");
         shard_log.private.remove_all(&attempt.private);
         if !self.instances.contains_key(&attempt.step.work_item) {
             self.running.remove(&attempt.session);
             if attempt.blocked > 0 {
                 self.worker_pool.unblock(&attempt);
             }
+        }
+        attempt
+    }
+
+    /// The next task of its dispatch batch, if there is one, inherits its worker and all that it had taken.
+    fn end_attempt(&mut self, now: Time, shard_log: &mut ShardLog, task: TaskId) -> Attempt {
+        let mut attempt = self.remove_attempt(shard_log, task);
+        if !self.instances.contains_key(&attempt.step.work_item) {
             if let Some(next) = attempt.followers.pop_front() {
                 self.worker_pool.pass_on(task, next);
                 self.begin_task(now, shard_log, next, attempt.session, std::mem::take(&mut attempt.followers));
@@ -756,7 +778,11 @@ impl Executor {
         let mut ended = Vec::new();
         for task in blame.running() {
             self.take_back(cx.now, shard_log, task);
-            ended.push((task, self.end_attempt(cx.now, shard_log, task)));
+            let attempt = match crashed && keeps_resources(shard_log, task) {
+                true => self.remove_attempt(shard_log, task),
+                false => self.end_attempt(cx.now, shard_log, task),
+            };
+            ended.push((task, attempt));
         }
         self.worker_pool.forget(session);
 
@@ -783,7 +809,9 @@ impl Executor {
             if let Some(crash) = death.in_task(&attempt).filter(|_| is_to_blame) {
                 record_crash(cx, shard_log, task, crash);
             }
-            if !self.evicted.contains_key(&task) {
+            if self.worker_pool.has_started(task) {
+                self.worker_pool.await_worker(task);
+            } else if !self.evicted.contains_key(&task) {
                 self.retry(cx, shard_log, blob_replicator, task);
             }
         }

@@ -30,5 +30,9 @@ pub(super) fn tell_if_forgotten(cx: &mut Context, shard_log: &mut ShardLog, id: 
         );
         let warning = Warning { key: format!("afresh:{function}"), text };
         shard_log.commit(cx, Record::Warn(driver, warning));
+        // A process from a cut would go on writing the input log at places that this no longer has.
+        if shard_log.tables().work_item(id.work_item).is_some_and(|work_item| work_item.has_chain()) {
+            shard_log.commit(cx, Record::DropChain(id.work_item));
+        }
     }
 }

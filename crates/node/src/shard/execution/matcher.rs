@@ -277,6 +277,18 @@ impl Matcher {
         Some(event)
     }
 
+    /// The input stream's oldest call, if it is alike.
+    pub fn claim_next_call<'a>(
+        &mut self,
+        history: &'a [Event],
+        input_stream: InputStream,
+        is_alike: impl Fn(&Event) -> bool,
+    ) -> Option<&'a Event> {
+        let index = self.index(history);
+        let place = index.of_input_stream(input_stream).filter(|place| history[*place].is_call()).min()?;
+        is_alike(&history[place]).then(|| index.take(history, place))
+    }
+
     /// The input stream's oldest request, whatever that was.
     pub fn claim_any<'a>(&mut self, history: &'a [Event], input_stream: InputStream) -> Option<&'a Event> {
         let index = self.index(history);

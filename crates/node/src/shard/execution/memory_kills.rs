@@ -1,8 +1,9 @@
 //! What follows when a worker is killed for the memory that it takes.
 //!
 //! If other tasks took much beside it, their functions are *hungry*, and fewer such tasks run at once. That death is
-//! free. A step that keeps being killed with nobody else to blame tries other machines, and then fails, however many
-//! retries it has.
+//! free. So is that of a task or actor beside large actors, which pauses and moves on, for as long as it has machines
+//! to try or one is away. A step that keeps being killed with nobody else to blame tries other machines, and then fails,
+//! however many retries it has.
 
 use upwell_protocol::session::Warning;
 use upwell_protocol::{Demand, Duration, Failure, Map, NodeId, ObjectId, Placement, SessionId, Set, TaskId, Time};
@@ -26,6 +27,9 @@ const SAME_SIZE_RATIO: u64 = 8;
 const FINISHES_PER_PLACE: usize = 16;
 /// A task that has been blocked for this long may be waiting for one that is held back, so it gives up its place.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a work item that was crowded out waits. It doubles with each of its kills here, until it has long had none.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(crate) struct MemoryKills {
@@ -35,6 +39,19 @@ pub(crate) struct MemoryKills {
     limit: Option<Limit>,
     /// The work items that are to try other nodes.
     pub leaving: Vec<(TaskId, NodeId)>,
+    pauses: Vec<Pause>,
+    /// When each work item's latest began, and its length.
+    last_pauses: Map<TaskId, (Time, Duration)>,
+    /// Those whose latest began while a machine was away. Once it is back they go round again, however often they have.
+    awaiting: Set<TaskId>,
+}
+
+/// Of a work item that actors have crowded out.
+struct Pause {
+    id: TaskId,
+    until: Time,
+    /// The nodes that it could have gone to. Any other ends the pause.
+    known: Vec<NodeId>,
 }
 
 /// The kills of one job since it last got any further.
@@ -71,6 +88,38 @@ fn code_of(shard_log: &ShardLog, task: TaskId) -> Option<ObjectId> {
 }
 
 impl MemoryKills {
+    pub fn is_paused(&self, id: TaskId) -> bool {
+        self.pauses.iter().any(|pause| pause.id == id)
+    }
+
+    pub fn end_pauses(&mut self, cx: &Context, shard_log: &ShardLog) {
+        self.pauses.retain(|Pause { id, until, known }| {
+            let Some(work_item) = shard_log.tables().work_item(*id).filter(|it| !it.is_dead()) else { return false };
+            let others = other_machines(cx, work_item);
+            let newcomer = others.iter().copied().find(|node| known.binary_search(node).is_err());
+            let is_over = newcomer.is_some() || *until <= cx.now;
+            // Waiting work would take any resources but cores that it left, so it gives its neighbours a second chance.
+            let is_first = self.last_pauses.get(id).is_some_and(|(_, length)| *length == FIRST_PAUSE);
+            let stays = is_first && !work_item.demand().resources.other.is_empty();
+            let next = newcomer.or(next_of(cx, &others).filter(|_| !stays));
+            self.leaving.extend(next.filter(|_| is_over).map(|node| (*id, node)));
+            !is_over
+        });
+    }
+
+    /// Returns when the pause ends.
+    fn pause(&mut self, now: Time, id: TaskId, known: Vec<NodeId>) -> Time {
+        // It may have paused on each of the others meanwhile.
+        let memory = LONGEST_PAUSE * (2 + known.len() as u32);
+        self.last_pauses.retain(|_, (began, _)| now - *began < memory);
+        self.awaiting.retain(|id| self.last_pauses.contains_key(id));
+        let length = self.last_pauses.get(&id).map_or(FIRST_PAUSE, |(_, last)| (*last * 2).min(LONGEST_PAUSE));
+        self.last_pauses.insert(id, (now, length));
+        let until = now + length;
+        self.pauses.push(Pause { id, until, known });
+        until
+    }
+
     pub fn note_finish(&mut self, code: ObjectId) {
         let Some(limit) = self.limit.as_mut().filter(|limit| limit.hungry.contains(&code)) else { return };
         limit.finishes += 1;
@@ -120,6 +169,29 @@ pub(super) fn handle(
     };
     let has_made_room = make_room(shard_log, executor, id, &kill.rivals);
     let (driver, subject) = (work_item.spec().driver, work_item.spec().label.clone());
+    let may_restart = work_item.demand().max_retries > 0 && !work_item.spec().keeps_no_history();
+    let is_crowded_out = kill.rivals.iter().any(|rival| executor.actor_on(*rival).is_some());
+    if may_restart && is_crowded_out && (work_item.actor.is_some() || !has_made_room) {
+        let others = other_machines(cx, work_item);
+        let away = cx.view.listed_members().find(|member| !member.alive && member.info.takes_work());
+        let has_awaited = executor.memory_kills.awaiting.remove(&id);
+        let may_move = !others.is_empty() && (has_awaited || usize::from(work_item.moves) <= max_moves(&others));
+        if away.is_some() || may_move {
+            executor.alarms.insert((executor.memory_kills.pause(cx.now, id, others), id));
+            executor.memory_kills.awaiting.extend(away.map(|_| id));
+            let ending = away.map(|member| member.info.peer.node).map(|node| {
+                format!(" It cannot fail while node {node} may return, which `upwell forget {node}` rules out.")
+            });
+            let text = format!(
+                "Node {} has too little memory for {subject} beside its other actors. It will be tried again, ever less \
+                 often, and at once if a node joins. Reserve what each needs by the option `memory`.{}",
+                cx.me(),
+                ending.unwrap_or_default()
+            );
+            shard_log.commit(cx, Record::Warn(driver, Warning { key: format!("out of memory:{subject}"), text }));
+            return true;
+        }
+    }
     let index = work_item.indices().find(|index| work_item.is_open(*index) && work_item.unwinding(*index).is_none());
     let Some((index, step)) = index.and_then(|index| Some((index, work_item.step(index)?))) else { return false };
     let outputs = executor.attempts.get(&step.spec.id).map_or(0, |attempt| attempt.outputs);
@@ -161,15 +233,29 @@ pub(super) fn handle(
 
 /// Nothing says how much memory another machine has free, so those that could take the work item are tried in turn.
 fn next_machine(cx: &Context, work_item: &WorkItem) -> Option<NodeId> {
-    let (Demand { resources, constraints, placement, .. }, here) = (work_item.demand(), cx.view.living(cx.me())?);
+    let others = other_machines(cx, work_item);
+    // An actor may have moved any number of times for other reasons.
+    let for_memory = if work_item.actor.is_some() { work_item.crashes() / KILLS_BEFORE_MOVING } else { u32::MAX };
+    let moves = for_memory.min(work_item.moves.into()) as usize;
+    next_of(cx, &others).filter(|_| moves <= max_moves(&others))
+}
+
+/// The nodes of other machines that could take the work item, in order.
+fn other_machines(cx: &Context, work_item: &WorkItem) -> Vec<NodeId> {
+    let Demand { resources, constraints, placement, .. } = work_item.demand();
     let is_bound = constraints.bundle_slot.is_some() || matches!(placement, Placement::Node { soft: false, .. });
+    let Some(here) = cx.view.living(cx.me()).filter(|_| !is_bound) else { return Vec::new() };
     let suits = constraints.filter(cx.view, resources);
     let others = cx.view.working_nodes().filter(|info| info.machine != here.machine && info.takes_work());
-    let others = Vec::from_iter(
-        others.filter(|info| info.resources.covers(resources) && suits(info)).map(|info| info.peer.node),
-    );
-    let next = others.iter().find(|node| **node > cx.me()).or(others.first());
-    next.copied().filter(|_| !is_bound && usize::from(work_item.moves) <= (2 * others.len()).min(MAX_MOVES))
+    others.filter(|info| info.resources.covers(resources) && suits(info)).map(|info| info.peer.node).collect()
+}
+
+fn next_of(cx: &Context, others: &[NodeId]) -> Option<NodeId> {
+    others.iter().find(|node| **node > cx.me()).or(others.first()).copied()
+}
+
+fn max_moves(others: &[NodeId]) -> usize {
+    (2 * others.len()).min(MAX_MOVES)
 }
 
 /// Ends the rivals that are idle, and limits those that run tasks. Returns whether there were any of either.

@@ -14,6 +14,7 @@ mod forgetting;
 mod interruptions;
 mod lateness;
 mod lines;
+pub(crate) mod losses;
 mod matcher;
 mod memory_kills;
 mod outcome;
@@ -24,9 +25,7 @@ pub(crate) mod unwinding;
 mod vitals;
 mod worker_pool;
 
-pub(crate) use self::actor::{
-    ActorInstance, {end_if_replay_is_lost, has_loss},
-};
+pub(crate) use self::actor::ActorInstance;
 pub(crate) use self::attempt::{Attempt, Verdict, Waking};
 pub(crate) use self::checkpoints::retained_logs;
 pub(crate) use self::divergence::{Asks, Question, judge_background};

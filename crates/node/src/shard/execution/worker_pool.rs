@@ -13,10 +13,20 @@ pub(crate) struct WorkerPool {
     pool: Pool,
     /// Started work items that lack only a worker.
     unstaffed: Vec<TaskId>,
+    /// The displaced tasks that wait for values, and whether each still has its resources.
+    fetching: Map<TaskId, bool>,
     /// Work items that may have only a worker that was forked after this.
     new_since: Map<TaskId, Time>,
     /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
     spent: Vec<SessionId>,
+}
+
+/// A task that has begun keeps any but cores between two runs, or else another would get in between them.
+pub(super) fn keeps_resources(shard_log: &ShardLog, id: TaskId) -> bool {
+    shard_log.tables().work_item(id).is_some_and(|task| {
+        let holds_more = task.spec().group().is_some() || !task.demand().resources.other.is_empty();
+        holds_more && task.step(0).is_some_and(|step| step.has_run())
+    })
 }
 
 impl WorkerPool {
@@ -26,6 +36,7 @@ impl WorkerPool {
             local: Local::new(resources),
             lent_room: LentRoom::default(),
             unstaffed: Vec::new(),
+            fetching: Map::default(),
             new_since: Map::default(),
             spent: Vec::new(),
         }
@@ -158,7 +169,27 @@ impl WorkerPool {
         }
     }
 
+    /// The task lacks a value, and will be retried when that comes. Returns whether it has given back its resources.
+    pub fn put_off(&mut self, shard_log: &ShardLog, id: TaskId) -> bool {
+        let keeps = keeps_resources(shard_log, id);
+        match keeps {
+            true => _ = self.fetching.insert(id, true),
+            false => self.release(id),
+        }
+        !keeps
+    }
+
+    pub fn is_fetching(&self, task: TaskId) -> bool {
+        self.fetching.get(&task) == Some(&true)
+    }
+
+    /// What the task lacked may have come. Returns whether it is to be queued again.
+    pub fn end_wait(&mut self, task: TaskId) -> bool {
+        self.fetching.remove(&task).is_none() && !self.has_started(task)
+    }
+
     pub fn release(&mut self, work_item: TaskId) {
+        self.fetching.entry(work_item).and_modify(|has_resources| *has_resources = false);
         self.new_since.remove(&work_item);
         self.local.stop(work_item);
     }

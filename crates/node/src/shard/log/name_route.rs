@@ -33,10 +33,19 @@ pub(crate) fn replace_lost_registry(cx: &mut Context, shard_log: &mut ShardLog) 
     }
 }
 
-fn route(view: &View, shard: ShardId, fan_out: usize) -> Vec<ShardId> {
+/// No route has more shards than this.
+pub(super) fn longest(cx: &Context) -> u32 {
+    ancestors(cx.view.members.len(), cx.copies.limits().name_fan_out).count() as u32 + 1
+}
+
+fn ancestors(seniority: usize, fan_out: usize) -> impl Iterator<Item = usize> {
     // The registry has claims to see to as well, so it is given fewer children than the others.
-    let parent = |seniority: &usize| Some(seniority.checked_sub(fan_out + 1)? / (fan_out * fan_out) + 1);
-    let ancestors = iter::successors(Some(view.seniority(shard.home())), parent).skip(1);
+    let parent = move |seniority: &usize| Some(seniority.checked_sub(fan_out + 1)? / (fan_out * fan_out) + 1);
+    iter::successors(Some(seniority), parent).skip(1)
+}
+
+fn route(view: &View, shard: ShardId, fan_out: usize) -> Vec<ShardId> {
+    let ancestors = ancestors(view.seniority(shard.home()), fan_out);
     let shards = ancestors.filter_map(|wanted| view.members.values().find(|member| member.seniority == wanted));
     let shards = shards.map(|member| member.info.peer.node.shard()).filter(|shard| Outage::of(view, *shard).is_none());
     shards.chain([view.registry]).collect()

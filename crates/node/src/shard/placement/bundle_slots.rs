@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::{BundleSlot, Failure, GroupId, Resources, ShardId};
+use upwell_protocol::{BundleSlot, Epoch, Failure, GroupId, Outage, Resources, ShardId};
 use upwell_scheduler::Local;
 use upwell_store::tables::{Decision, Displacement, Record, Reservation, Round, Stage, WorkItem};
 
@@ -15,8 +15,11 @@ pub(crate) struct BundleSlots {
     held: BTreeMap<GroupId, BTreeMap<Round, Reservation>>,
     /// The groups whose owners will say when they end.
     watched: BTreeSet<GroupId>,
-    /// The shards whose displaced work must be here before a group's bundles open, and whether each has been asked.
-    kept_for: BTreeMap<GroupId, BTreeMap<ShardId, bool>>,
+    /// The shards whose displaced work must be here before a group's bundles open, and the epoch in which each was asked.
+    /// A primary may die before it has answered.
+    kept_for: BTreeMap<GroupId, BTreeMap<ShardId, Option<Epoch>>>,
+    /// The shards that have asked for a group's displaced work.
+    requests: BTreeSet<(GroupId, ShardId)>,
 }
 
 fn bundle_slots(group: GroupId, reservation: &Reservation) -> impl Iterator<Item = (BundleSlot, &Resources)> + Clone {
@@ -33,7 +36,8 @@ pub(crate) fn eviction(work_item: &WorkItem) -> Failure {
 
 impl BundleSlots {
     pub fn watch(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId) {
-        if self.watched.insert(group) {
+        // A lost owner tells nobody, but the question bounces.
+        if self.watched.insert(group) || shard_log.tables().shard_outbox().is_closed(group.owner()) {
             shard_log.commit(cx, Record::Group(group, Decision::Watch));
         }
     }
@@ -44,23 +48,39 @@ impl BundleSlots {
     }
 
     pub fn keep_for(&mut self, group: GroupId, shard: ShardId) {
-        self.kept_for.entry(group).or_default().insert(shard, false);
+        self.kept_for.entry(group).or_default().insert(shard, None);
     }
 
     pub fn handle_sent(&mut self, group: GroupId, shard: ShardId) {
-        self.kept_for.entry(group).and_modify(|shards| shards.retain(|it, is_asked| *it != shard || !*is_asked));
+        self.kept_for
+            .entry(group)
+            .and_modify(|shards| shards.retain(|it, asked_in| *it != shard || asked_in.is_none()));
+    }
+
+    pub fn handle_request(&mut self, group: GroupId, from: ShardId) {
+        self.requests.insert((group, from));
+    }
+
+    /// Those that can be answered. Displaced work passes through a round's shards in the order of their IDs, and each
+    /// first keeps what its own bundles take. Call once all that can start has started.
+    pub fn poll_requests(&mut self, here: ShardId) -> Vec<(GroupId, ShardId)> {
+        let is_opening = |group| self.held.get(&group).into_iter().flatten().any(|(_, it)| it.stage != Stage::Open);
+        self.requests.extract_if(.., |(group, from)| *from <= here || !is_opening(*group)).collect()
     }
 
     pub fn kept_groups(&self) -> Vec<GroupId> {
         self.kept_for.keys().copied().collect()
     }
 
-    /// Asks for the displaced work, if that is yet to be done. A shard that nobody runs is not waited for.
+    /// Asks for the displaced work, if that is yet to be done. A shard that cannot save is not waited for.
     fn awaits_displaced_work(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId) -> bool {
         let mut shards = self.kept_for.remove(&group).unwrap_or_default();
-        shards.retain(|shard, _| cx.view.primary(*shard).is_some());
-        for (shard, is_asked) in shards.iter_mut().filter(|(_, is_asked)| !**is_asked) {
-            *is_asked = true;
+        shards.retain(|shard, _| Outage::of(cx.view, *shard).is_none());
+        for (shard, asked_in) in &mut shards {
+            let epoch = cx.view.shards.get(shard).map(|config| config.epoch).unwrap_or_default();
+            if asked_in.replace(epoch) == Some(epoch) {
+                continue;
+            }
             shard_log.commit(cx, Record::Group(group, Decision::Tell(*shard, Displacement::SendTo(shard_log.shard))));
         }
         !shards.is_empty() && self.kept_for.insert(group, shards).is_none()
@@ -91,7 +111,7 @@ impl BundleSlots {
         let mut is_saving = false;
         for (round, due) in due {
             match (held.get(&round).map(|held| held.stage), due.stage) {
-                (None, _) if is_willing && local.reserve(bundle_slots(group, &due)) => {
+                (None, _) if is_willing && local.reserve(group, bundle_slots(group, &due)) => {
                     shard_log.commit(cx, Record::Group(group, Decision::Grant(round)));
                 }
                 (None, _) if is_willing && local.save_for_group(group, due.bundles.iter().map(|(_, it)| it)) => {

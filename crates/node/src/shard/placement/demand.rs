@@ -1,6 +1,6 @@
 //! A work item as the schedulers see it: what it needs, and how readily it moves.
 
-use upwell_protocol::{Class, Placement, Shape, ShardId, TaskId, WhenBusy};
+use upwell_protocol::{Class, Conditions, Placement, Shape, ShardId, TaskId, WhenBusy};
 use upwell_scheduler::{Arrival, Function, Mobility, RunTime};
 use upwell_store::tables::WorkItem;
 
@@ -9,6 +9,10 @@ use crate::shard::log::ShardLog;
 /// Stale load reports cannot start a storm, because a work item that has moved this often is slow to move again.
 pub(super) const MAX_MOVES: u8 = 2;
 
+pub(super) fn has_run(task: &WorkItem) -> bool {
+    task.step(0).is_some_and(|step| step.has_run())
+}
+
 pub(crate) fn shape_of(work_item: &WorkItem) -> Shape {
     let class = match &work_item.actor {
         None => Class::Task,
@@ -16,7 +20,10 @@ pub(crate) fn shape_of(work_item: &WorkItem) -> Shape {
         Some(_) => Class::Actor,
     };
     let resources = work_item.demand().resources.clone();
-    let constraints = work_item.demand().constraints.clone();
+    let mut constraints = work_item.demand().constraints.clone();
+    if class == Class::Task && !resources.other.is_empty() && constraints.bundle_slot.is_none() && has_run(work_item) {
+        constraints = Conditions { priority: Conditions::BEGUN, ..Conditions::clone(&constraints) }.into();
+    }
     Shape {
         class,
         resources: constraints.bundle_slot.map(|bundle_slot| bundle_slot.needs(&resources)).unwrap_or(resources),

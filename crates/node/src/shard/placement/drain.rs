@@ -1,6 +1,7 @@
 //! Empties the shard of a node that is draining, so that handing it over costs no work.
 
-use upwell_protocol::{BlobId, Duration, Lsn, SessionId, Time};
+use upwell_protocol::{BlobId, Duration, Lsn, Need, SessionId, Time};
+use upwell_store::tables::RecoverySource;
 
 use super::placer::Placer;
 use crate::context::Context;
@@ -49,12 +50,30 @@ impl Drain {
             .evict(shard_log)
             .into_iter()
             .for_each(|work_item| placer.place(cx, shard_log, executor, work_item));
-        self.uncopied.retain(|blob| !blob_replicator.preserve(cx, shard_log, *blob));
+        self.copy_what_fits(cx, shard_log, blob_replicator);
         if self.uncopied.is_empty() && (self.grace_until.is_none() || executor.is_spent(shard_log)) {
             let emptied_at = *self.emptied_at.get_or_insert(shard_log.appended());
             shard_log.flush_by(Mark::Saved, emptied_at, AT_ONCE);
         }
         None
+    }
+
+    /// The rest keep their lineage, and leave other shards the room that is kept for checkpoints.
+    fn copy_what_fits(&mut self, cx: &mut Context, shard_log: &mut ShardLog, blob_replicator: &mut BlobReplicator) {
+        let (shard, mut copying_bytes) = (shard_log.shard, 0);
+        self.uncopied.retain(|id| {
+            let size_bytes = match shard_log.tables().objects().recovery_source(*id) {
+                Some(RecoverySource::Lineage { blob, .. }) => blob.size_bytes,
+                _ => 0,
+            };
+            let lacks = |size_bytes, need| cx.disks.shortage(cx.view, shard, size_bytes, need).is_some();
+            match blob_replicator.progress(*id) {
+                None if lacks(copying_bytes + size_bytes, Need::Data) => return false,
+                Some(false) if self.grace_until.is_none() && lacks(size_bytes, Need::Upkeep) => return false,
+                _ => copying_bytes += size_bytes,
+            }
+            !blob_replicator.preserve(cx, shard_log, *id)
+        });
     }
 
     pub fn is_done(&self, shard_log: &ShardLog) -> bool {

@@ -9,6 +9,7 @@ mod outbound;
 mod placer;
 mod planner;
 mod prospects;
+mod restarts;
 mod starvation;
 mod surveys;
 pub(crate) mod suspension;

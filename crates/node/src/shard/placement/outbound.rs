@@ -1,5 +1,6 @@
 //! Work items that wait for a global scheduler to say where they go.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
@@ -94,12 +95,14 @@ impl Outbound {
         groups.insert(0, None);
         groups.iter().for_each(|group| self.tidy(*group, &is_gone));
         self.for_good.retain(|line| self.by_group.get(&None).is_some_and(|lines| lines.contains_key(line)));
-        let lines = groups.iter().filter_map(|group| self.by_group.get(group)).flatten();
-        Vec::from_iter(lines.map(|(line @ (shape, program), work_items)| Surplus {
+        let mut lines = Vec::from_iter(groups.iter().filter_map(|group| self.by_group.get(group)).flatten());
+        lines.sort_by_key(|((shape, _), _)| Reverse(shape.displaced_width()));
+        Vec::from_iter(lines.into_iter().map(|(line @ (shape, program), work_items)| Surplus {
             want: Want { shape: shape.clone(), count: work_items.len() as u32, may_queue: true, spill_batch: None },
             program: *program,
             since: work_items[0].0,
             must_leave: true,
+            is_saved_for: false,
             is_for_good: self.for_good.contains(line),
         }))
     }

@@ -10,7 +10,7 @@ use upwell_protocol::{
 use upwell_scheduler::{Asker, Local, Mobility, OVERDUE, Reach, Reporter, Schedulers, Surplus};
 use upwell_store::tables::{Decision, Displacement, MoveReason, Record, Tables, WorkItem};
 
-use super::demand::{MAX_MOVES, mobility_of, shape_of};
+use super::demand::{MAX_MOVES, has_run, mobility_of, shape_of};
 use super::outbound::Outbound;
 use super::starvation::Starvation;
 use super::surveys::STALE_VIEW_GAP;
@@ -73,10 +73,6 @@ fn is_bound_here(cx: &Context, work_item: &WorkItem) -> bool {
         && cx.view.living(cx.me()).is_some_and(|info| info.resources.covers(resources))
 }
 
-fn has_run(task: &WorkItem) -> bool {
-    task.step(0).is_some_and(|step| step.has_run())
-}
-
 fn has_begun(tables: &Tables, id: TaskId) -> bool {
     tables.work_item(id).is_some_and(|it| has_run(it) || (it.actor.is_some() && it.has_state()))
 }
@@ -126,6 +122,11 @@ fn request_for_credit(now: Time, ticket: u64, surplus: &[Surplus]) -> PlacementM
             is_for_good: it.is_for_good,
         })
     };
+    let shut_out_for = |it: &Surplus| (it.must_leave && !it.is_saved_for).then(|| now - it.since);
+    if surplus.iter().any(|it| shut_out_for(it).is_some()) {
+        let wants = surplus.iter().map(|it| (it.want.clone(), overdue(it), shut_out_for(it).unwrap_or_default()));
+        return PlacementMessage::ShutOut { ticket, wants: wants.collect() };
+    }
     PlacementMessage::Overdue { ticket, wants: surplus.iter().map(|it| (it.want.clone(), overdue(it))).collect() }
 }
 
@@ -399,12 +400,23 @@ impl Placer {
     }
 
     /// That shard is about to open the bundles that take the place of this one's.
-    pub fn send_displaced(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId, to: ShardId) {
-        for work_item in self.outbound.in_group(group) {
+    pub fn send_displaced(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        executor: &mut Executor,
+        group: GroupId,
+        to: ShardId,
+    ) {
+        let queued = executor.worker_pool.local.surrender_where(|shape, _| {
+            shape.class == Class::DisplacedActor && shape.constraints.bundle_slot.is_some_and(|it| it.group == group)
+        });
+        for work_item in self.outbound.in_group(group).chain(queued.iter().copied()) {
             if to != shard_log.shard && has_begun(shard_log.tables(), work_item) {
                 shard_log.commit(cx, Record::Move { work_item, to, reason: MoveReason::Spillback });
             }
         }
+        queued.into_iter().for_each(|id| self.place(cx, shard_log, executor, id));
         self.outbound.retain_in_group(group, |id| shard_log.tables().work_item(id).is_some());
         shard_log.commit(cx, Record::Group(group, Decision::Tell(to, Displacement::SentBy(shard_log.shard))));
     }
@@ -500,6 +512,7 @@ impl Placer {
         executor.worker_pool.local.set_save_time(shard_log.stopwatch.mean());
         pass_to_spill_targets(cx, shard_log, &mut executor.worker_pool.local);
         let local = &mut executor.worker_pool.local;
+        self.reporter.note_save(cx.now, shard_log.stopwatch.running_since());
         if self.reporter.deadline(local) <= cx.now {
             let report = self.reporter.report(cx.now, local);
             if shard_log.shard.home() == cx.me() {
@@ -542,6 +555,7 @@ impl Placer {
             local.flow_at(shard),
             self.ask_at(executor),
             Some(self.reporter.deadline(local)),
+            self.reporter.stalls_at(),
         ])
     }
 }

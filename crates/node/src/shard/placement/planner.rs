@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use upwell_protocol::{
-    CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, ShardId, Time,
-    earliest,
+    CallerId, Displaced, Duration, GroupId, GroupSpec, Layout, Map, NodeId, Prospect, Resources, Time, earliest,
 };
 use upwell_scheduler::{MAX_DISPLACED, Room, Searches, arrange};
 use upwell_store::tables::{Decision, Displacement, Record};
 
-use super::prospects::Prospects;
+use super::prospects::{Prospects, prefer_free_room};
+use super::restarts::Restarts;
 use super::surveys::Surveys;
 use super::waiting;
 use crate::context::Context;
@@ -33,8 +33,9 @@ pub(crate) struct Planner {
     waiting: BTreeSet<GroupId>,
     /// Those of them that hold bundles and would fit an empty cluster, and since when.
     broken: BTreeMap<GroupId, Time>,
-    /// The shards that have lost bundles of each group, since it was last whole.
-    bereft: BTreeMap<GroupId, BTreeSet<ShardId>>,
+    /// Those that have been whole, and have a round under way.
+    returning: BTreeSet<GroupId>,
+    pub restarts: Restarts,
     /// The first stuck group of the whole cluster, by the survey that is under way.
     first_stuck: Option<GroupId>,
     /// Those of the whole cluster, by the same survey.
@@ -81,12 +82,7 @@ impl Planner {
             if tables.groups().has_tried(group) { self.look_later(now) } else { self.hurry(now) }
         } else if !lacks_room(shard_log, group) {
             self.prospects.handle_whole(group);
-            self.bereft.remove(&group);
         }
-    }
-
-    pub fn handle_lost_bundle(&mut self, group: GroupId, shard: ShardId) {
-        self.bereft.entry(group).or_default().insert(shard);
     }
 
     /// These need no room until they are considered again.
@@ -113,12 +109,14 @@ impl Planner {
         if self.survey_at.take_if(|at| *at <= cx.now).is_some() {
             self.first_stuck = self.broken.keys().copied().find(|group| self.is_stuck(cx.now, *group));
             let groups = shard_log.tables().groups();
-            let own = self.waiting.iter().filter(|group| groups.was_whole(**group)).filter_map(|&group| {
-                let spec = shard_log.tables().work_item(group.task)?.group()?;
-                Some(Displaced { group, spec: spec.clone(), layout: groups.layout(group, spec) })
-            });
+            self.returning.retain(|group| groups.asked(*group).next().is_some());
+            let own =
+                self.waiting.union(&self.returning).filter(|group| groups.was_whole(**group)).filter_map(|&group| {
+                    let spec = shard_log.tables().work_item(group.task)?.group()?;
+                    Some(Displaced { group, spec: spec.clone(), layout: groups.layout(group, spec) })
+                });
             self.displaced.clear();
-            self.prospects.ask(cx, shard_log.shard, |group| lacks_room(shard_log, group));
+            self.prospects.ask(cx, shard_log.shard, groups, |group| lacks_room(shard_log, group));
             surveys.start(cx, shard_log.shard, None, self.first_stuck, own.take(MAX_DISPLACED).collect());
         }
     }
@@ -145,6 +143,15 @@ impl Planner {
         let mut waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
         waiting.sort_by_key(|group| !shard_log.tables().groups().was_whole(*group));
         self.displaced.retain(|group, it| group.owner() != shard_log.shard && it.layout.len() == it.spec.bundles.len());
+        // Their nodes' reports may not show them yet, and a node that refuses one may agree a moment later.
+        for &group in &self.returning {
+            let Some(spec) = shard_log.tables().work_item(group.task).and_then(|it| it.group()) else { continue };
+            for (index, node, _) in shard_log.tables().groups().asked(group) {
+                let asked = rooms.iter_mut().filter(|room| room.info.peer.node == node);
+                asked.for_each(|room| room.free.subtract(&spec.bundles[index as usize].resources));
+                self.prospects.note_planned(spec, &[(index, node)]);
+            }
+        }
         for group in waiting {
             let groups = shard_log.tables().groups();
             let was_whole = groups.was_whole(group);
@@ -159,19 +166,40 @@ impl Planner {
                 }
             }
             let spec = shard_log.tables().work_item(group.task).and_then(|work_item| work_item.group());
-            let Some(spec) = spec.filter(|spec| groups.needs_round(group, spec)) else { continue };
+            let Some(spec) = spec else { continue };
+            if !groups.needs_round(group, spec) {
+                if self.prospects.is_watching(group) && groups.asked(group).next().is_some() {
+                    prefer_free_room(cx, groups, (group, spec), &mut rooms, &mut self.searches);
+                    self.waiting.insert(group);
+                    self.look_later(cx.now);
+                }
+                continue;
+            }
             let layout = groups.layout(group, spec);
             let in_free_room = arrange(spec, &layout, &mut rooms, &mut self.searches)
                 .inspect(|it| self.prospects.note_planned(spec, it));
+            let must_save_up = in_free_room.is_none();
             if let Some(nodes) =
                 in_free_room.or_else(|| self.prospects.arrange(cx, group, spec, &layout, &mut self.searches))
             {
-                for host in BTreeSet::from_iter(nodes.iter().map(|(_, node)| node.shard())) {
-                    for shard in self.bereft.get(&group).into_iter().flatten() {
-                        shard_log.commit(cx, Record::Group(group, Decision::Tell(host, Displacement::KeepFor(*shard))));
+                if !was_whole && nodes.iter().any(|(_, node)| self.restarts.is_recent(cx.now, *node)) {
+                    self.waiting.insert(group);
+                    self.look_later(cx.now);
+                    continue;
+                }
+                self.returning.extend(was_whole.then_some(group));
+                let mut senders = BTreeSet::from_iter(groups.watchers(group).filter(|_| was_whole));
+                let hosts = nodes.iter().map(|(_, node)| node.shard()).filter(|_| !senders.is_empty());
+                for host in BTreeSet::from_iter(hosts) {
+                    for shard in std::mem::replace(&mut senders, [host].into()) {
+                        shard_log.commit(cx, Record::Group(group, Decision::Tell(host, Displacement::KeepFor(shard))));
                     }
                 }
                 shard_log.commit(cx, Record::Group(group, Decision::Try(nodes)));
+                if must_save_up {
+                    self.waiting.insert(group);
+                    self.look_later(cx.now);
+                }
                 continue;
             }
             self.waiting.insert(group);
@@ -213,7 +241,6 @@ impl Planner {
         }
         (self.broken, self.undecided) = (broken, undecided);
         self.searches.forget_unasked();
-        self.bereft.retain(|group, _| lacks_room(shard_log, *group));
     }
 
     fn warn_of(&mut self, cx: &mut Context, shard_log: &mut ShardLog, group: GroupId, verdict: &'static str) {

@@ -2,6 +2,9 @@
 //!
 //! The store's `absences` says which drivers those are. That something is suspended is not saved: a new primary finds
 //! its idle actors so when it comes to place them, and its groups after a while.
+//!
+//! A driver that has gone for good counts as absent too, once its work waits only for groups that find no room. What its
+//! program gives up is no loan.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +39,10 @@ pub(crate) struct Suspension {
     look_at: Option<Time>,
     announce_at: Option<Time>,
     shards_told: usize,
+    /// When to look at the programs of this shard's drivers that have gone, and those that were stuck at the last look.
+    stuck: (Time, BTreeSet<CallerId>),
+    /// The absent drivers that will not return.
+    gone: BTreeSet<CallerId>,
     /// The idle actors that have workers: where each one's log ends, how many calls it has made, and since when.
     idle: BTreeMap<TaskId, ((u64, u64), Time)>,
     /// When each group that this shard owns was last needed.
@@ -166,6 +173,11 @@ impl Suspension {
         self.loans.values_mut().for_each(|loan| _ = loan.lending_groups.remove(&group));
     }
 
+    /// Only a driver that has gone is the subject of a poll.
+    pub fn handle_poll(&mut self, shard_log: &ShardLog, driver: CallerId) {
+        self.gone.extend(shard_log.tables().absences().drivers().filter(|it| *it == driver));
+    }
+
     pub fn hurry(&mut self, now: Time) {
         self.look_at = Some(now);
     }
@@ -178,11 +190,14 @@ impl Suspension {
         executor: &mut Executor,
     ) -> Vec<Step> {
         self.announce(cx, shard_log, callers);
+        self.announce_stuck_programs(cx, shard_log);
         if self.look_at.map_or(shard_log.tables().absences().is_empty(), |at| cx.now < at) {
             return Vec::new();
         }
         self.look_at_loans(cx.now, shard_log, executor);
         let mut steps = self.look_at_actors(cx.now, shard_log, executor);
+        self.loans.retain(|driver, _| !self.gone.contains(driver));
+        self.gone.retain(|driver| shard_log.tables().absences().drivers().any(|it| it == *driver));
         self.look_at_groups(cx, shard_log, executor);
         steps.extend(self.recall_from_groups(cx, shard_log, executor));
         let is_over = shard_log.tables().absences().is_empty() && self.loans.is_empty();
@@ -216,7 +231,9 @@ impl Suspension {
             .for_each(|work_item| lent.add(&work_item.demand().resources));
         // An actor that comes back would rather share a core than wait for one.
         lent.cpu = 0;
-        let just_left = self.absent_drivers.keys().filter(|it| tables.groups().reservations(**it).next().is_none());
+        let may_return = self.absent_drivers.iter().filter(|(_, driver)| !self.gone.contains(driver));
+        let just_left =
+            may_return.map(|(group, _)| group).filter(|it| tables.groups().reservations(**it).next().is_none());
         let bundles = self.loans.values().flat_map(|loan| loan.lending_groups.values());
         bundles.chain(just_left.map(|group| &self.reserved[group])).for_each(|held| lent.add(held));
         let has_borrowed = |id| self.loans.values().any(|it| it.strangers.contains(id) || it.borrowers.contains(id));
@@ -302,7 +319,8 @@ impl Suspension {
         // A job is driven by its script, whatever has become of the command that submitted it.
         let away = || callers.away().filter(|(driver, _)| !orphan_sets::has_running_script(tables, *driver));
         let unannounced = || away().filter(|(driver, _)| announced().all(|it| it != *driver));
-        let over = announced().filter(|driver| callers.away().all(|(it, _)| it != *driver)).map(|it| (it, false));
+        let may_stay = || callers.away().map(|(driver, _)| driver).chain(orphan_sets::open(tables));
+        let over = announced().filter(|driver| may_stay().all(|it| it != *driver)).map(|it| (it, false));
         let new = unannounced().filter(|(_, since)| now - *since >= ABSENT_AFTER).map(|(it, _)| (it, true));
         // A shard that has joined since must hear of them too.
         let has_grown = std::mem::replace(&mut self.shards_told, cx.view.shards.len()) != cx.view.shards.len();
@@ -312,6 +330,24 @@ impl Suspension {
         for (driver, is_absent) in changes {
             let shards = cx.view.shards.keys().copied().collect();
             shard_log.commit(cx, Record::Absence { driver, is_absent, shards });
+        }
+    }
+
+    /// It needs no deadline, since each such program is checked for its end every few seconds.
+    fn announce_stuck_programs(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
+        if cx.now < self.stuck.0 {
+            return;
+        }
+        let tables = shard_log.tables();
+        let stuck = orphan_sets::open(tables).filter(|driver| {
+            !orphan_sets::has_running_script(tables, *driver)
+                && orphan_sets::waits_behind_its_own_groups(tables, *driver)
+        });
+        let (_, before) = std::mem::replace(&mut self.stuck, (cx.now + LOOK_GAP, stuck.collect()));
+        for &driver in self.stuck.1.intersection(&before) {
+            let shards = Vec::from_iter(cx.view.shards.keys().copied());
+            shard_log.commit(cx, Record::Absence { driver, is_absent: true, shards: shards.clone() });
+            shard_log.commit(cx, Record::OrphanSet(driver, orphan_sets::Ruling::Ask(shard_log.appended(), shards)));
         }
     }
 

@@ -15,6 +15,8 @@ use crate::shard::log::ShardLog;
 pub(super) const LEAST_EVICTION: Duration = Duration::from_secs(5);
 /// A task must have been blocked for this many times as long as it had run, so that re-runs cost little of any wait.
 const WORK_WEIGHT: u32 = 10;
+/// That grace ends once twice the bound and this many are blocked. Or quick tasks would pile up beside slow ones.
+const EXTRA_IN_GRACE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Eviction {
@@ -58,7 +60,9 @@ impl Eviction {
 
     /// A read whose worker is to have an offer.
     pub fn poll(&mut self, now: Time, bound: usize) -> Option<ReadId> {
-        self.offer_at = self.candidates.first().filter(|_| self.candidates.len() > bound).map(|(due, _)| *due);
+        let has_grace = self.candidates.len() <= bound.saturating_mul(2).saturating_add(EXTRA_IN_GRACE);
+        let first = self.candidates.first().filter(|_| self.candidates.len() > bound);
+        self.offer_at = first.map(|(due, _)| if has_grace { *due } else { now });
         let (_, read) = self.offer_at.filter(|at| *at <= now).and_then(|_| self.candidates.pop_first())?;
         self.due.remove(&read);
         Some(read)
@@ -85,5 +89,21 @@ impl Eviction {
     pub fn remove(&mut self, read: ReadId) -> Option<TaskId> {
         self.due.remove(&read).into_iter().for_each(|due| _ = self.candidates.remove(&(due, read)));
         self.by_read.remove(&read).inspect(|task| _ = self.by_task.remove(task))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::SessionId;
+
+    use super::*;
+
+    #[test]
+    fn far_beyond_the_bound_the_cheapest_tasks_have_offers_before_they_are_due() {
+        let mut eviction = Eviction::default();
+        let blocked = (1..=20).map(|number| (Time(number), ReadId { session: SessionId(number), number }));
+        eviction.candidates.extend(blocked);
+        let offers = Vec::from_iter(std::iter::from_fn(|| eviction.poll(Time(0), 4)).map(|read| read.number));
+        assert_eq!((offers, eviction.deadline()), (vec![1, 2, 3, 4], Some(Time(5))));
     }
 }

@@ -3,7 +3,7 @@
 //! One that goes with a reply may be the only record of what the call did. If every reply has one, the call fails and
 //! its worker goes on: nothing shows what it did until a later checkpoint has been kept. Any other such reply, like
 //! what a step has read, can be refused only by ending the worker. So it waits for longer first. So does a cut, with
-//! all its outputs, unless it is optional.
+//! all its outputs. If no room comes, those of an optional one leave without it.
 
 use upwell_protocol::session::{Op, PutKind, Request, Warning};
 use upwell_protocol::{Body, CallerId, Duration, Failure, Kind, Lsn, Need, SessionId, TaskId, Time, Value};
@@ -12,6 +12,7 @@ use upwell_store::tables::Record;
 use super::callers::{Caller, Callers};
 use super::requests::RequestHandler;
 use crate::context::Context;
+use crate::shard::execution::cuts;
 use crate::shard::log::ShardLog;
 use crate::shard::upkeep::price_rerun;
 
@@ -24,6 +25,9 @@ const COMPACTION_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// Anything larger is data, and not just the cost of asking.
 const TRIFLE_BYTES: u64 = 1 << 10;
+/// Nor are the refs among a submission's arguments data.
+const REF_BYTES: u64 = 64;
+const MAX_NAMED_BYTES: u64 = 32 << 10;
 /// More than any disk has, and too little for a sum to overflow.
 const MAX_ASKED_BYTES: u64 = 1 << 60;
 
@@ -31,11 +35,6 @@ const MAX_ASKED_BYTES: u64 = 1 << 60;
 const REPORT_LAG: Duration = Duration::from_millis(300);
 /// Other shards may be filling the same disks just as fast.
 const BURST_RIVALS: u64 = 4;
-
-/// An optional chain is begun only with room for its base, its deltas and the base that follows them. It must leave
-/// this much too, since its work item can do without one but not without its history.
-const CHAIN_RATIO: u64 = 3;
-const CHAIN_RESERVE_BYTES: u64 = 256 << 20;
 
 pub(super) enum Ruling {
     /// Its values may have been replaced by the failure.
@@ -136,17 +135,22 @@ pub(super) fn rule(
     let class = actor.map(|spec| spec.label.clone()).unwrap_or_default();
 
     if let Op::Cut(cut) = &request.op {
-        if cut.is_optional {
-            let is_new = cut.state.blob().is_none_or(|blob| handler.blob_replicator.progress(blob.id).is_none());
-            let shortage = cx.disks.shortage(cx.view, handler.shard_log.shard, size_bytes(&request.op), Need::Data);
-            return shortage.filter(|_| is_new).map_or(Ruling::Serve, Ruling::Refuse);
-        }
         let Some(failure) = shortage_for(cx, handler, &cut.state, Need::Upkeep) else {
             caller.short_since = None;
             return Ruling::Serve;
         };
+        let (is_optional, work_item) =
+            (cut.is_optional, cuts::work_item_on(handler.executor, session).and_then(|id| tables.work_item(id)));
+        // It has waited in vain before, and a wait with each output would keep it from making room.
+        if is_optional && work_item.is_some_and(|it| it.why_inexact().is_some() && !it.is_covered()) {
+            return Ruling::Refuse(failure);
+        }
+        let driver = work_item.map(|it| it.spec().driver);
         let text = format!("The outputs of a task or an actor wait for its cut, since {failure}.");
-        return make_room(cx, handler, caller, driver, Warning { key: "no room for a cut".into(), text }, failure);
+        return match make_room(cx, handler, caller, driver, Warning { key: "waiting:room".into(), text }, failure) {
+            Ruling::Abort(failure) if is_optional => Ruling::Refuse(failure),
+            ruling => ruling,
+        };
     }
 
     let is_logged = is_open && !actor.is_some_and(|spec| spec.keeps_no_history());
@@ -165,9 +169,10 @@ pub(super) fn rule(
         let raises = is_question && !handler.executor.may_abort(handler.shard_log, request.within);
         let text = format!("A task or call waits to record what it has read, since {failure}.");
         let warning = Warning { key: "no room for inputs".into(), text };
-        return match make_room(cx, handler, caller, driver, warning, failure) {
-            Ruling::Abort(failure) if raises => Ruling::Refuse(failure),
-            ruling => ruling,
+        let is_late = |since: Time| cx.now >= since + TIMEOUT;
+        return match caller.short_since.filter(|since| raises && is_late(*since)) {
+            Some(since) if !is_passing(cx, handler.shard_log, &failure, since) => Ruling::Refuse(failure),
+            _ => make_room(cx, handler, caller, driver, warning, failure),
         };
     }
 
@@ -280,7 +285,6 @@ fn size_bytes(op: &Op) -> u64 {
     match op {
         Op::Submit { spec, .. } => spec.args.len() as u64,
         Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.size_bytes(),
-        Op::Cut(cut) if cut.is_base && cut.is_optional => CHAIN_RATIO * cut.state.size_bytes() + CHAIN_RESERVE_BYTES,
         Op::Cut(cut) => cut.state.size_bytes(),
         Op::Yield(yielded) => yielded.item.as_ref().map_or(0, Value::size_bytes),
         Op::Finish(finish) => {
@@ -325,17 +329,24 @@ fn shortage_for(cx: &Context, handler: &RequestHandler, value: &Value, need: Nee
 
 fn shortage_for_data(cx: &Context, handler: &RequestHandler, op: &Op, asker: Asker) -> Option<Failure> {
     let need_of = |size_bytes| if size_bytes > TRIFLE_BYTES { Need::Data } else { Need::Control };
+    // An error is no data, and may be what tells the program to make room.
+    let need_for = |result: &Value| if result.is_error && result.blob().is_none() { Need::Control } else { Need::Data };
     let for_results = |results: &[Value]| {
         results
             .iter()
             .filter(|result| may_refuse(result, asker))
-            .find_map(|it| shortage_for(cx, handler, it, Need::Data))
+            .find_map(|it| shortage_for(cx, handler, it, need_for(it)))
     };
     match op {
         Op::Submit { spec, .. } if !asker.is_replaying => {
             let may_refuse = matches!(spec.kind, Kind::Task(_) | Kind::Call(_));
             let size_bytes = spec.args.len() as u64;
-            let need = if size_bytes > TRIFLE_BYTES { Need::Log } else { Need::Control };
+            let named_bytes = (REF_BYTES * spec.holds().count() as u64).min(MAX_NAMED_BYTES);
+            let need = match size_bytes {
+                ..=TRIFLE_BYTES => Need::Control,
+                _ if size_bytes <= TRIFLE_BYTES + named_bytes => Need::Refs,
+                _ => Need::Log,
+            };
             cx.disks.shortage(cx.view, handler.shard_log.shard, size_bytes, need).filter(|_| may_refuse)
         }
         Op::Put { kind: PutKind::Input, .. } => None,

@@ -15,7 +15,7 @@ use super::long_history::warn_if_long;
 use super::prefetch::Prefetch;
 use super::read_ahead::ReadAhead;
 use crate::context::Context;
-use crate::shard::execution::{Asks, Executor, Question, Verdict, end_if_replay_is_lost, has_loss};
+use crate::shard::execution::{Asks, Executor, Question, Verdict, losses};
 use crate::shard::log::{Deferred, Lack, ShardLog, Visibility, Waiter};
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
@@ -247,11 +247,8 @@ impl Reads {
                         if read.reader.visibility.is_deterministic() {
                             shown.iter().for_each(|object| shard_log.private.note_read(object.task));
                         }
-                        if let Some(instance) = executor.host_on(id.session).filter(|_| has_loss(&values)) {
-                            instance.handle_loss();
-                        }
-                        let step = executor.attempt(id.session, read.reader.task).map(|attempt| attempt.step);
-                        if !step.is_some_and(|step| end_if_replay_is_lost(cx, shard_log, step, &values)) {
+                        let task = read.reader.task.filter(|task| executor.attempt(id.session, Some(*task)).is_some());
+                        if task.is_none_or(|task| losses::admit(cx, shard_log, executor, task, shown, &values)) {
                             if let [object] = read.objects[..] {
                                 let following = self.read_ahead.after(shard_log, object, read.reader.visibility);
                                 let previews = previews_of(shard_log, following.into_iter());

@@ -330,7 +330,10 @@ impl RequestHandler<'_> {
             }
             Op::KeepInputs => {
                 if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
-                    attempt.keeps_inputs = !attempt.is_resumed;
+                    // In a restored process the cause may lie in the state, unless a script has left its chain behind.
+                    let work_item = self.shard_log.tables().work_item(attempt.step.work_item);
+                    let is_past_chain = work_item.is_some_and(|it| it.actor.is_some() && !it.is_covered());
+                    attempt.keeps_inputs = !attempt.is_resumed || is_past_chain;
                 }
             }
             Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
@@ -349,6 +352,13 @@ impl RequestHandler<'_> {
             Op::ReadAfresh => {
                 if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
                     attempt.has_read_afresh = true;
+                }
+            }
+            Op::ExpectFarewell => {
+                let actor = self.executor.actor_on(id.session);
+                let state = actor.and_then(|actor| self.shard_log.tables().work_item(actor)?.actor.as_ref());
+                if let Some(state) = state.filter(|state| !state.says_farewell()) {
+                    self.shard_log.commit(cx, Record::ExpectFarewell(state.spec.id));
                 }
             }
             Op::Retire => self.interruptions.retire(self.executor, id.session),

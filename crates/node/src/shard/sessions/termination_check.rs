@@ -2,12 +2,14 @@
 //!
 //! Work can slip from a shard that has yet to answer to one that has. So the program is over only if every shard has
 //! been quiet since an earlier poll that all of them answered: between the two, all were quiet at once.
+//!
+//! A shard that is down is not asked. Instead, whoever has sent it work of the program answers that it is busy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use upwell_protocol::{CallerId, Duration, ShardId, Time};
-use upwell_store::tables::Record;
+use upwell_protocol::{CallerId, Duration, Epoch, ShardId, Time};
 use upwell_store::tables::orphan_sets::{self, Poll, Ruling};
+use upwell_store::tables::{Record, Tables};
 
 use crate::context::Context;
 use crate::shard::log::ShardLog;
@@ -35,12 +37,25 @@ struct Inquiry {
 struct Tally {
     poll: Poll,
     unanswered: BTreeSet<ShardId>,
+    /// The shards that were down. Each has a later epoch once it is back.
+    unasked: BTreeMap<ShardId, Epoch>,
     all_quiet: bool,
     all_long_quiet: bool,
 }
 
 fn shards(cx: &Context) -> Vec<ShardId> {
     cx.view.shards.keys().copied().filter(|shard| !cx.view.is_lost(*shard)).collect()
+}
+
+fn down_shards(cx: &Context) -> BTreeMap<ShardId, Epoch> {
+    let down = cx.view.shards.iter().filter(|(_, config)| config.primary.is_none() && !config.lost);
+    down.map(|(shard, config)| (*shard, config.epoch)).collect()
+}
+
+/// A shard that is lost may have passed work on to one that is down.
+fn may_have_stranded_work(cx: &Context, tables: &Tables, driver: CallerId) -> bool {
+    orphan_sets::destinations(tables, driver).any(|shard| cx.view.primary(shard).is_none())
+        && !down_shards(cx).is_empty()
 }
 
 impl TerminationCheck {
@@ -58,7 +73,8 @@ impl TerminationCheck {
     }
 
     pub fn answer(cx: &mut Context, shard_log: &mut ShardLog, driver: CallerId, poll: Poll) {
-        let is_busy = orphan_sets::is_busy(shard_log.tables(), driver);
+        let tables = shard_log.tables();
+        let is_busy = orphan_sets::is_busy(tables, driver) || may_have_stranded_work(cx, tables, driver);
         shard_log.commit(cx, Record::OrphanSet(driver, Ruling::Answer { poll, is_busy }));
     }
 
@@ -72,6 +88,9 @@ impl TerminationCheck {
         // Answers bring their senders' views, so by now this node knows of every shard that they could have sent work
         // to.
         let Some(tally) = inquiry.current.take_if(|tally| tally.unanswered.is_empty()) else { return };
+        if !tally.unasked.is_empty() && tally.unasked != down_shards(cx) {
+            return;
+        }
         inquiry.completed = Some(poll);
         if tally.all_long_quiet {
             self.inquiries.remove(&driver);
@@ -103,9 +122,12 @@ impl Inquiry {
         self.next_at = cx.now + self.pause;
         // A main loop that is a task or a submitted script costs other shards nothing.
         if !orphan_sets::is_awaiting(tables, driver) && !orphan_sets::is_busy(tables, driver) {
-            let (poll, shards) = (shard_log.appended(), shards(cx));
+            let is_tracked = orphan_sets::keeps_destinations_in(tables, driver.epoch);
+            let unasked = if is_tracked { down_shards(cx) } else { BTreeMap::new() };
+            let (poll, mut shards) = (shard_log.appended(), shards(cx));
+            shards.retain(|shard| !unasked.contains_key(shard));
             let unanswered = shards.iter().copied().collect();
-            self.current = Some(Tally { poll, unanswered, all_quiet: true, all_long_quiet: true });
+            self.current = Some(Tally { poll, unanswered, unasked, all_quiet: true, all_long_quiet: true });
             self.has_asked = true;
             shard_log.commit(cx, Record::OrphanSet(driver, Ruling::Ask(poll, shards)));
         }

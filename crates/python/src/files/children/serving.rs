@@ -43,6 +43,10 @@ pub struct State {
     permitted: Option<(Change, Sign)>,
     /// A map's file, if the permitted change takes its name.
     doomed: Option<held::Doomed>,
+    /// Such a change has been made. That file is now only in the cuts, so no replay would do.
+    has_lost_map: bool,
+    /// A signal to the worker that has a cut ahead of it, and the process that it is for.
+    covered_signal: Option<(i32, u64)>,
     /// Those that have been made, and whose children have yet to hear their results.
     made: Vec<(Change, i64)>,
     growing: Growing,
@@ -62,6 +66,8 @@ pub struct State {
 const NEW: State = State {
     permitted: None,
     doomed: None,
+    has_lost_map: false,
+    covered_signal: None,
     made: Vec::new(),
     growing: Growing::new(),
     copiers: Copiers::new(),
@@ -235,9 +241,23 @@ impl State {
         is_from_cut.then(|| self.growing.cut_back());
     }
 
+    /// If the worker has been restored since the cut, that signal is taken to be what ended it.
+    fn signal_once(&mut self, link: Link, call: &HeldCall, signal: i32) -> io::Result<Step> {
+        let Some((_, target)) = self.covered_signal.take_if(|(covered, _)| *covered == signal) else {
+            self.covered_signal = Some((signal, held::this_process()));
+            return Ok(Step::NeedsCut(call.thread));
+        };
+        let answer = if target == held::this_process() { Answer::Pass } else { Answer::Return(0) };
+        link.answer(call, &answer).map(|_| Step::Answered)
+    }
+
     fn handle(&mut self, link: Link, call: &HeldCall) -> io::Result<Step> {
         if let Some(signal) = super::signals::for_worker(call) {
-            return Ok(Step::Signals(*call, signal));
+            return if self.has_lost_map && cutting::has_begun() {
+                self.signal_once(link, call, signal)
+            } else {
+                Ok(Step::Signals(*call, signal))
+            };
         }
         // No cut from before that may be the last, or a restore would not know that it may have.
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
@@ -287,6 +307,7 @@ impl State {
             self.permitted = Some((change.clone(), change.sign()));
             let losing = if change.deed == Deed::Remove { Some(&change.path) } else { change.target() };
             self.doomed = losing.and_then(|it| crate::files::protected::doom(it));
+            self.has_lost_map |= self.doomed.is_some();
             return Ok(Step::NeedsCut(call.thread));
         }
         self.forget_past();

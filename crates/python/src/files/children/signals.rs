@@ -34,7 +34,8 @@ pub fn expect(call: &HeldCall, signal: c_int, before_end: impl FnOnce()) {
     const HARMLESS: [c_int; 8] = [SIGCHLD, SIGURG, SIGWINCH, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
     number_in(format!("/proc/{}/status", call.thread), "Tgid:")
         .inspect(|sender| traps::note_own_sender(signal, *sender));
-    let is_by_default = !HARMLESS.contains(&signal) && !traps::is_script() && traps::has_default_action(signal);
+    let is_harmless = HARMLESS.contains(&signal) || traps::is_interrupt(signal);
+    let is_by_default = !is_harmless && !traps::is_script() && traps::has_default_action(signal);
     if is_by_default || [SIGKILL, SIGSEGV, SIGABRT, SIGBUS, SIGILL, SIGFPE].contains(&signal) {
         before_end();
         upwell_client::last_words::say();

@@ -112,7 +112,7 @@ fn set_action(signal: c_int, new: usize, old: usize) -> Option<i64> {
 }
 
 /// The thread's last call is over. The C library may make this one with its allocator's lock held, so it may not wait.
-fn pass_call(is_input: bool) {
+pub fn pass_call(is_input: bool) {
     if HAS_PINS.load(SeqCst) || (is_input && IS_OPEN.load(SeqCst)) {
         let mut guard = (0..MAX_YIELDS).find_map(|_| STATE.try_lock().inspect_err(|_| thread::yield_now()).ok());
         if let Some(state) = guard.as_deref_mut().and_then(Option::as_mut) {
@@ -187,10 +187,12 @@ fn cover_release(call: &Syscall) {
     }
 }
 
-/// The lost attempt made no store after this one with no cut. But a replay's child makes its stores again.
+/// The lost attempt made no store after this one with no cut. But a replay's child makes its stores again, and so does
+/// a fork that was admitted as a store.
 fn prepare_fork() {
     with_state(|state| {
-        state.has_restored_views.then(|| state.end_restored_views());
+        let is_admitted = state.forking.take_if(|it| *it == this_thread()).is_some();
+        (state.has_restored_views && !is_admitted).then(|| state.end_restored_views());
         state.files.values_mut().for_each(MappedFile::lend_views);
     });
 }

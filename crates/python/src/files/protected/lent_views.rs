@@ -12,9 +12,15 @@ const TICK: Duration = Duration::from_millis(5);
 /// A fork that has ended never answers.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
+/// What is in doubt may be another process's, which no fork will store again.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Of one file's views. It lies in memory that the forks share.
 pub struct Loan {
     forks: AtomicU32,
+    /// How many of them have begun, and the IDs of the first.
+    begun: AtomicU32,
+    pids: [AtomicU32; 256],
     is_recalled: AtomicBool,
     standing: AtomicU32,
     is_over: AtomicBool,
@@ -32,6 +38,18 @@ impl Loan {
 
     pub fn add_fork(&self) {
         self.forks.fetch_add(1, SeqCst);
+    }
+
+    /// The lost attempt's forks may have got further than these have by now.
+    pub fn await_stores(&self, is_in_doubt: impl Fn() -> bool) {
+        let is_alive = |pid: &AtomicU32| std::fs::read_link(format!("/proc/{}/exe", pid.load(SeqCst))).is_ok();
+        let have_ended = || {
+            let begun = self.begun.load(SeqCst);
+            begun >= self.forks.load(SeqCst)
+                && !self.pids.iter().take(begun as usize).any(|it| it.load(SeqCst) == 0 || is_alive(it))
+        };
+        let began = Instant::now();
+        sleep_until(|| !is_in_doubt() || have_ended() || began.elapsed() > CATCH_UP_TIMEOUT);
     }
 
     pub fn end(&self, publish: impl FnOnce()) {
@@ -52,6 +70,7 @@ fn sleep_until(is_met: impl Fn() -> bool) {
 /// In a new fork, while it still has the aliases.
 pub fn borrow(file: &MappedFile) {
     let Some(loan) = file.loan else { return };
+    loan.pids.get(loan.begun.fetch_add(1, SeqCst) as usize).inspect(|it| it.store(std::process::id(), SeqCst));
     let maps = file.maps.iter().chain(&file.readers);
     // SAFETY: nothing is replaced.
     let beneath =

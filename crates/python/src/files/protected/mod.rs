@@ -10,6 +10,7 @@ mod calls;
 mod faults;
 mod fence;
 mod lent_views;
+mod preemption;
 mod segments;
 mod spans;
 mod views;
@@ -31,10 +32,11 @@ use upwell_snapshot::Declined;
 use self::blocks::{Identity, MappedFile, Originals};
 pub use self::calls::{makes_map, note_map};
 pub use self::fence::fence_fork;
+pub use self::preemption::handle_wait;
 pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
 use super::input_log::{InputLog, fill};
-use super::{held, repeats};
+use super::{held, loans, repeats};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Blocks stay open for so long after a cut, or for so many times as long as that took.
@@ -52,6 +54,10 @@ struct State {
     storing: Vec<pthread_t>,
     /// Those that stand in a store until it has been saved.
     waiting: Vec<pthread_t>,
+    /// The one of those that takes the interpreter back from its cut. A request for that would outlast the opening.
+    resuming: Option<pthread_t>,
+    /// The one whose fork counts as a store, until that has been made.
+    forking: Option<pthread_t>,
     /// In a restored process: those that have yet to get as far as the lost attempt may have.
     behind: Vec<pthread_t>,
     has_restored_views: bool,
@@ -95,7 +101,7 @@ impl State {
         if IS_OPEN.swap(false, SeqCst) {
             self.files.values().for_each(MappedFile::close);
             self.fence.remove();
-            self.storing.retain(|it| self.waiting.contains(it));
+            self.storing.retain(|it| self.waiting.contains(it) || self.forking == Some(*it));
         }
     }
 
@@ -183,6 +189,13 @@ pub fn close_for_copy() {
     }
 }
 
+/// Ahead of a fork, which may store anywhere in this map.
+pub fn admit_fork(span: Range<usize>) {
+    close();
+    with_state(|state| state.forking = Some(this_thread()));
+    admit(span);
+}
+
 /// Lets the calling thread store there. Returns false if none of it is in a map.
 fn admit(wanted: Range<usize>) -> bool {
     let is_writable = |state: &mut State| state.files.values().any(|it| it.places_of(wanted.clone()).next().is_some());
@@ -232,7 +245,12 @@ fn save_and_open(wanted: &Range<usize>) {
         });
         needs_cut.then(held::note_changes);
         segments::await_makers();
-        let outcome = cutting::without_interpreter(cutting::take);
+        let lends = loans::would_lend();
+        let outcome = cutting::without_interpreter(|| {
+            let outcome = cutting::take();
+            with_state(|state| state.resuming = (lends && matches!(outcome, Taken)).then(this_thread));
+            outcome
+        });
         held::await_locks();
         matches!(outcome, Taken)
     };
@@ -250,6 +268,8 @@ fn save_and_open(wanted: &Range<usize>) {
     let starts_ticking = with_state(|state| {
         state.rests_on_cut |= is_cut || state.has_restored_views;
         let starts_ticking = (state.rests_on_cut || may_be_given_up) && !mem::replace(&mut state.is_ticking, true);
+        is_cut.then(|| preemption::begin_turn(began.elapsed()));
+        state.resuming = None;
         state.open();
         state.has_opened_since_copy = state.has_opened_since_copy.map(|_| true);
         state.open_for = Duration::ZERO;

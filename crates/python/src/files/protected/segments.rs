@@ -27,7 +27,7 @@ const BUSY_NS: i64 = 1_000_000_000;
 /// A maker that has not looked for so long has ended.
 const TIMEOUT_NS: i64 = 20_000_000_000;
 const NO_CUTS: &str = "A task or actor that can have no cut has made shared memory, to which others store. If its machine dies, \
-    what they have stored since its last reply is lost. Have an actor with no GPU and no pickles make it.";
+    what they have stored since its last reply is lost. Have an actor with no GPU and no `__upwell_save__` make it.";
 
 static CARRIED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 static UNSAVED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());

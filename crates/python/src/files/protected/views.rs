@@ -175,6 +175,7 @@ impl MappedFile {
     }
 
     pub fn end_views(&mut self, is_news: bool) {
+        self.loan.inspect(|loan| loan.await_stores(|| self.pages_in_doubt().next().is_some()));
         match self.loan.take() {
             Some(loan) => loan.end(|| self.publish(is_news)),
             None => self.publish(is_news),

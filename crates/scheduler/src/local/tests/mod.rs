@@ -1,6 +1,6 @@
 mod turns;
 
-use upwell_protocol::{Epoch, NodeId, ShardId, SpillBatch};
+use upwell_protocol::{Conditions, Epoch, NodeId, ShardId, SpillBatch};
 
 use super::order::MAX_UNSTAFFED;
 use super::queue::STALL;
@@ -342,4 +342,18 @@ fn a_polling_task_lets_its_child_start_on_an_overcommitted_node_but_not_its_like
     assert_eq!(local.start_on_loan(Time(0), work_item(0), 0), None);
     local.push(Time(0), arrival(work_item(3), shape.clone(), 1, LEAST_MOVE_TIME), Mobility::Pinned);
     assert_eq!(local.start_on_loan(Time(0), work_item(0), 0).unwrap(), work_item(3));
+}
+
+#[test]
+fn a_task_that_has_begun_goes_first_for_a_device_but_after_deeper_tasks() {
+    let device = Resources { cpu: 0, other: [("device".into(), UNIT)].into() };
+    let new = Shape { resources: device.clone(), ..one_cpu(Class::Task) };
+    let begun =
+        Shape { constraints: Conditions { priority: Conditions::BEGUN, ..Default::default() }.into(), ..new.clone() };
+    for (other, depth, first) in [(&new, 0, 0), (&new, 1, 1), (&begun, 1, 1)] {
+        let mut local = Local::new(device.clone());
+        local.push(Time(0), arrival(work_item(0), begun.clone(), 0, LEAST_MOVE_TIME), Mobility::Free);
+        local.push(Time(0) + OVERDUE, arrival(work_item(1), other.clone(), depth, LEAST_MOVE_TIME), Mobility::Free);
+        assert_eq!(local.start(Time(0) + OVERDUE), Some(work_item(first)));
+    }
 }

@@ -1,7 +1,5 @@
 //! Who gets a node's resources, as time goes by.
 
-use upwell_protocol::GroupId;
-
 use super::super::level::MAX_OVERTAKES;
 use super::super::order::WHOLE_NODE_DELAY;
 use super::super::saving::BACKFILL_AFTER;
@@ -97,7 +95,7 @@ impl Bench {
     }
 
     fn start_all(&mut self) {
-        self.settled.extend(self.local.poll_claims(self.now, |_| false));
+        self.settled = self.local.poll_claims(self.now, |_| false);
         while self.settled.is_empty()
             && let Some(work_item) = self.local.start(self.now)
         {

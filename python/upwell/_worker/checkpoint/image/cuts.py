@@ -31,9 +31,11 @@ from upwell._native import (
     Cutter,
     Gate,
     Nondeterminism,
+    Recorder,
     Resumed,
     SessionLost,
     TaskContext,
+    current_frames,
 )
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import (
@@ -93,13 +95,8 @@ class _LeftToHistory(Declined):
 
 
 class _ShortOfMemory(_LeftToHistory):
-    """Outputs wait for that to end."""
-
-    max_wait_s = float("inf")
-
-
-class _NoRoomForSecrets(_ShortOfMemory):
-    max_wait_s = _LASTING_SHORTAGE_S
+    """Outputs wait for that to end. It may be this very process that has the memory, so in the end an image is tried on
+    disk all the same. Should the kernel kill the worker for it, its work item moves to another machine."""
 
 
 class _NotKept(_LeftToHistory):
@@ -108,6 +105,8 @@ class _NotKept(_LeftToHistory):
 
 class Cuts:
     _held: HeldFiles
+    _short_s = 0.0
+    """For how long outputs have waited for memory since the last cut."""
 
     def __init__(self, session: Session, obstacle: Callable[[], str | None], at_rest: Collection[SnapshotHook]) -> None:
         """The hooks `at_rest` are only for a process whose threads all wait. What they would see to is declined."""
@@ -141,6 +140,8 @@ class Cuts:
         """How many there had been when a cut last found one there."""
         self._is_needed = self._is_reserve = False
         self._is_optional = True
+        self._has_unlogged_draw = False
+        """A change that no log has may show one. A replay would make another, and not notice."""
         self._obstacles = Obstacles()
         self.is_refused = False
         """The last that was tried."""
@@ -153,7 +154,7 @@ class Cuts:
         `is_needed`, a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always
         does.
 
-        For as long as it is only a precaution, the work item does without them on disks that are nearly full.
+        For as long as it is only a precaution, the work item does without them rather than fail for lack of room.
         """
         self._is_optional &= is_precaution
         self._is_needed |= is_needed
@@ -204,15 +205,19 @@ class Cuts:
             self.gate.settle()
             with Borrowing(), self._lock:
                 self._attachment, self._links = None, 0
+                self._obstacles, self.is_refused, self._has_unlogged_draw = Obstacles(), False, False
                 if self._stored is None:
                     self._cutter.end()
         self.task, self._is_needed, self._is_optional = None, False, True
         Nondeterminism.forget_spelt_addresses()
 
     def end_script(self) -> None:
-        """The thread that takes them ends with the interpreter."""
+        """The thread that takes them ends with the interpreter. The machine may yet die before that has."""
+        if self._attachment is not None:
+            Recorder.send()  # Or its inputs would follow the last cut, and outdate that.
+            self.gate.settle(is_thorough=True)
         self.end_task()
-        self.gate.open()
+        self.gate.open_for_exit()
 
     @contextlib.contextmanager
     def spare_cutter(self) -> Iterator[Cutter | None]:
@@ -248,11 +253,13 @@ class Cuts:
     def _serve(self) -> None:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         TaskContext(self._session).act_for(NO_STEP)
-        failures, delay_s, lasting, rests_until_s, waited_s = 0, 0.0, "", 0.0, 0.0
+        obstacles, failures, delay_s, lasting, rests_until_s = self._obstacles, 0, 0.0, "", 0.0
         with unrecorded(), contextlib.suppress(SessionLost):
             while True:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S), delay_s)
                 self._pause_s, began_s = 0.0, time.thread_time()
+                if obstacles is not self._obstacles:  # What was in an earlier task's way may have gone with that.
+                    obstacles, failures, delay_s, lasting, rests_until_s = self._obstacles, 0, 0.0, "", 0.0
                 if self.gate.pass_repeat():
                     lasting, rests_until_s = "", 0
                     continue
@@ -263,9 +270,9 @@ class Cuts:
                 with self._lock:
                     refusal = self._try_cut(has_chain)
                 if not isinstance(refusal, _ShortOfMemory):
-                    waited_s = 0.0
-                elif self.gate.is_awaited() and waited_s < refusal.max_wait_s:
-                    waited_s = self._await_memory(waited_s)
+                    self._short_s = 0.0 if refusal is None else self._short_s
+                elif self.gate.is_awaited() and self._short_s < _LASTING_SHORTAGE_S:
+                    self._await_memory()
                     continue
                 self.is_refused, failures = refusal is not None, failures + 1
                 if refusal is None:
@@ -282,18 +289,24 @@ class Cuts:
                     if not isinstance(refusal, _NotKept):
                         self._leave_to_history(lasting)
 
-    def _await_memory(self, waited_s: float) -> float:
-        if waited_s >= _NOTABLE_SHORTAGE_S and (work_item := self.task or process.actor):
+    def _await_memory(self) -> None:
+        if self._short_s >= _NOTABLE_SHORTAGE_S and (work_item := self.task or process.actor):
             text = f"{self._subject()} waits, since its machine has too little free memory for a snapshot."
             self._session.warn_once(work_item.driver, f"waiting:memory:{self._subject()}", text)
         time.sleep(_MEMORY_TICK_S)
-        return waited_s + _MEMORY_TICK_S
+        self._short_s += _MEMORY_TICK_S
 
     def _leave_to_history(self, reason: str) -> None:
         if reason != _FORBIDDEN:
             self.gate.pass_inexact(reason.encode(errors="replace").decode())
+        elif (
+            process.script
+            and not process.script.live_runs
+            and not (self._attachment and process.script.may_have_cuts())
+        ):
+            self.gate.open_for_exit()
         else:
-            self.gate.open()
+            self.gate.open_past_reserve() if process.script and process.script.live_runs else self.gate.open()
             self._arm_again()
 
     def _subject(self) -> str:
@@ -325,7 +338,7 @@ class Cuts:
             raise _LeftToHistory(_FORBIDDEN)
 
     def _cut(self, has_chain: bool) -> None:
-        changes = self.gate.changes
+        changes, restores = self.gate.changes, outside.restores
         self._check_leave()
         # A replay would start its children again, and they would repeat their changes to files.
         self._is_reserve = self._prefers_replay(changes) and not ChildChanges.has_any()
@@ -345,10 +358,12 @@ class Cuts:
             self._send_base(header, changes)
         if changes not in (self._changes, self._followed):
             self._followed = changes
-            self.gate.wish_for_cut()
+            if outside.restores == restores:  # Or else that cut is no longer in reserve.
+                self.gate.wish_for_cut()
 
     def _prefers_replay(self, changes: int) -> bool:
-        if self.task and (_has_secrets() or (recording.step_with_unrecorded == self.task.id and not self._is_needed)):
+        is_for_unrecorded = self.task and recording.step_with_unrecorded == self.task.id and not self._is_needed
+        if self.task and (is_for_unrecorded or (headers.is_task_or_script() and Nondeterminism.must_read_afresh())):
             self._followed = changes
             return True  # It has been promised that its next attempt reads afresh.
         if changes != self._changes and _is_any_thread_in_change():
@@ -398,12 +413,10 @@ class Cuts:
 
     def _send_base(self, header: Header, changes: int) -> None:
         is_on_disk, is_secret = not memory.has_room_for_image(0), _has_secrets()
-        if is_on_disk and not memory.has_room_for_image_on_disk(0):
+        if is_on_disk and not memory.has_room_for_image_on_disk(0) and self._short_s < _NOTABLE_SHORTAGE_S:
             raise _ShortOfMemory("its machine has too little free memory for an image of it")
         if is_on_disk and is_secret:
-            raise _NoRoomForSecrets(
-                "its machine has too little free memory to keep an image of its secrets off the disk"
-            )
+            raise _ShortOfMemory("its machine has too little free memory to keep an image of its secrets off the disk")
         self._cutter.end()
         self._stored, self._inherited = None, []
         with contextlib.ExitStack() as stack:
@@ -415,7 +428,8 @@ class Cuts:
                 stack.pop_all()
                 return
             reference = self._bases.lend(writer, header.job, kind) if may_share else None
-            written = writer.wait()
+            with self._obstacles.awaiting_writer():
+                written = writer.wait()
             self._check_leave()
             self._pause_s = writer.pause_s + written.cpu_s
             self._requirements, self._links = written.requirements, 0
@@ -434,10 +448,13 @@ class Cuts:
 
     def _send(self, header: Header, state: list[Any], refs: list[Any], *, is_base: bool) -> None:
         self._held.secure()
+        if CoveredChanges.threads() and CoveredChanges.has_any() and Nondeterminism.has_drawn():
+            self._has_unlogged_draw = True
         self._is_reserve = (
             (self._is_reserve and not CoveredChanges.has_any())
-            or bool(self._obstacles.left_out)
+            or (bool(self._obstacles.left_out) and not self._has_unlogged_draw)
             or self._held.prefers_replay()
+            or bool(process.script and process.script.coming_runs)
         )
         made.sync(made.unsynced())  # No replay will make them again.
         header = header._replace(base=self._base, reference=self._reference, deltas=self._inherited or None)
@@ -470,7 +487,7 @@ class Cuts:
         return self._come_back(outcome, hooks, *before) if isinstance(outcome, Resumed) else outcome
 
     def _capture_what_can_be(self, capture: Callable[..., Any], options: dict[str, Any], changes: int) -> Any:
-        self._obstacles.left_out.clear()
+        self._is_reserve |= self._obstacles.begin_capture(options)
         while True:
             try:
                 return capture(gated=(self.gate, self.gate.changes if self._is_reserve else changes), **options)
@@ -536,7 +553,7 @@ def _retries_after(refusal: Exception) -> int:
 
 def _is_any_thread_in_change() -> bool:
     """Restored there, it would not know whether the change had been made."""
-    tops = sys._current_frames()
+    tops = current_frames()
     for ident in _thread.get_ident(), *CoveredChanges.threads():
         tops.pop(ident, None)
     busy = (top for top in tops.values() if top.f_code is not Cuts.take_now.__code__)

@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 from upwell._core import script_files
 from upwell._core.process import process
 from upwell._native import (
+    ChildChanges,
     CoveredChanges,
     Nondeterminism,
     OwnFiles,
@@ -32,7 +33,7 @@ from upwell._worker.checkpoint.image.locked_files import Identity, Lock
 from upwell._worker.effects.files import changes, handles, maps
 from upwell._worker.effects.processes import segments
 from upwell._worker.effects.sqlite import open_databases
-from upwell._worker.replay import disks, owned
+from upwell._worker.replay import disks, made, owned
 
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ \S+ \d+ +(.*)$", re.MULTILINE)
 _NAMELESS = re.compile(r"/(?!memfd:(?!shared-stand-in)|dev/shm/).* \(deleted\)")
@@ -64,6 +65,7 @@ class Expected(NamedTuple):
     """The databases whose connections can be renewed."""
     are_joined: bool = False
     """If so, all of those are renewed or none."""
+    their_disks: dict[str, disks.Disk] | None = None
 
     def check(self, rebuilt: Collection[str], moved: dict[str, str], exempt: Collection[str]) -> None:
         """Raises unless the cut can go on with them. Those that were `rebuilt` came from the cut itself."""
@@ -82,9 +84,11 @@ class Expected(NamedTuple):
         return None
 
     def renewable_files(self, rebuilt: Collection[str]) -> Iterator[list[str]]:
-        """Each such database that is still there, with its journals."""
+        """Each such database that is still there, with its journals. On its own disk a backup will do."""
         for path in self.renewable:
-            if path in rebuilt or _are_alike(Identity.of(path), self.identities[path]):
+            is_on_its_disk = self.their_disks and not disks.is_another(path, self.their_disks[path])
+            found = Identity.of(path)
+            if path in rebuilt or (found and is_on_its_disk) or _are_alike(found, self.identities[path]):
                 yield [path + suffix for suffix in open_databases.SUFFIXES if path + suffix in self.identities]
 
     def blanks(self, rebuilt: Collection[str]) -> dict[str, str]:
@@ -166,6 +170,7 @@ class HeldFiles:
     """As they are for one cut. Call `end` once that has been taken, or could not be."""
 
     def __init__(self, is_awaited: Callable[[], bool]) -> None:
+        self._forked_at = maps.await_fork()
         connections = open_databases.hold(is_awaited)
         token, self._released = CoveredChanges.begin_cut()
         # Without the net, nothing would go ahead of the next change.
@@ -174,6 +179,8 @@ class HeldFiles:
         self._files = [it for it in self._files if it not in self._doomed]
         self.written = {it.path: Identity.of(it.path) for it in self._files if it.flags & os.O_ACCMODE}
         """Its next change may be to move one."""
+        if self.written:
+            made.note_open(self.written)
         CoveredChanges.watch_for_reads([it.inode for it in self.written.values() if it])
         self.mapped = set(open_files.writable_maps() if Nondeterminism.has_net() and maps.has_any() else ())
         self.mapped -= {it.path for it in self._doomed}
@@ -202,7 +209,8 @@ class HeldFiles:
             if (are_joined := open_databases.are_joined()) and len(renewable) < len(connections):
                 renewable = ()
             stamps = {it: _stamp_of(it) for it in guarded}
-            self.expected = Expected(token, identities, stamps, databases, renewable, are_joined)
+            their_disks = {it: disks.disk_of(it) for it in renewable}
+            self.expected = Expected(token, identities, stamps, databases, renewable, are_joined, their_disks)
 
     def _guarded(self) -> set[str]:
         """What native code writes under an exclusive lock. A lock table, or an empty file, stands for its folder."""
@@ -222,6 +230,8 @@ class HeldFiles:
 
     def prefers_replay(self) -> bool:
         """What native code stores to its own map after the cut would be stored again, where a replay has a copy."""
+        if maps.overlapping.has_living_fork() and not ChildChanges.has_any():
+            return True
         if not self._stored or all(handles.find(it.descriptor) for it in self._files if it.path in self._stored):
             return False
         return not self._stored <= maps.paths
@@ -241,10 +251,12 @@ class HeldFiles:
 
     def secure(self) -> None:
         """Once it has been taken. Other threads have run between the listing and the pause."""
+        if maps.has_forked_since(self._forked_at):
+            raise InterruptedError("a thread was giving its maps to a fork")
         if not self._has_kept_changes_out and OwnFiles.carried():
             raise InterruptedError("a thread was changing a file")
         for file in self._files:
-            if file.path in self._stored:
+            if file.path in self._stored or (file.path in dict(self._tables) and not file.path.endswith("-shm")):
                 os.fdatasync(file.descriptor)
         for path in self.mapped - {it.path for it in self._files}:
             with contextlib.suppress(FileNotFoundError):

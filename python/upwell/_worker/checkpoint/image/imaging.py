@@ -51,6 +51,7 @@ from upwell._worker.replay import contents, made, moments, native_reads
 from upwell._worker.replay.contents import NO_STEP
 
 if TYPE_CHECKING:
+    from collections.abc import Iterator
     from types import FrameType
 
     from upwell._native import Checkpoint, Holdings, ImageWriter, Resumed, Run, Session
@@ -77,6 +78,7 @@ _TURNED_OFF = "snapshots are turned off"
 
 class Snapshotter:
     def __init__(self, session: Session) -> None:
+        self._has_borrowed_cutter = False
         self.is_in_use = False
         """It has met a long step, or an actor that cannot be pickled."""
         self.capturer = Capturer(session)
@@ -138,9 +140,11 @@ class Snapshotter:
             self.is_in_use = self._has_no_pickle = False
             self._nondeterminism_waits_until_s = 0.0
             Nondeterminism.forget_images()
-            with self.cuts.spare_cutter() as cutter:
-                if cutter:
-                    cutter.end()
+            if self._has_borrowed_cutter or process.actor:  # Otherwise the next task's cuts go on from this one's.
+                self._has_borrowed_cutter = False
+                with self.cuts.spare_cutter() as cutter:
+                    if cutter:
+                        cutter.end()
         self._pace.restart()
 
     def is_time_to_try_pickle(self) -> bool:
@@ -299,7 +303,7 @@ class Snapshotter:
         if self._is_capturing and is_main:
             return None
         if task and (recording.step_with_unrecorded == task.id or self.obstacle() == _TURNED_OFF):
-            if task.replaying and Recorder.is_replaying() and (self.obstacle() or Nondeterminism.may_have_secrets()):
+            if task.replaying and Recorder.is_replaying() and (self.obstacle() or Nondeterminism.must_read_afresh()):
                 self._task_context.report_read_afresh()
             return self.cuts.begin()
         if not is_main or (actor and actor.background):
@@ -312,7 +316,7 @@ class Snapshotter:
             return self.cuts.begin(is_needed=True)
         if time.monotonic() < self._nondeterminism_waits_until_s or (actor and not actor.has_images_with_replies()):
             return self.cuts.begin()
-        if is_task_or_script() and Nondeterminism.may_have_secrets():
+        if is_task_or_script() and Nondeterminism.must_read_afresh():
             return self.cuts.begin()
         if (has_drawn := Nondeterminism.has_drawn()) and Recorder.has_changes_ahead():
             return self.cuts.begin()  # A savepoint would hide that those may rest on another draw.
@@ -382,7 +386,8 @@ class Snapshotter:
         if thread.run is run:
             began_s = time.monotonic()
             self._take_for_nondeterminism()
-            Recorder.save()  # No output follows, to take the savepoint to other machines.
+            # No output follows, to take the savepoint to other machines. In a replay it is no new change.
+            Recorder.save(follows_up=Recorder.has_changes_ahead())
             took_s = min(time.monotonic() - began_s, _FIRST_IN_A_STEP_S)  # It may have been restored much later.
             self._update = run.id, time.monotonic() + took_s
 
@@ -413,7 +418,7 @@ class Snapshotter:
         is_chosen = actor is not None and actor.settings.checkpoint == "snapshot"
         is_marked = actor is not None and actor.marked_run is run
         first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
-        with signals.deferred(), unrecorded():
+        with _unwatched(), signals.deferred(), unrecorded():
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
@@ -422,7 +427,7 @@ class Snapshotter:
 
     def _interrupt(self, run: Run) -> None:
         if thread.run is run:
-            with signals.deferred():
+            with _unwatched(), signals.deferred():
                 self._take(run)
 
     def _is_busy(self) -> bool:
@@ -442,6 +447,8 @@ class Snapshotter:
         """True in a restored process."""
         if process.script and process.script.live_runs:
             return False
+        if process.actor and self.cuts.ident:
+            self.locked_files.prepare_claims()
         cursor = self.capturer.cursor() if run else b""
         if cursor is None:  # It has yet to get past its history.
             return False
@@ -572,6 +579,7 @@ class Snapshotter:
                 **exclusions([*left, *holdings.descriptors]),
             }
             with contextlib.nullcontext() if is_rehearsal else self.cuts.spare_cutter() as cutter:
+                self._has_borrowed_cutter |= cutter is not None
                 outcome = self._writing.capture(
                     cutter, options, may_await_reference=not self._shares_files_with_writer(), is_on_disk=is_on_disk
                 )
@@ -644,6 +652,16 @@ class Snapshotter:
             f"recovery would take as long as that did: `upwell list actors` shows both for an actor. {cure}"
         )
         self._session.warn_once(run.driver, f"snapshot:{subject}", warning)
+
+
+@contextlib.contextmanager
+def _unwatched() -> Iterator[None]:
+    """What the engine reads is no secret of the code that it has interrupted."""
+    Nondeterminism.suspend_watch(True)
+    try:
+        yield
+    finally:
+        Nondeterminism.suspend_watch(False)
 
 
 def _await_threads(parked: int) -> None:

@@ -27,7 +27,15 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import Nondeterminism, birth_ns, claim_file, has_only_changes_of, keep_claims, read_without_yielding
+from upwell._native import (
+    Nondeterminism,
+    OwnFiles,
+    birth_ns,
+    claim_file,
+    has_only_changes_of,
+    keep_claims,
+    read_without_yielding,
+)
 from upwell._worker.effects.files import handles, maps
 from upwell._worker.replay import disks, native_reads, outside, owned
 from upwell._worker.replay.disks import is_debugging
@@ -199,6 +207,10 @@ def holdable(*, is_at_reply: bool) -> list[File]:
     return files if (is_at_reply and actor and actor.background is None) or all(it.is_carried for it in written) else []
 
 
+def _holdable_now() -> list[File]:
+    return holdable(is_at_reply=thread.run is None or bool(process.actor and process.actor.is_replying))
+
+
 def _count_descriptors() -> int:
     return os.stat("/proc/self/fd").st_size or len(os.listdir("/proc/self/fd"))  # Older kernels give no size.
 
@@ -273,9 +285,17 @@ class LockedFiles:
         reopened = [it for it in self.files if it.is_reopened]
         return [it.path for it in reopened if not it.is_carried or (it.is_updated and not it.status.st_size)]
 
+    def prepare_claims(self) -> None:
+        """While cuts can still be taken. A claim ends the log of native changes, which then need one."""
+        is_due = False
+        with unrecorded(), native_reads.unseen(), contextlib.suppress(OSError):
+            is_due = any(it.is_written and it.locks for it in _holdable_now())
+        if is_due:
+            OwnFiles.suspend_logging()
+
     def before_snapshot(self) -> list[int]:
         self._awaits_image = False
-        self.files = holdable(is_at_reply=thread.run is None or bool(process.actor and process.actor.is_replying))
+        self.files = _holdable_now()
         for file in self.files:
             if file.is_written:
                 os.fdatasync(file.descriptor)

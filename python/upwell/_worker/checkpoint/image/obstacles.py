@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,24 @@ class Obstacles:
         """They have not gone in a moment, so what cannot be carried is left out."""
         self.left_out: list[str] = []
         """Why, for each thing that the last cut lacks."""
+        self._late: list[SnapshotDeclined] = []
+        """What the writers of the images since the last one have found, when it was too late to change the options."""
+
+    def begin_capture(self, options: dict[str, Any]) -> bool:
+        """Returns whether it has changed the options."""
+        self.left_out.clear()
+        return any([self.get_past(refusal, options) for refusal in self._late])  # noqa: C419
+
+    @contextlib.contextmanager
+    def awaiting_writer(self) -> Iterator[None]:
+        """Only that looks at the mappings of a process with children, and at theirs."""
+        try:
+            yield
+        except SnapshotDeclined as refusal:
+            if getattr(refusal, "mapping", None) and all(it.mapping != refusal.mapping for it in self._late):
+                self._late.append(refusal)
+            raise
+        self._late.clear()
 
     def get_past(self, refusal: SnapshotDeclined, options: dict[str, Any]) -> bool:
         """Returns whether it has changed the options of the capture."""

@@ -24,7 +24,8 @@ from upwell._worker.checkpoint.image import locked_files
 from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 from upwell._worker.effects.files import handles, maps
 from upwell._worker.effects.processes import segments
-from upwell._worker.replay import disks, native_reads, owned
+from upwell._worker.effects.sqlite import open_databases
+from upwell._worker.replay import disks, made, native_reads, owned
 
 _IN_MEMORY = "/memfd:"
 _REMOVED = b" (deleted)"
@@ -134,6 +135,8 @@ def _can_be_held(file: _File, openings: int) -> bool:
 
 class OpenFiles:
     def __init__(self) -> None:
+        self.rewritten: list[handles.Handle] = []
+        """Those that were open at the last image, and to which a replay from it makes native code's writes again."""
         self.paths: list[str] = []
         """Of those that the last image needs in place."""
         self.databases: list[str] = []
@@ -156,6 +159,10 @@ class OpenFiles:
         with unrecorded(), native_reads.unseen():
             return bool(self.maps or writable_maps())
 
+    def has_closed_rewritten(self) -> bool:
+        """If so, such a replay might write over a later version of the file."""
+        return any(handles.by_descriptor.get(it.descriptor) is not it for it in self.rewritten)
+
     def has_lost_map(self) -> bool:
         """Whether a file that the last image needs is no longer at its path."""
         with unrecorded(), native_reads.unseen():
@@ -163,6 +170,7 @@ class OpenFiles:
 
     def before_snapshot(self) -> list[int]:
         actor, (held, others) = process.actor, _sort()
+        self.rewritten = [it for it in handles.placed_writers() if it._is_rewritten]
         removed, shared, self.maps = list[_File](), list[_File](), {}
         if actor and (maps.has_any() or any(not it.status.st_nlink for it in (*held, *others))):
             maps.overlapping.end_views()
@@ -190,7 +198,7 @@ class OpenFiles:
         return [it.descriptor for it, _, _ in self._saved]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
-        saved, self._saved = self._saved, []
+        saved, self._saved, copies = self._saved, [], []
         moved = _follow_maps(self.identities) if is_restored and self.maps else {}
         for other in list(handles.by_descriptor.values()) if is_restored and owned.rebuilt else ():
             if other.path and owned.is_rebuilt(other.path) and all(other is not it for _, it, _ in saved):
@@ -208,6 +216,10 @@ class OpenFiles:
             os.close(opened)
             if handle:
                 handle.note_reopening(is_gone=is_gone)
+            elif file.path in self.databases and not is_gone and os.fstat(file.descriptor).st_ino != file.status.st_ino:
+                copies.append(path)
+        if copies:
+            open_databases.follow_copies(copies)
 
 
 def _without_links(status: os.stat_result) -> os.stat_result:
@@ -223,7 +235,7 @@ def _follow_maps(identities: dict[str, Identity | None]) -> dict[str, str]:
 def _secure(file: _File) -> bytes:
     """Syncs one that has a path, and reads one that has none."""
     if file.status.st_nlink:
-        os.fdatasync(file.descriptor)
+        made.sync_open(file.descriptor, file.path)
         return b""
     return os.pread(file.descriptor, file.status.st_size, 0) if file.status.st_blocks else b""
 

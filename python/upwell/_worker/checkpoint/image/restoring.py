@@ -85,6 +85,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         rebuilt = [*files.rebuilt, *files.newly_displaced] if files and tag == CHAIN_TAG else []
         moved, blanks = header.wanted.moved(rebuilt), header.held.blanks(rebuilt) if header.held else {}
         substitutes = moved + engine.substitutes + (files.substitutes() if files else [])
+        substitutes += [it for it in header.wanted.removed() if it[0] not in dict(substitutes)]
         substitutes = [*blanks.items(), *(it for it in substitutes if it[0] not in blanks)]
         lacks = (
             lost or header.wanted.await_segments(warn_of_wait) or _native.image_lacks(header.requirements, substitutes)

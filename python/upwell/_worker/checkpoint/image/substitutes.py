@@ -40,6 +40,8 @@ class Wanted(NamedTuple):
     """Of shared memory that other work items have made, each with its maker."""
     is_in_bundle: bool = False
     """The work item has no choice of node."""
+    leftovers: tuple[tuple[str, disks.Disk], ...] = ()
+    """The files that earlier tasks have left open for writing, each with its disk."""
 
     def await_segments(self, warn: Callable[[str], object]) -> list[str]:
         """Their makers may be on their way here. Returns those that have not come."""
@@ -58,13 +60,19 @@ class Wanted(NamedTuple):
         lost = {path: it for path, it in self.maps.items() if it and Identity.of(path) != it and path not in rebuilt}
         return [(path, found) for path, it in lost.items() if (found := _find_near(path, it))]
 
+    def removed(self) -> list[tuple[str, str]]:
+        """Those are not this task's to make again."""
+        return [
+            (it, _empty_file(it)) for it, disk in self.leftovers if not (disks.exists(it) or disks.is_lost(it, disk))
+        ]
+
     def missing(self) -> list[tuple[str, str]]:
         gone = [it for it, (old, disk) in self.inputs.items() if Identity.of(it) != old and not disks.is_lost(it, disk)]
         return [(path, _empty_file()) for path in gone]
 
 
 @functools.cache
-def _empty_file() -> str:
+def _empty_file(_path: str = "") -> str:
     return f"/proc/self/fd/{memory_file(_MISSING)}"
 
 
@@ -148,4 +156,7 @@ def _large_inputs() -> Iterator[_Input]:
 def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable[str]) -> Wanted:
     others, program = tuple(segments.attached(mapped).items()), attached().program
     is_in_bundle = bool(others and (program.group or program.is_pinned))
-    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}, others, is_in_bundle)
+    opened = [] if process.actor else [it for it in list(handles.by_descriptor.values()) if it.path in maps]
+    left = {it.path for it in opened if it.path} - {it.path for it in opened if not it.is_earlier_steps_output()}
+    leftovers = tuple((path, disks.disk_of(path)) for path in sorted(left))
+    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}, others, is_in_bundle, leftovers)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
+from upwell._core import classes
 from upwell._core.serialization import custom_reducers
 from upwell._native import Nondeterminism, ObjectRef, adopt
 from upwell._worker.checkpoint.pickle.checkpointer import Checkpointer as Checkpointer
@@ -19,12 +20,13 @@ def state_of(instance: Any) -> Any:
     """All that an actor is restored from."""
     pytorch.await_gpus()
     own = instance.__upwell_save__() if hasattr(type(instance), "__upwell_save__") else instance
-    return custom_reducers, own, randomness.save(), shims.save()
+    return custom_reducers, own, randomness.save(), shims.save(), classes.save()
 
 
 def revive(cls: Any, state: Any) -> Any:
     """The instance whose `state_of` this is."""
-    reducers, instance, generators, saved_inputs = state
+    reducers, instance, generators, saved_inputs, *of_classes = state  # Formats 35 and 36 lack the last.
+    classes.restore(dict(*of_classes))
     custom_reducers.update(reducers)
     if hasattr(cls, "__upwell_restore__"):
         saved, instance = instance, cls.__new__(cls)

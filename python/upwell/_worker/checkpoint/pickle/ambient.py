@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import builtins
 import contextlib
+import contextvars
 import functools
 import importlib
 import importlib.util
@@ -74,7 +75,7 @@ def _clear_of(taken: set[str], path: str) -> str:
     """Another user has taken the names of those shelves, and the files are on this machine's own."""
     for shelf in taken:
         if path.startswith(shelf + os.sep):
-            return f"{sys.modules['upwell._worker.startup.packages'].own_shelf()}{path.removeprefix(shelf)}"
+            return f"{sys.modules['upwell._worker.startup.packages'].own_cache_folder()}{path.removeprefix(shelf)}"
     return path
 
 
@@ -98,6 +99,8 @@ class _Setting(NamedTuple):
     """It leads to the actor's code, and perhaps to its instance."""
     cleans_up: bool = False
     """It may let go of what hooks for pickling have made anew."""
+    decides: bool = True
+    """What a task computes may rest on it."""
 
 
 def _plain(module: str, getter: str, setter: str) -> _Setting:
@@ -153,7 +156,7 @@ def _read_environments(gymnasium: Any) -> dict[str, Any]:
 
 
 def _read_decimal(decimal: Any) -> Any:
-    context = decimal.getcontext()
+    context = contextvars.copy_context().run(decimal.getcontext)  # To ask makes one, from what `DefaultContext` is now.
     traps = [signal for signal, is_trapped in context.traps.items() if is_trapped]
     return {name: getattr(context, name) for name in ("prec", "rounding", "Emin", "Emax")} | {"traps": traps}
 
@@ -164,7 +167,7 @@ def _copy_tree(options: Any) -> Any:
 
 _SETTINGS = [
     _Setting("sys", lambda sys: sys.getrecursionlimit(), lambda sys, limit: sys.setrecursionlimit(limit)),
-    _Setting("logging", _read_loggers, _write_loggers),
+    _Setting("logging", _read_loggers, _write_loggers, decides=False),
     _Setting("logging", lambda logging: logging.root.manager.disable, lambda logging, level: logging.disable(level)),
     _Setting(
         "warnings",
@@ -188,7 +191,7 @@ _SETTINGS = [
     _Setting("gymnasium", _read_environments, lambda gymnasium, saved: gymnasium.registry.update(saved)),
     _Setting("torch", library_settings.read_pytorch, library_settings.write_pytorch),
     _Setting("matplotlib", library_settings.read_rc_params, lambda library, saved: library.rcParams.update(saved)),
-    _Setting("matplotlib.pyplot", library_settings.read_figures, library_settings.write_figures),
+    _Setting("matplotlib.pyplot", library_settings.read_figures, library_settings.write_figures, decides=False),
     _Setting("sqlite3", library_settings.read_sqlite_types, library_settings.write_sqlite_types),
     _Setting("torch", library_settings.read_hooks, library_settings.write_hooks, calls_back=True),
     _Setting("mujoco", library_settings.read_callbacks, library_settings.write_callbacks, calls_back=True),
@@ -202,26 +205,35 @@ _SETTINGS = [
         "multiprocessing",
         lambda library: library.get_start_method(allow_none=True),
         lambda library, method: library.set_start_method(method, force=True),
+        decides=False,
     ),
-    _Setting("gc", lambda gc: gc.isenabled(), lambda gc, is_on: gc.enable() if is_on else gc.disable()),
-    _Setting("gc", lambda gc: gc.get_threshold(), lambda gc, saved: gc.set_threshold(*saved)),
+    _Setting("gc", lambda gc: gc.isenabled(), lambda gc, is_on: gc.enable() if is_on else gc.disable(), decides=False),
+    _Setting("gc", lambda gc: gc.get_threshold(), lambda gc, saved: gc.set_threshold(*saved), decides=False),
     _Setting("time", lambda time: (time.tzname, time.timezone), lambda time, _: time.tzset()),
     _Setting("_locale", lambda it: it.setlocale(it.LC_ALL), lambda it, saved: it.setlocale(it.LC_ALL, saved)),
-    _Setting("os", process_settings.read_umask, lambda os, mask: os.umask(mask)),
-    _Setting("resource", process_settings.read_limits, process_settings.write_limits),
-    _Setting("signal", process_settings.read_handlers, process_settings.write_handlers, calls_back=True),
+    _Setting("os", process_settings.read_umask, lambda os, mask: os.umask(mask), decides=False),
+    _Setting("resource", process_settings.read_limits, process_settings.write_limits, decides=False),
+    _Setting("signal", process_settings.read_handlers, process_settings.write_handlers, calls_back=True, decides=False),
     _Setting(
         "signal",
         lambda signal: sorted(signal.pthread_sigmask(signal.SIG_BLOCK, [])),
         lambda signal, blocked: signal.pthread_sigmask(signal.SIG_SETMASK, blocked),
+        decides=False,
     ),
-    _Setting("signal", process_settings.read_timers, process_settings.write_timers, calls_back=True),
-    _Setting("warnings", _read_filters, _add_filters),
-    _Setting("copyreg", _read_reducers, lambda copyreg, saved: copyreg.dispatch_table.update(saved), calls_back=True),
+    _Setting("signal", process_settings.read_timers, process_settings.write_timers, calls_back=True, decides=False),
+    _Setting("warnings", _read_filters, _add_filters, decides=False),
+    _Setting(
+        "copyreg",
+        _read_reducers,
+        lambda copyreg, saved: copyreg.dispatch_table.update(saved),
+        calls_back=True,
+        decides=False,
+    ),
     _Setting("atexit", cleanups.read_exit_hooks, cleanups.write_exit_hooks, calls_back=True, cleans_up=True),
     _Setting("weakref", cleanups.read_finalizers, cleanups.write_finalizers, calls_back=True, cleans_up=True),
-    _Setting("sys", cleanups.read_audit_hooks, cleanups.write_audit_hooks, calls_back=True),
+    _Setting("sys", cleanups.read_audit_hooks, cleanups.write_audit_hooks, calls_back=True, decides=False),
 ]
+_DECIDING = [place for place, it in enumerate(_SETTINGS) if it.decides and not it.cleans_up]
 
 
 class Ambient:
@@ -243,7 +255,8 @@ class Ambient:
         directory = None if _directory() == self._directory else _directory()
         config = getattr(sys.modules.get("jax"), "config", None)
         options = {name: value for name in _JAX_OPTIONS if (value := getattr(config, name, None)) is not None}
-        shelves = unpacker.shelves() if (unpacker := sys.modules.get("upwell._worker.startup.packages")) else []
+        unpacker = sys.modules.get("upwell._worker.startup.packages")
+        shelves = unpacker.cache_folders() if unpacker else []
         uploads = {key: (it.digest, it.archive._id) for key, it in environments.uploaded.copy().items()}
         return Groundwork(changed, path, directory, imports, options, shelves, own_modules.save(), uploads)
 
@@ -264,10 +277,14 @@ class Ambient:
                 _SETTINGS[place].write(importlib.import_module(_SETTINGS[place].module), value)
 
 
-def _read_settings() -> dict[int, Any]:
+def deciding_settings() -> dict[int, Any]:
+    return _read_settings(_DECIDING)
+
+
+def _read_settings(places: Iterable[int] = range(len(_SETTINGS))) -> dict[int, Any]:
     found = {}
-    for place, setting in enumerate(_SETTINGS):
-        if module := sys.modules.get(setting.module):
+    for place in places:
+        if module := sys.modules.get((setting := _SETTINGS[place]).module):
             with contextlib.suppress(AttributeError):  # This version of the library has no such thing.
                 found[place] = setting.read(module)
     return found

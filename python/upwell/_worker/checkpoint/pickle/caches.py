@@ -31,7 +31,9 @@ def can_fill(cached: Any) -> bool:
 
 def holds_descriptors(cached: Any) -> bool:
     """Then it too is better filled again, however deep in its function they were opened."""
-    return getattr(inspect.unwrap(cached), "__code__", None) in descriptors.openers
+    function = inspect.unwrap(cached)
+    function = vars(function).get("__init__") if isinstance(function, type) else function
+    return getattr(function, "__code__", None) in descriptors.openers
 
 
 def entries_of(cached: Any) -> list[Entry]:

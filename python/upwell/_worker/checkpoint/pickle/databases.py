@@ -55,7 +55,7 @@ def reduce_connection(connection: Any) -> tuple[Any, ...]:
         raise _refuse(f"has been given {setup.obstacle}()")
     if connection.in_transaction:
         raise _refuse("is in a transaction: commit() before the call ends")
-    connection.go_live()
+    connection.go_live("serialize")
     (_, _, path), *others = _ask(connection, "pragma database_list")
     if any(name != "temp" or _ask(connection, "select 1 from temp.sqlite_master") for _, name, _ in others):
         raise _refuse("has temporary tables or attached databases")

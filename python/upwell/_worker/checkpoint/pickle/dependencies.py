@@ -57,6 +57,10 @@ class Dependencies:
             return name in self.globals_of(owner)
         return id(owner) in self._seen
 
+    def all_of(self, kind: type) -> list[Any]:
+        """For a kind of decorated function."""
+        return [it for it in self._seen.values() if type(it) is kind]
+
     def globals_of(self, owner: Any) -> set[str]:
         """The names by which it may reach those of a module or a script."""
         return self._globals.get(id(vars(owner) if isinstance(owner, types.ModuleType) else owner), set())

@@ -21,7 +21,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, address_of, digest
-from upwell._worker.effects.files import handles, maps
+from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import segments
 from upwell._worker.replay import contents, disks, owned
 
@@ -136,7 +136,7 @@ def _closed(name: Any, mode: str) -> Any:
 def _buffered(kind: Any, raw: io.FileIO, position: int | None) -> Any:
     if position is not None:
         raw.seek(position)
-    return kind(raw)
+    return buffers.note(kind(raw))
 
 
 def reduce_text(file: Any) -> tuple[Any, ...]:
@@ -182,7 +182,7 @@ def _length_before_translation(text: bytes, data: bytes) -> int:
 
 
 def _text(buffer: Any, options: tuple[Any, ...], position: int | None) -> Any:
-    file = io.TextIOWrapper(buffer, *options)
+    file = buffers.note(io.TextIOWrapper(buffer, *options))
     if position is not None:
         file.seek(position)
     return file

@@ -13,6 +13,7 @@ import copyreg
 import dis
 import enum
 import functools
+import inspect
 import pickle
 import sys
 from collections.abc import Callable, Collection
@@ -47,7 +48,8 @@ class Way(enum.Enum):
 def way_for(kind: Any) -> Way:
     if issubclass(kind, BaseException):
         is_plain = not any(_is_in_python(kind, name) for name in _REDUCING) and not getattr(kind, "__slots__", None)
-        return Way.ERROR if is_plain and _is_in_python(kind, "__init__") else Way.STOCK
+        is_builtin = native_base_of(kind).__module__ == "builtins" and not _is_in_python(kind, "__new__")
+        return Way.ERROR if is_plain and (is_builtin or _is_in_python(kind, "__init__")) else Way.STOCK
     base = native_base_of(kind)
     is_wrapper = hasattr(kind, "__getattr__") and not hasattr(kind, "__setstate__")
     if (lossy := getattr(getattr(kind, "__getstate__", None), "__qualname__", None)) in _LOSSY_HOOKS:
@@ -287,7 +289,16 @@ def _set_state(obj: Any, saved: tuple[Any, Callable[[Any, Any], None] | None, di
 def reduce_error(error: Any) -> tuple[Any, ...]:
     """Unpickling calls its constructor with the arguments that this gave its base's, which need not be the same."""
     kind, arguments, *rest = error.__reduce__()
+    try:
+        native_base_of(kind)(*arguments)
+    except (TypeError, IndexError):  # They have been reworded, and the class is strict about them.
+        fields = {name: getattr(error, name) for name, _ in inspect.getmembers(kind, inspect.ismemberdescriptor)}
+        return _bare_error, (kind, arguments), fields | vars(error)
     return _error, (kind, arguments), *rest
+
+
+def _bare_error(kind: Any, arguments: tuple[Any, ...]) -> Any:
+    return native_base_of(kind).__new__(kind, *arguments)
 
 
 def _error(kind: Any, arguments: tuple[Any, ...]) -> Any:

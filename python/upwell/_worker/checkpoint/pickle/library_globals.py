@@ -40,9 +40,9 @@ class LibraryGlobals:
         """From now, or from the moment at which one is imported."""
         for package in packages - self._asked - _ONLY_BOOKKEEPING:
             self._asked.add(package)
-            when_imported(package, self._note_package)
+            when_imported(package, self.note_package)
 
-    def _note_package(self, package: Any) -> None:
+    def note_package(self, package: Any) -> None:
         self._packages.add(origins.package_of(getattr(package, "__name__", "")))
         with contextlib.suppress(Exception):  # Its import must not fail. A pickle will meet the same, and be refused.
             self._note_modules()

@@ -1,4 +1,4 @@
-"""The public tables of libraries that an actor's code can reach, such as a registry. A pickle holds what has changed.
+"""The tables of libraries that an actor's code can reach, such as a registry. A pickle holds what has changed.
 
 One is reached if the code names it, or names a function of its library that does.
 """
@@ -58,8 +58,8 @@ class LibraryTables:
                 continue
             for name in wanted & variables.keys():
                 kind = type(value := variables[name])
-                if kind in (dict, list, set) and not name.startswith("_") and len(value) <= _MAX_ENTRIES:
-                    yield home, name
+                if kind in (dict, list, set) and len(value) <= _MAX_ENTRIES:
+                    yield from [(home, name)] if not name.startswith("_") or _is_text(value) else []
                 elif kind is FunctionType and is_named_by_user:
                     pending.append((value.__globals__, set(value.__code__.co_names), False))
                 elif kind is ModuleType and is_named_by_user and value.__name__ not in modules:
@@ -70,6 +70,8 @@ class LibraryTables:
         found: Changes = {}
         for place, first in self._first.items():
             if (now := _fingerprints(table := _table_at(place))) == first:
+                continue
+            if place[1].startswith("_") and not _is_text(table):
                 continue
             if type(table) is dict:
                 entries = {key: table[key] for key, mark in now.items() if first.get(key) != mark}
@@ -89,6 +91,11 @@ class LibraryTables:
             for key in gone:
                 table.pop(key, None)
             table.extend(contents) if type(table) is list else table.update(contents)
+
+
+def _is_text(table: Any) -> bool:
+    """A private table of anything else may describe the process itself, such as its threads or descriptors."""
+    return all(type(it) is str for it in [*table, *(table.values() if type(table) is dict else ())])
 
 
 def _table_at(place: Place) -> Any:

@@ -20,6 +20,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from upwell._core.canonical.forms import Reduced
+from upwell._core.process import process
 from upwell._core.serialization import Pickler, custom_reducers
 from upwell._native import ObjectRef, Spotter, past_scalars
 from upwell._remote.method import PendingCalls
@@ -221,6 +222,11 @@ class StatePickler(Pickler):
             if trust.are_hooks_needless(obj):
                 known.passed_over.add(kind)
         if may_pass_over and (not has_hooks or kind in known.passed_over):
+            return instances.reduce_by_attributes(obj)
+        is_unasked = (
+            process.actor and process.actor.uses_gpu and kind is known.actor_class and kind not in known.rebuilt
+        )
+        if is_unasked and instances.way_for(kind) is Way.ATTRIBUTES and trust.may_hooks_change(obj):
             return instances.reduce_by_attributes(obj)
         reduced = instances.ask_hooks(obj)
         if instances.makes_a_new_instance(obj, reduced):

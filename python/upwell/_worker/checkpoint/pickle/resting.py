@@ -7,7 +7,6 @@ So it does not matter to a replay whether it begins at a checkpoint or passes on
 from __future__ import annotations
 
 import queue
-import sys
 import threading
 import time
 import weakref
@@ -16,12 +15,13 @@ from concurrent.futures import thread as executors
 from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
+from upwell._native import current_frames
 from upwell._worker.concurrency import awaited, frames
 from upwell._worker.concurrency.frames import Frame, NotAtRestError
 from upwell._worker.concurrency.logical_threads import LogicalThread
-from upwell._worker.concurrency.positions import locals_of, may_keep_its_locals
 from upwell._worker.concurrency.schedule import Part, Point
 from upwell._worker.concurrency.turns import Turns
+from upwell._worker.patching.frame_locals import locals_of, may_keep_its_locals
 from upwell._worker.patching.pool_threads import queue_and_initializer
 from upwell._worker.patching.user_code import Origin, origins
 from upwell._worker.replay.spawning import is_executors, run_as
@@ -107,7 +107,7 @@ class Rest(NamedTuple):
         """Freezes the turns."""
         if not turns.freeze():
             raise NotAtRestError("it is always busy")
-        tops = sys._current_frames()
+        tops = current_frames()
         logical_threads: list[Any] = []
         resting = [each for each in turns.logical_threads.values() if each is not turns.frozen_by]
         for logical_thread in sorted(resting, key=lambda each: each.blocked_at):

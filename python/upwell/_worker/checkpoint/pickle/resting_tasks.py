@@ -16,8 +16,8 @@ from upwell._worker.checkpoint.pickle.resting import Place, is_held_by
 from upwell._worker.concurrency import awaited, frames
 from upwell._worker.concurrency.eventloop import Acting, Future, Loop, Task
 from upwell._worker.concurrency.frames import Frame, NotAtRestError
-from upwell._worker.concurrency.positions import locals_of, may_keep_its_locals
 from upwell._worker.concurrency.turns import Turns
+from upwell._worker.patching.frame_locals import locals_of, may_keep_its_locals
 from upwell._worker.patching.user_code import Origin, origins
 
 # These have had no effect for as long as they wait.

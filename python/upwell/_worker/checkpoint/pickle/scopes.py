@@ -10,6 +10,7 @@ import contextlib
 import enum
 import functools
 import importlib
+import sys
 import types
 from collections.abc import Mapping
 from typing import Any
@@ -65,7 +66,7 @@ def bind(owner: Any, name: Any, value: Any) -> None:
 
 def follow(path: Path, definitions: list[Any]) -> Any:
     root, *steps = path
-    found = definitions[root] if type(root) is int else importlib.import_module(root)
+    found = definitions[root] if type(root) is int else sys.modules.get(root) or importlib.import_module(root)
     for step in steps:
         if step in ("__globals__", "__dict__", "__closure__"):
             found = getattr(found, step)

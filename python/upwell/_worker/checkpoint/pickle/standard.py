@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextvars
 import gc
+import logging
 import pickle
 import struct
 import types
@@ -76,6 +77,12 @@ def _memory_view(lender: Any, offset: int, size_bytes: int, format: Any, shape: 
     return view.toreadonly() if is_read_only else view
 
 
+def _reduce_logger(logger: logging.Logger) -> Any:
+    """One that `getLogger` did not make cannot be found by its name."""
+    is_named = logging.root.manager.loggerDict.get(logger.name) is logger
+    return NotImplemented if is_named else (logging.Logger, (logger.name,), vars(logger) | {"_cache": {}})
+
+
 REDUCERS: dict[type, Callable[[Any], Any]] = {
     **{
         type(method(kind())): _view_of(method)
@@ -91,5 +98,6 @@ REDUCERS: dict[type, Callable[[Any], Any]] = {
     weakref.WeakKeyDictionary: _reduce_weak_table,
     weakref.WeakValueDictionary: _reduce_weak_table,
     contextvars.ContextVar: _reduce_context_variable,
+    logging.Logger: _reduce_logger,
     struct.Struct: lambda layout: (struct.Struct, (layout.format,)),
 }

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import pickle
 import re
@@ -14,7 +15,8 @@ from typing import Any
 
 from upwell._core.process import process
 from upwell._worker.checkpoint.pickle import instances, origins
-from upwell._worker.effects.files import descriptors
+from upwell._worker.checkpoint.pickle.fingerprints import fingerprint
+from upwell._worker.effects.files import descriptors, handles
 from upwell._worker.effects.processes import segments
 
 _TRIAL_LIMIT_S, _QUESTION_LIMIT_S = 60, 2
@@ -33,7 +35,11 @@ def is_handle(name: str, value: Any) -> bool:
 
 def refuse_descriptors(obj: Any) -> Any:
     """A reducer, for a class without hooks, in an actor that opens files by their numbers."""
+    bare = [it for it in descriptors.held_by(obj) if (handle := handles.find(it)) and not handle.has_object]
     for name, value in instances.attributes_of(obj).items():
+        items = value.values() if type(value) is dict else value if type(value) in (list, tuple, set) else ()
+        if bare and any(type(it) is int and it in bare for it in items):
+            raise pickle.PicklingError(f"{type(obj).__name__}.{name} has a file descriptor: keep os.fdopen() of it")
         if descriptors.is_open_in(obj, value) or (is_handle(name, value) and os.path.lexists(f"/proc/self/fd/{value}")):
             raise pickle.PicklingError(f"{type(obj).__name__}.{name} is a file descriptor: keep os.fdopen() of it")
     return instances.reduce_plain(obj)
@@ -101,16 +107,33 @@ def are_hooks_needless(obj: Any) -> bool:
     """
 
     def ask(pipe: int) -> str:
-        nowhere = os.open(os.devnull, os.O_RDWR)
-        sys.addaudithook(_forbid_changes)
-        for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {pipe}:
-            os.dup2(nowhere, descriptor)
+        _isolate(pipe)
         reduced = instances.ask_hooks(obj)
         has_handle = any(is_handle(*attribute) for attribute in instances.left_out(obj, reduced).items())
         is_new = instances.makes_a_new_instance(obj, reduced) or _gives_a_new_one_each_time(obj, reduced)
         return _ALL_IS_WELL if is_new and not has_handle else ""
 
     return _in_fork(ask, _QUESTION_LIMIT_S) == _ALL_IS_WELL
+
+
+def may_hooks_change(obj: Any) -> bool:
+    """Unless they are seen to leave the object as it is now, or to refuse it. A fork can use no GPU and no file."""
+
+    def ask(pipe: int) -> str:
+        _isolate(pipe)
+        before = fingerprint(obj)
+        with contextlib.suppress(TypeError, pickle.PicklingError):
+            instances.ask_hooks(obj)
+        return _ALL_IS_WELL if fingerprint(obj) == before else ""
+
+    return _in_fork(ask, _QUESTION_LIMIT_S) != _ALL_IS_WELL
+
+
+def _isolate(pipe: int) -> None:
+    nowhere = os.open(os.devnull, os.O_RDWR)
+    sys.addaudithook(_forbid_changes)
+    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {pipe}:
+        os.dup2(nowhere, descriptor)
 
 
 def _gives_a_new_one_each_time(obj: Any, reduced: Any) -> bool:

@@ -21,13 +21,13 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._core.process import attached, thread
+from upwell._core.process import process
 from upwell._core.recording import Excuse, site_of, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
-from upwell._worker.effects.files import copies, folders, handles, questions
+from upwell._worker.effects.files import copies, exclusive_files, folders, handles, questions, rewrites
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, entropy, logs, made, outside, owned, rebuilding
+from upwell._worker.replay import disks, entropy, logs, lost_folders, made, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request
 
 _CHANGES = {
@@ -87,7 +87,7 @@ class _Intent(NamedTuple):
     """Whether a data set's folder had nothing in it, where its writer insists on that."""
     stem: str = ""
     """How the names of a data set's new files begin, so that each attempt writes over the last one's."""
-    removed: tuple[int, int | None] | None = None
+    removed: disks.Identity | None = None
     """The inode and the birth of what it is to move or remove."""
     disk: disks.Disk = ()
     """Where that was."""
@@ -120,8 +120,11 @@ def _entering(real: Any, name: str) -> Any:
             real(path)
         elif (request := Request(questions.site_for(asker[0], name, folder, (), {}))).is_logged:
             _enter_again(owned.find(request.outcome()))  # A link may lead elsewhere by now.
+            lost_folders.note_entry(request.outcome(), is_logged=True)
         else:
-            request.carry_out(lambda: enter(owned.follow(path, folder), folder))
+            entered = request.carry_out(lambda: enter(owned.follow(path, folder), folder))
+            lost_folders.note_entry(entered, is_logged=False)
+        process.has_called_chdir = True
         _take_away_those_left()
 
     return chdir
@@ -131,7 +134,7 @@ def _enter_again(folder: str) -> None:
     """The step may have removed or moved it since. It is put back until the replay comes to that, or leaves it."""
     with unrecorded():
         if absent := [] if disks.is_guarded else disks.absent(folder):
-            os.makedirs(absent[-1], exist_ok=True)
+            lost_folders.make(absent[-1])
             disks.note_put_back(absent)
         os.chdir(folder)
         _entered.update(absent)
@@ -210,15 +213,9 @@ def _make_by_parts(frame: FrameType, real: Any, args: tuple[Any, ...], keywords:
         Nondeterminism.set_excuse(excuse)
 
 
-def _identity_of(path: str) -> tuple[int, int | None] | None:
-    with contextlib.suppress(OSError, ValueError):
-        return os.lstat(path).st_ino, disks.birth_of(path)
-    return None
-
-
-def _is_at(identity: tuple[int, int | None], path: str) -> bool:
+def _is_at(identity: disks.Identity, path: str) -> bool:
     """A server need not say when a file was made, even if its own disk does."""
-    found = _identity_of(path)
+    found = disks.identity_of(path)
     return bool(found and found[0] == identity[0] and (found[1] == identity[1] or not (found[1] and identity[1])))
 
 
@@ -248,6 +245,7 @@ class _Change:
         self._original = outside.path_of(self._first) if name in _COPIERS else None
         keyword, place = "dirs_exist_ok" if name == "copytree" else "exist_ok", _PLACES_OF_EXIST_OK.get(name)
         self._is_exclusive = name in _MAKERS and not (place and self._argument(keyword, place, name == "touch"))
+        self._is_claim = self._is_exclusive and name in ("touch", "mkdir", "makedirs")
 
     def _argument(self, keyword: str, place: int, default: Any) -> Any:
         return self._act.args[place] if self._act.args[place:] else self._act.keywords.get(keyword, default)
@@ -258,6 +256,8 @@ class _Change:
             outside.doubt_changes_ahead()
         Nondeterminism.save_ahead()
         request = request or Request(site, None if self._is_move else self._path, asks=asks, changes=True)
+        if self._name in _REPLACERS:
+            rewrites.note_rewrite(self._path, is_logged=request.is_logged)
         if owned.has_displaced():
             self._follow_displacements(is_logged=request.is_logged)
         done: _Done = request.outcome() if request.is_logged else self._make_now(request)
@@ -279,6 +279,7 @@ class _Change:
         if self._removed:
             disks.forget(self._removed)
             logs.note_removal(self._removed)
+            lost_folders.note_removal(self._removed)
             handles.note_move(self._removed, owned.find(target) if target and self._is_move else None)
             owned.note_move(self._removed, None)
         return done.value
@@ -328,8 +329,11 @@ class _Change:
             owned.note(target)
 
     def _make_now(self, request: Request) -> _Done:
-        was_begun, was_there = request.was_begun, disks.exists(self._path)
-        is_folder = self._name in ("mkdir", "makedirs")
+        is_folder, is_refused = self._name in ("mkdir", "makedirs"), False
+        if self._is_claim and not (request.intent and request.intent.is_possible):
+            request.was_begun = False  # Any earlier attempt was refused.
+            is_refused = exclusive_files.is_taken(self._subject, self._act.keywords.get("dir_fd"), is_folder=is_folder)
+        was_begun, was_there = request.was_begun, is_refused or disks.exists(self._path)
         if self._removed and self._name != "rmdir":  # An empty folder may be a lock, which a replay must not take.
             disks.note_removal(self._removed, is_move=self._is_move)
         is_idle = is_folder and was_there and not self._is_exclusive
@@ -339,18 +343,22 @@ class _Change:
                 missing = disks.missing_folders(self._path) if is_folder or self._name == "copytree" else ()
                 is_into_folder = self._name in _INTO_FOLDERS and os.path.isdir(self._path)
                 is_empty = self._needs_empty_folder() and self._is_folder_empty()
-                stem = entropy.real_urandom(16).hex() if self._name in _SAVERS else ""
+                stem = entropy.real_urandom(16).hex() if self._name in _SAVERS or self._is_claim else ""
                 intent = _Intent(is_possible, is_into_folder, missing, is_empty, stem)
                 if self._removed:
-                    intent = intent._replace(removed=_identity_of(self._removed), disk=disks.disk_of(self._removed))
+                    intent = intent._replace(
+                        removed=disks.identity_of(self._removed), disk=disks.disk_of(self._removed)
+                    )
             was_begun |= request.begin(intent)
 
         def change() -> _Done:
+            if is_refused and not was_begun:
+                raise exclusive_files.refusal(self._subject)
             since_s = 0 if was_begun else time.time() - _SKEW_S
             outer = _stem.set(request.intent.stem if request.intent else "")
             CoveredChanges.add_savers(savers := int(self._name in _SAVERS))
             try:
-                value = self._resume(request.intent) if was_begun else self._act()
+                value = self._resume(request.intent) if was_begun else self._perform(request.intent)
             finally:
                 CoveredChanges.add_savers(-savers)
                 _stem.reset(outer)
@@ -412,10 +420,14 @@ class _Change:
             is_method = self._is_move and self._act.func.__module__.startswith("pathlib")
             return type(self._first)(self._subject) if is_method else None
         if not (self._is_exclusive and intent.is_possible and disks.exists(self._path)):
-            return self._act()
-        if self._name == "touch":
-            _warn_of_claim(self._path)
-        return None
+            return self._perform(intent)
+        return self._perform(intent) if self._is_claim and not exclusive_files.is_own(self._path, intent.stem) else None
+
+    def _perform(self, intent: _Intent) -> Any:
+        value = self._act()
+        if self._is_claim:
+            exclusive_files.mark(self._path, intent.stem)
+        return value
 
     def _target_of(self, source: str, intent: _Intent) -> str:
         name = os.path.basename(source.rstrip(os.sep))
@@ -483,7 +495,7 @@ class _Change:
             if (place := owned.make_room(target, keeps_contents=keeps_contents)) != target:
                 self._redirect(target := place)
             if disks.is_another(target, disk):
-                os.makedirs(os.path.dirname(target.rstrip(os.sep)), exist_ok=True)
+                lost_folders.make(os.path.dirname(target.rstrip(os.sep)))
         if self._name in (*_MAKERS, *_WRITERS):
             rebuilding.keep_order(target)
         if copied:
@@ -507,21 +519,3 @@ def _copy_to_scratch(source: str, target: str) -> None:
         with contextlib.suppress(FileNotFoundError):
             os.remove(target)
         shutil.copy2(source, target, follow_symlinks=False)
-
-
-def was_claimed(request: Request, path: str) -> bool:
-    """Begins the exclusive creation of a file. Returns whether an attempt that died in the act had done it already."""
-    is_made = bool(request.was_begun and request.intent and disks.exists(path))
-    request.begin(not disks.exists(path))
-    if is_made:
-        _warn_of_claim(path)
-    return is_made
-
-
-def _warn_of_claim(path: str) -> None:
-    if thread.run:
-        warning = (
-            f"{thread.label} was recovered after a failure, and had been about to create {path}. It goes on as if it "
-            "had, though another may have done so."
-        )
-        attached().session.warn_once(thread.run.driver, f"claims:{thread.label}", warning)

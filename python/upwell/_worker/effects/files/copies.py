@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder
-from upwell._worker.replay import disks, outside, owned, rebuilding
+from upwell._worker.replay import disks, lost_folders, outside, owned, rebuilding
 
 _MAX_KEPT_BYTES = 64 << 20
 """By one step. One that stages a data set would otherwise fill the nodes' disks with it."""
@@ -118,7 +118,7 @@ def put_back_products(whole: bytes, lost: Collection[str]) -> None:
             return remove(owned.find(path)) if owned.has(owned.find(path)) else None
         if disks.is_folder(path) and len(pickle.loads(parts)) == 1:  # It may have the files of others.
             return None
-        os.makedirs(os.path.dirname(path), exist_ok=True)
+        lost_folders.make(os.path.dirname(path))
         put_back(parts, place := owned.make_room(path), keeps_dates=True)
         return owned.note_all(place)
 

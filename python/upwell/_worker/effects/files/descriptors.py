@@ -18,6 +18,10 @@ def is_open_in(holder: object, value: object) -> bool:
         return False
 
 
+def held_by(holder: object) -> list[int]:
+    return [it for it in list(_holders) if _holders[it][0] == id(holder) and is_open_in(holder, it)]
+
+
 def note(descriptor: int, frame: FrameType | None) -> None:
     if frame and "self" in frame.f_code.co_varnames:
         _holders[descriptor] = id(frame.f_locals.get("self")), os.fstat(descriptor).st_ino

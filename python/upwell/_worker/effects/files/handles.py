@@ -2,6 +2,8 @@
 
 A file that the log says was opened is not opened again. A file in memory takes its number, until the code asks for
 something that is not in the log. Only then does the real file take that number over.
+
+A file is open until the last of its descriptors is closed. If a duplicate outlives the first, it inherits the handle.
 """
 
 from __future__ import annotations
@@ -18,14 +20,24 @@ import time
 import weakref
 import zlib
 from collections.abc import Callable
-from os import close, fstat, ftruncate, lseek, pread, pwrite, read, write
+from os import close, dup2, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
 
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
-from upwell._native import Nondeterminism, Recorder, memory_file
-from upwell._worker.effects.files import fresh_maps, large_files, maps
+from upwell._native import CoveredChanges, Nondeterminism, Recorder, birth_ns, memory_file
+from upwell._worker.effects.files import (
+    append_marks,
+    duplicates,
+    former_inodes,
+    fresh_maps,
+    large_files,
+    mapped_copies,
+    maps,
+    rewrites,
+    unsynced,
+)
 from upwell._worker.replay import appends, disks, logs, markers, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request, Summary
 
@@ -42,9 +54,12 @@ _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _MARK = struct.Struct("<4Q")
 """An attribute of a file, which says how far a run of appends has come: their input stream, the handle's bytes before
 and after the last, and the file's size before that."""
-_OTHER_USES = 5
+UPDATED = "user.upwell.updated"
+"""An attribute of a file that native code has read back and changed, with no cut: see `files/read_back.rs`."""
+_OUTLIVED = (None,)
+"""The entry for a closing that has left a duplicate open."""
+_OTHER_USES = 6
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
-_DESCRIPTORS = "/proc/self/fd"
 real_fileno = io.FileIO.fileno
 """For the engine's own use. The class's may come to be recorded."""
 SUBCLASS_USES = "_upwell_uses"
@@ -53,6 +68,12 @@ SUBCLASS_USES = "_upwell_uses"
 by_descriptor: dict[int, Handle] = {}
 has_left_a_map = False
 """A file has been closed that can still be written to by its map."""
+_inherited: set[Handle] = set()
+"""Those that have passed to a duplicate, which may be closed unseen."""
+_lagging: set[Handle] = set()
+"""Those whose numbers a replay has given out for a placeholder or a copy. Whoever has one need not ask again."""
+_vouched_for: set[Handle] = set()
+"""Those whose native reads the net leaves unnoted, since the running step has recorded what they hold."""
 
 
 class _Sighting(NamedTuple):
@@ -107,6 +128,22 @@ def open_real_files() -> None:
                 handle._open_real()
 
 
+def catch_up() -> None:
+    """As a recovered actor's call begins, after a wait, and ahead of a call, an item or a new request."""
+    for handle in list(_inherited):
+        handle.look_for_closing()
+    for handle in list(_lagging) if _lagging and not _may_have_later_call() else ():
+        handle.catch_up()
+    mapped_copies.catch_up()
+
+
+def end_call() -> None:
+    for handle in list(_inherited):
+        handle.look_for_closing()
+    while _vouched_for:
+        _vouched_for.pop().stop_vouching()
+
+
 def placeholder(size_bytes: int = 0) -> int:
     descriptor = memory_file("replayed")
     ftruncate(descriptor, size_bytes)
@@ -139,6 +176,8 @@ class Handle:
         self._is_redone = False
         """So is the logged write that a replay has come to."""
         self._disk: disks.Disk | None = None
+        self._known_status: os.stat_result | None = None
+        """What its user was last told of the file."""
         self.is_trace = False
         """A bare descriptor that appends, as hot loops have. A run of those waits only for inputs that are new."""
         self._written_at = time.monotonic()
@@ -152,7 +191,7 @@ class Handle:
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
         self.await_file: Callable[[], None] | None = None
         """The file has gone, which a replay need not mind. This comes before whatever needs it all the same."""
-        self.first_inode = self.inode
+        self.first_inode, self.first_birth_ns = self.inode, 0
         self._name, self._flags, self._token, self._is_real = path, flags, token, is_real
         name = owned.first_names.get(path, path)
         self._reads, self._writes, self._others = (site_of(kind, name) for kind in ("read", "write", "use"))
@@ -170,8 +209,14 @@ class Handle:
         self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
-        self._ending: tuple[bool] | None = None
+        self._ending: tuple[bool | None] | None = None
         """If the log says that it was closed, whether a map outlived it."""
+        self._is_rewritten = False
+        """The net has been told that native code's writes to it may as well be made twice."""
+        self._is_outlived = False
+        """The log says that a duplicate has inherited it."""
+        self._heirs: list[int] = []
+        """The duplicates that are next in line."""
         self._step = _current_step()
         self._size_bytes = fstat(descriptor).st_size
         self._read_bytes = 0
@@ -179,6 +224,7 @@ class Handle:
         """The size and the age that the real file had when it was recorded whole."""
         self._is_long_log = self._is_too_large = self._is_copy = self._is_superseded = False
         by_descriptor[descriptor] = self
+        unsynced.forget(descriptor)
 
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
         """It has just been opened, and had this size the first time."""
@@ -231,6 +277,11 @@ class Handle:
         self.path = self.path and owned.find(self.path)
         self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
         self._may_have_tail, self._disk = not self.is_lost, None
+        self._keep_inode()
+
+    def _keep_inode(self) -> None:
+        if self._known_status and self.is_lost and self._is_real:
+            former_inodes.note(self._known_status, fstat(self.descriptor))
 
     def forbid_creation(self) -> None:
         """It had another's contents, on a disk that is lost. An empty file must not pass for that."""
@@ -240,17 +291,34 @@ class Handle:
         return self._is_real and not self._is_writable and not self._is_exposed and self._kept is None
 
     def read(self, size_bytes: int | None = -1) -> bytes:
-        wanted_bytes = -1 if size_bytes is None else size_bytes
+        return self._read(-1 if size_bytes is None else size_bytes, None)
+
+    def read_at(self, size_bytes: int, offset: int) -> bytes:
+        if size_bytes < 0 or offset < 0:
+            return pread(self.descriptor, size_bytes, offset)
+        if not self._is_long_log or not Recorder.is_recording():
+            return self._read(int(size_bytes), int(offset))
+        data = outside.observe(site_of(self._reads, size_bytes, offset), lambda: self._read_live(size_bytes, offset))
+        outside.touch(len(data))
+        return data
+
+    def _read(self, wanted_bytes: int, offset: int | None) -> bytes:
+        """With an `offset` it leaves the position alone, since threads share that."""
         if not Recorder.is_recording():
-            return self._read_live(wanted_bytes)
+            return self._read_live(wanted_bytes, offset)
         is_first_step = self._step == _current_step()
         self._read_bytes += wanted_bytes if wanted_bytes >= 0 else self._size_bytes
         if is_first_step and not self._is_writable and self._read_bytes * _SHARE_READ > self._size_bytes > 0:
             self._look(Recorder.room_bytes())
-        position, past = self.tell(), recall(self._reads)
-        data = self._read_again(past[0][1], wanted_bytes) if past and past[0][0] == position else None
-        if data is None:
-            data = self._read_live(wanted_bytes)
+        site, position = (self._reads, self.tell()) if offset is None else (self._others ^ 5, offset)
+        if (past := recall(site)) and past[0][0] == position:
+            data = self._read_again(past[0][1], wanted_bytes, position)
+            if offset is None:
+                lseek(self.descriptor, position + len(data), os.SEEK_SET)
+        elif offset is not None and self._is_exposed and not self._is_real and Recorder.is_replaying():
+            data = pread(self.descriptor, wanted_bytes, offset)  # Formats 35 and 36 have no such entries.
+        else:
+            data = self._read_live(wanted_bytes, offset)
             entry: Any
             if is_first_step and (self._is_copy or self._kept == _version(self.descriptor)):
                 entry = len(data)
@@ -258,18 +326,7 @@ class Handle:
                 entry = outside.summarise(data)
             else:
                 entry = outside.keep(data, is_file=not self._is_writable)
-            record(self._reads, (position, entry))
-        outside.touch(len(data))
-        return data
-
-    def read_at(self, size_bytes: int, offset: int) -> bytes:
-        def read_live() -> bytes:
-            self._go_live()
-            return pread(self.descriptor, size_bytes, offset)
-
-        if not self._is_long_log or not Recorder.is_recording():
-            return pread(self.descriptor, size_bytes, offset)
-        data = outside.observe(site_of(self._reads, size_bytes, offset), read_live)
+            record(site, (position, entry))
         outside.touch(len(data))
         return data
 
@@ -282,14 +339,15 @@ class Handle:
             view[: len(data)] = data
         return len(data)
 
-    def _read_live(self, wanted_bytes: int) -> bytes:
+    def _read_live(self, wanted_bytes: int, offset: int | None) -> bytes:
         self._go_live()
+        if offset is not None:
+            return pread(self.descriptor, wanted_bytes, offset)
         if wanted_bytes >= 0:
             return read(self.descriptor, wanted_bytes)
         return io.FileIO(self.descriptor, closefd=False).readall()
 
-    def _read_again(self, entry: int | bytes | Summary, wanted_bytes: int) -> bytes:
-        position = self.tell()
+    def _read_again(self, entry: int | bytes | Summary, wanted_bytes: int, position: int) -> bytes:
         if isinstance(entry, int):
             data = _read_at(self.descriptor, entry, position)
         elif (kept := outside.fetch(entry)) is not None:
@@ -302,9 +360,7 @@ class Handle:
             data = _read_at(self.descriptor, entry.size_bytes, position)
             if not entry.matches(data):
                 self._tell()
-        data = data if wanted_bytes < 0 else data[:wanted_bytes]
-        lseek(self.descriptor, position + len(data), os.SEEK_SET)
-        return data
+        return data if wanted_bytes < 0 else data[:wanted_bytes]
 
     def _look(self, limit_bytes: int) -> None:
         """Records all that the file holds, or else enough to know it by."""
@@ -312,6 +368,8 @@ class Handle:
             return
         self._has_looked, site = True, self._others ^ 1
         if past := recall(site):
+            if isinstance(past[0], bytes | Summary):
+                rewrites.note_read(self._name)
             return self._look_again(past[0])
         self._go_live()
         size_bytes, _ = version = _version(self.descriptor)
@@ -330,6 +388,7 @@ class Handle:
         else:
             record(site, outside.keep(_read_at(self.descriptor, size_bytes, 0), is_file=not self._is_writable))
             self._kept = None if self._is_writable else version
+            rewrites.note_read(self._name)
             outside.touch(size_bytes)
 
     def _look_again(self, entry: int | bytes | Summary | _Sighting) -> None:
@@ -367,14 +426,18 @@ class Handle:
             self._is_copy = True
 
     def write(self, data: Any) -> int:
-        with memoryview(data) as view:
-            data = view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
-        self._is_changed = True
+        data, self._is_changed = _bytes_of(data), True
         self._unfinished_bytes += len(data)
         try:
-            return self._write(data)
+            return self._show_in_copies(data, self._write(data), None)
         finally:
             self._unfinished_bytes -= len(data)
+
+    def _show_in_copies(self, data: Any, count: int, offset: int | None) -> int:
+        if mapped_copies.has_any() and self.path:
+            born_ns = self.first_birth_ns or birth_ns(self.descriptor) or 0
+            mapped_copies.write(self.path, born_ns, data[:count], self.tell() - count if offset is None else offset)
+        return count
 
     def _write(self, data: Any) -> int:
         if not Recorder.is_recording() and not self._is_complete:
@@ -399,12 +462,42 @@ class Handle:
         return size_bytes
 
     def write_at(self, data: Any, offset: int) -> int:
-        position = lseek(self.descriptor, 0, os.SEEK_CUR)
-        lseek(self.descriptor, offset, os.SEEK_SET)
-        try:
+        """It leaves the position and the counts alone, since threads share those."""
+        if offset < 0:
+            return pwrite(self.descriptor, data, offset)
+        if self._flags & os.O_APPEND:  # Linux ignores the offset.
             return self.write(data)
-        finally:
-            lseek(self.descriptor, position, os.SEEK_SET)
+        data, self._is_changed = _bytes_of(data), True
+        if not Recorder.is_recording():
+            outside.note_stray_change()
+            self._go_live(may_create=True)
+            return pwrite(self.descriptor, data, offset)
+        if outside.may_write_otherwise():
+            checksum = zlib.crc32(data, offset)
+            self._checksum ^= checksum
+            if not self._is_author:
+                outside.compare_written(site_of(self._token, "placed"), checksum)
+        if self._is_author:
+            count = len(data) if self._leaves_out(offset, data) else pwrite(self.descriptor, data, offset)
+        else:
+            count = self._write_once_at(data, offset)
+        return self._show_in_copies(data, count, offset)
+
+    def _write_once_at(self, data: Any, offset: int) -> int:
+        def write_now() -> _Written:
+            count = pwrite(self.descriptor, data, offset)
+            disks.sync(self.descriptor)
+            return _Written(0, 0, count, int(offset) + count, self._present_disk(), self.inode)
+
+        if not (request := Request(self._writes, self._name, changes=True)).is_logged:
+            self._go_live(may_create=True)
+            request.begin()
+        written: _Written = request.outcome() if request.is_logged else request.carry_out(write_now)
+        if written.token:  # Formats 35 and 36 count it among the other writes.
+            self._logged_bytes = self._total_bytes = self._total_bytes + written.size_bytes
+        if request.is_logged and self._is_missing(written):
+            rebuilding.persist(self._name, lambda: _write_at(self.descriptor, data[: written.size_bytes], offset))
+        return written.size_bytes
 
     def logs_writes(self) -> bool:
         return self._is_writable and not self._is_author
@@ -457,6 +550,8 @@ class Handle:
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
             self._last, self._may_have_tail = (_writer(), past), not self.is_lost
             self._is_redone = self._is_missing(past)
+            if is_append and self.path and not disks.is_guarded:
+                append_marks.unmark_logged(self.path, _writer(), past.position)
             if is_append and (not self._is_redone or owned.is_log(self._flags)):
                 lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
         if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
@@ -471,10 +566,7 @@ class Handle:
                 outside.save(waits=False)
             else:
                 self._cuts_tried = process.cuts_tried  # A process that went on from one would look for no mark.
-                is_done = request.was_begun and self._was_appended(data, request.intent)
-                if request.begin(fstat(self.descriptor).st_size):
-                    is_done = self._was_appended(data, request.intent)
-                count = request.carry_out(lambda: len(data) if is_done else self._write_now(data), self._written)
+                count = self._write_between_saves(request, data)
                 if is_line:
                     markers.note_line(self._name)
             self._written_at = time.monotonic()
@@ -512,6 +604,8 @@ class Handle:
             logs.append_again(self.path, past.disk, past.inode or self.first_inode, end - len(data), bytes(data))
         else:
             self._note_lines(past.inode or self.first_inode, len(data))
+            if self.is_trace and past.inode == self.inode:
+                unsynced.note(self.descriptor, end - len(data), data)
         return len(data)
 
     def _note_lines(self, inode: int, size_bytes: int) -> None:
@@ -561,10 +655,26 @@ class Handle:
                 with contextlib.suppress(OSError):
                     os.removexattr(self.descriptor, name)
 
-    def _write_now(self, data: Any) -> int:
-        count = write(self.descriptor, data)
-        disks.sync(self.descriptor)
-        return count
+    def _write_between_saves(self, request: Request, data: Any) -> int:
+        def write_now() -> int:
+            if is_append:
+                count = append_marks.write(self.descriptor, writer, request.intent, data)
+            else:
+                count = write(self.descriptor, data)
+            disks.sync(self.descriptor)
+            return count
+
+        is_append, writer, size_bytes = bool(self._flags & os.O_APPEND), _writer(), fstat(self.descriptor).st_size
+        is_done = request.was_begun and self._was_appended(data, request.intent)
+        if is_append and not request.was_begun:
+            append_marks.mark(self.descriptor, writer, append_marks.Stage.WAITING, size_bytes, size_bytes)
+        if request.begin(size_bytes):
+            is_done = self._was_appended(data, request.intent)
+        try:
+            return int(request.carry_out(lambda: len(data) if is_done else write_now(), self._written))
+        finally:
+            if is_append:
+                append_marks.unmark(self.descriptor, writer)
 
     def _written(self, count: int) -> _Written:
         """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
@@ -576,15 +686,16 @@ class Handle:
     def _was_appended(self, data: Any, size_bytes: int) -> bool:
         """For an attempt that died in the very act, when the file had this size."""
         if self._flags & os.O_APPEND:
-            with contextlib.suppress(OSError), io.FileIO(f"{_DESCRIPTORS}/{self.descriptor}") as file:
-                file.seek(size_bytes)
-                if (start := file.readall().find(data)) >= 0:
-                    lseek(self.descriptor, size_bytes + start + len(data), os.SEEK_SET)
+            with contextlib.suppress(OSError):
+                start = append_marks.find(self.descriptor, _writer(), size_bytes, bytes(data))
+                if start is not None:
+                    lseek(self.descriptor, start + len(data), os.SEEK_SET)
                     return True
         return False
 
     def truncate(self, size_bytes: int | None = None) -> int:
         size_bytes, self._is_changed = self.tell() if size_bytes is None else size_bytes, True
+        unsynced.forget(self.descriptor)
         if not Recorder.is_recording():
             self._go_live()
         elif self._is_author:
@@ -623,8 +734,11 @@ class Handle:
             self._go_live()
             return lseek(self.descriptor, offset, whence)
 
-        position = outside.observe(self._others ^ 3, from_the_end) if Recorder.is_recording() else from_the_end()
-        return lseek(self.descriptor, position, os.SEEK_SET)
+        if not Recorder.is_recording():
+            return from_the_end()
+        if (request := Request(self._others ^ 3)).is_logged:
+            return lseek(self.descriptor, request.outcome(), os.SEEK_SET)
+        return int(request.carry_out(from_the_end))
 
     def fileno(self, *, is_kept: bool = False) -> int:
         """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
@@ -643,9 +757,17 @@ class Handle:
             had_looked = self._has_looked
             self._look(_MAX_EXPOSED_BYTES)
             outside.touch(0 if had_looked and self._is_too_large else self._size_bytes)
-        self._tell_net()
-        if not self._is_writable or (self._is_over() and not self.is_lost):
-            return self.descriptor
+        self._tell_net(self.descriptor)
+        if self._is_copy and self.path and self.first_birth_ns:
+            mapped_copies.note(self.inode, self.path, self.first_birth_ns)
+        if self._is_writable and (not self._is_over() or self.is_lost):
+            self._prepare_for_native_writes(is_kept=is_kept)
+        if not self._is_real and not self._is_over():
+            _lagging.add(self)
+            maps.call_after_waits(catch_up)
+        return self.descriptor
+
+    def _prepare_for_native_writes(self, *, is_kept: bool) -> None:
         if self._is_readable:
             self._unsure.clear()
         if not self._may_be_written() and self._ending is None:
@@ -653,10 +775,71 @@ class Handle:
             if not self.is_trace and not (self._flags & os.O_APPEND and Nondeterminism.has_net()):
                 outside.save_news(self._name)
             self._go_live(may_create=True)
-        elif self._is_readable or is_kept:
+        elif self._is_readable or is_kept or not _may_have_later_call():
             with contextlib.suppress(FileNotFoundError):
                 self._open_real()
-        return self.descriptor
+
+    def note_duplicate(self) -> None:
+        """What is written by that is written again, since it may not have reached the disk. But a later call may have
+        closed one that lives on alone, and written another version."""
+        if self._is_author and (self._is_over() or not self._is_outlived):
+            self.fileno(is_kept=True)
+        self._forbid_replay_of_appends()
+
+    def _forbid_replay_of_appends(self) -> None:
+        """Those by a duplicate are in no log, so the next logged change must not put their cuts in reserve."""
+        if self._is_writable and self._flags & os.O_APPEND:
+            CoveredChanges.note_unlogged_read()
+
+    def catch_up(self) -> None:
+        """Native code may write to it at any moment of an unfinished step, but must read what it read before."""
+        is_open = find(self.descriptor) is self
+        with contextlib.suppress(OSError):  # The step may have moved it, and has yet to come to that.
+            if is_open and Recorder.is_recording() and not self._is_real and not self._is_over():
+                if self._is_writable:
+                    self._open_real()
+                elif not self.await_file and not (self._step == _current_step() and Recorder.is_replaying()):
+                    self._go_live()
+        if not is_open or self._is_real or self._is_superseded:
+            _lagging.discard(self)
+
+    def is_earlier_steps_output(self) -> bool:
+        return bool(not self._is_readable and self._step and thread.run and self._step != thread.run.id)
+
+    def stop_vouching(self) -> None:
+        """A later call may find the file changed."""
+        if _inode_at(self.descriptor) == self.inode:
+            for descriptor in self.descriptor, *duplicates.of(self.descriptor):
+                Nondeterminism.mark_as_unrecorded(descriptor)
+
+    def _pass_on(self, heirs: list[int]) -> None:
+        if by_descriptor.get(self.descriptor) is self:
+            del by_descriptor[self.descriptor]
+        self.descriptor, *self._heirs = heirs
+        self.has_object = self.is_trace = False
+        by_descriptor[self.descriptor] = self
+        _inherited.add(self)
+        maps.call_after_waits(catch_up)
+
+    def look_for_closing(self) -> None:
+        """Others may write to the file next, so the log must say that a replay is to leave it alone."""
+        if find(self.descriptor) is self or not Recorder.is_recording():
+            return
+        if heirs := [it for it in self._heirs if not find(it) and _inode_at(it) == self.inode]:
+            return self._pass_on(heirs)
+        self._forget()
+        is_due = not _may_have_later_call() if process.actor else self._step == _current_step()
+        if not self._is_over() and self._is_writable and is_due:
+            disks.sync(self.path or "")
+            record(self._token, False)
+            outside.save(self._name, is_done=self._is_author)
+
+    def _forget(self) -> None:
+        for noted in _inherited, _lagging, _vouched_for:
+            noted.discard(self)
+        if by_descriptor.get(self.descriptor) is self:
+            self._note_appended(self._total_bytes)
+            del by_descriptor[self.descriptor]
 
     def status(self) -> os.stat_result:
         """A placeholder has no name, and an inode of its own."""
@@ -665,10 +848,12 @@ class Handle:
             if not is_past and not self._is_copy:
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
-            return fstat(self.descriptor)
+            return former_inodes.correct(fstat(self.descriptor))
 
         is_past = self._is_over() or self._may_be_written()
-        return outside.observe(self._others ^ 4, ask)
+        self._known_status = status = outside.observe(self._others ^ 4, ask)
+        self._keep_inode()
+        return status
 
     def lock(self, take: Any, operation: int) -> None:
         """One that was refused is refused again. One that was given is taken again, unless the file was closed."""
@@ -686,11 +871,15 @@ class Handle:
     def _is_over(self) -> bool:
         """Whether the log says that this step closed it, and that nothing could be written to it from then on."""
         self._ending = self._ending or (recall(self._token) if self._is_writable else None)
+        while self._ending == _OUTLIVED:
+            self._is_outlived, self._ending = True, recall(self._token)
         return self._ending == (False,)
 
     def close(self, close_descriptor: Any) -> None:
         global has_left_a_map
         is_logged = Recorder.is_recording() and (self._is_over() or self._ending is not None)
+        if heirs := self._find_heirs():
+            return self._leave_open(heirs, close_descriptor, is_logged=is_logged or self._is_outlived)
         is_news = self._is_changed and not is_logged
         if self._is_author:
             outside.compare_written(self._token, self._checksum)
@@ -699,25 +888,44 @@ class Handle:
             if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
+            unsynced.restore() if is_news else unsynced.forget(self.descriptor)
             self._unmark()
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 disks.sync(self.descriptor)
         finally:
-            if by_descriptor.get(self.descriptor) is self:
-                self._note_appended(self._total_bytes)
-                del by_descriptor[self.descriptor]
+            self._forget()
             close_descriptor()
         is_mapped = is_news and self._is_exposed and self._is_readable and _is_mapped(self.inode)
         if is_news and is_unsaved and Recorder.is_recording():
             record(self._token, is_mapped)
             outside.save(self._name, is_done=self._is_author and not is_mapped)
+        if is_news and self._is_author and self._is_exposed and self._is_readable:
+            with contextlib.suppress(OSError):
+                os.removexattr(self.path or "", UPDATED)
         if is_mapped or self._ending == (True,):
             has_left_a_map = True
             maps.begin_call()
 
+    def _find_heirs(self) -> list[int]:
+        """A map of Python's has a duplicate, which it never reads or writes."""
+        is_shared = self._is_exposed and _inode_at(self.descriptor) == self.inode
+        heirs = [it for it in duplicates.of(self.descriptor) if not find(it)] if is_shared else []
+        return heirs if heirs and not _is_mapped(self.inode) else []
+
+    def _leave_open(self, heirs: list[int], close_descriptor: Any, *, is_logged: bool) -> None:
+        unsynced.restore()
+        self._unmark()
+        if self._is_writable and not is_logged and Recorder.is_recording() and not _may_have_later_call():
+            record(self._token, *_OUTLIVED)
+        self._is_outlived = True
+        self._forbid_replay_of_appends()
+        close_descriptor()
+        self._pass_on(heirs)
+
     def _go_live(self, *, may_create: bool = False) -> None:
         """What comes next is not in the log."""
+        unsynced.restore()
         if not self._is_writable and logs.is_apart(self._name):
             self.path = logs.view(self._name)
         if self._is_copy:
@@ -739,7 +947,7 @@ class Handle:
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), self._name)
 
     def _leave_copy(self) -> None:
-        """If the real file has only grown. One that was replaced or removed stays as it was for whoever has it open."""
+        """Unless the file was replaced or removed. It then stays as it was for whoever has it open."""
         is_at_start = self.tell() == 0
         if self._is_superseded and not is_at_start:
             return
@@ -747,20 +955,26 @@ class Handle:
         with contextlib.suppress(OSError), io.FileIO(self.path or "") as real:
             size_bytes = fstat(self.descriptor).st_size
             is_rewritten = is_at_start and fstat(real.fileno()).st_ino == self.first_inode
+            is_rewritten |= birth_ns(real.fileno()) == self.first_birth_ns != 0
             if is_rewritten or _read_at(real.fileno(), size_bytes, 0) == _read_at(self.descriptor, size_bytes, 0):
                 self._take(real.fileno(), is_real=True)
 
     def _take(self, other: int, *, is_real: bool) -> None:
         lseek(other, self.tell(), os.SEEK_SET)
-        os.dup2(other, self.descriptor, inheritable=os.get_inheritable(self.descriptor))
+        for descriptor in self.descriptor, *(duplicates.of(self.descriptor) if self._is_exposed else ()):
+            dup2(other, descriptor, inheritable=os.get_inheritable(descriptor))
+            self._tell_net(descriptor)
         self.inode, self._is_real, self._is_copy = fstat(other).st_ino, is_real, False
         self.await_file = None
-        self._tell_net()
 
-    def _tell_net(self) -> None:
+    def _tell_net(self, descriptor: int) -> None:
         """What native code does with its number needs no image if a replay would find the same, or make it afresh."""
-        if self._is_exposed and self._step == _current_step() and not (self._is_too_large or self._is_long_log):
-            Nondeterminism.mark_as_recorded(self.descriptor, self._is_author)
+        is_known = self._step == _current_step() and not (self._is_too_large or self._is_long_log)
+        if self._is_rewritten or (self._is_exposed and is_known):
+            self._is_rewritten = self._is_author
+            Nondeterminism.mark_as_recorded(descriptor, self._is_author)
+            if self._is_readable and not self._is_author and process.actor:
+                _vouched_for.add(self)
 
     def _tell(self) -> None:
         if not self._has_told:
@@ -772,12 +986,28 @@ def is_regular(descriptor: int) -> bool:
     return stat.S_ISREG(fstat(descriptor).st_mode)
 
 
+def _inode_at(descriptor: int) -> int | None:
+    with contextlib.suppress(OSError):
+        return fstat(descriptor).st_ino
+    return None
+
+
+def _bytes_of(data: Any) -> Any:
+    with memoryview(data) as view:
+        return view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
+
+
 def _mark_name(token: int) -> str:
     return f"user.upwell.{token:x}"
 
 
 def _writer() -> int:
     return site_of((input_stream := Recorder.input_stream()) and (input_stream.step, input_stream.id))
+
+
+def _may_have_later_call() -> bool:
+    """That may have closed a file, and written another version."""
+    return bool(process.actor and (not thread.run or thread.run.finished))
 
 
 def _current_step() -> bytes | None:

@@ -18,15 +18,28 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._core.recording import excused, replayed, site_of, unrecorded
-from upwell._native import Nondeterminism, Recorder
-from upwell._worker.effects.files import changes, descriptors, folders, handles, pid_names, questions, raw_files
+from upwell._native import Nondeterminism, Recorder, birth_ns
+from upwell._worker.effects.files import (
+    buffers,
+    changes,
+    descriptors,
+    exclusive_files,
+    folders,
+    former_inodes,
+    handles,
+    pid_names,
+    questions,
+    raw_files,
+    rewrites,
+    unsynced,
+)
 from upwell._worker.effects.files.handles import Handle
 from upwell._worker.effects.identity import locations
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, entropy, logs, made, outside, owned, rebuilding
+from upwell._worker.replay import disks, entropy, logs, lost_folders, made, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request
 
 _USES = {
@@ -55,6 +68,7 @@ class _Opened(NamedTuple):
     """None unless it is an ordinary file."""
     inode: int
     disk: disks.Disk
+    born_ns: int = 0
 
     def is_afresh(self, flags: int) -> bool:
         """Whether the file had nothing of anybody else's in it."""
@@ -76,12 +90,14 @@ def install() -> None:
     real_close = os.close
     sites.replace(os, "close", _by_handle(real_close, lambda it: it.close(lambda: real_close(it.descriptor))))
     sites.replace(os, "fstat", _status)
+    for name in "dup", "dup2":
+        sites.replace(os, name, _duplicating(getattr(os, name)))
     for name in "flock", "lockf":
         sites.replace(fcntl, name, _locking(getattr(fcntl, name)))
     for name in _OF_RIGHTS.split():
         sites.replace(os, name, _with_real_files(getattr(os, name)))
     owned.install()
-    owned.after_task.append(logs.end_task)
+    owned.after_task.extend([logs.end_task, former_inodes.end_task, lost_folders.stocked.clear])
     owned.after_relocation.append(handles.note_relocation)
     questions.install()
     changes.install()
@@ -105,6 +121,22 @@ def _by_handle(real: Any, use: Any) -> Any:
     return pass_or_use
 
 
+def _duplicating(real: Any) -> Any:
+    def duplicate(fd: int, *args: Any, **keywords: Any) -> Any:
+        if not handles.by_descriptor or not outside.asker():
+            return real(fd, *args, **keywords)
+        if handle := handles.find(fd):
+            handle.note_duplicate()
+        target = args[0] if args else keywords.get("fd2")
+        if target == fd or not (replaced := handles.find(target)) or replaced.has_object:
+            return real(fd, *args, **keywords)
+        os.get_inheritable(fd)  # A call that fails closes nothing.
+        replaced.close(lambda: real(fd, *args, **keywords))
+        return target
+
+    return duplicate
+
+
 def _with_real_files(real: Any) -> Any:
     def call(*args: Any, **keywords: Any) -> Any:
         handles.open_real_files()
@@ -119,8 +151,8 @@ def _status(fd: int) -> os.stat_result:
         return handle.status()
     # `rmtree` and `fwalk` compare a folder's with what was recorded of its path.
     if Recorder.is_recording() and (folder := folders.name_of(fd)) and (asker := outside.asker()):
-        return outside.observe(sites.at(asker[0], "fstat", folder), lambda: fstat(fd))
-    return fstat(fd)
+        return outside.observe(sites.at(asker[0], "fstat", folder), lambda: former_inodes.correct(fstat(fd)))
+    return former_inodes.correct(fstat(fd)) if former_inodes.has_any() and outside.asker() else fstat(fd)
 
 
 def _locking(real: Any) -> Any:
@@ -154,6 +186,8 @@ def _open_object(
     opened = _real_open(file, mode, buffering, encoding, errors, newline, closefd, opener)
     buffered = getattr(opened, "buffer", opened)
     raw: Any = getattr(buffered, "raw", buffered)
+    if buffered is not raw and (type(file) is not int or handles.find(file)):
+        buffers.note(opened)
     handle = handles.by_descriptor.get(raw.fileno()) if opener or type(file) is int else None
     if handle and handle.inode == fstat(raw.fileno()).st_ino:
         handle.serve(raw)
@@ -242,22 +276,34 @@ def open_descriptor(
     )
     if not is_change:
         logs.note_reading(path)
+    if flags & os.O_TRUNC:
+        rewrites.note_rewrite(path, is_logged=request.is_logged)
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
+    unsynced.restore()
     if flags & os.O_ACCMODE:
         Nondeterminism.cover_if_watched(path)
     if flags & os.O_TRUNC:
         owned.release(path)
     file = logs.view(path) if not is_change and logs.is_apart(path) else owned.follow(file, path)
     is_made = bool(flags & os.O_CREAT) and not flags & os.O_TRUNC and not disks.exists(path)
-    if flags & os.O_EXCL and changes.was_claimed(request, path):
-        flags_now = flags & ~os.O_EXCL
+    is_refused = bool(flags & os.O_EXCL and flags & os.O_CREAT) and exclusive_files.is_taken(file, dir_fd)
+    if flags & os.O_EXCL and exclusive_files.begin(request, owned.find(path), is_refused=is_refused):
+        flags_now, is_refused = flags & ~os.O_EXCL, False
     else:
         flags_now = flags
         if flags & os.O_TRUNC or is_made:
-            # The entry shows a replay that has drawn another name that it has.
-            request.begin() if Nondeterminism.has_new_draw() else outside.save_news(path)
+            # The entry shows a replay that has come to another name that it has.
+            request.begin() if Nondeterminism.has_new_draw() or outside.has_raced() else outside.save_news(path)
     opened: list[_Opened] = []
+
+    def act() -> int:
+        if is_refused:
+            raise exclusive_files.refusal(file)
+        descriptor = open_for_real(file, flags_now, mode, dir_fd=dir_fd)
+        if flags_now & os.O_EXCL:
+            exclusive_files.mark(descriptor, request.intent)
+        return descriptor
 
     def entry_of(descriptor: int) -> _Opened:
         if flags & (os.O_EXCL | os.O_TRUNC) or is_made:
@@ -265,7 +311,7 @@ def open_descriptor(
         opened.append(_describe(descriptor, path, is_change))
         return opened[0]
 
-    descriptor = _fresh(request.carry_out(lambda: open_for_real(file, flags_now, mode, dir_fd=dir_fd), entry_of))
+    descriptor = _fresh(request.carry_out(act, entry_of))
     if (first := opened[0]).size_bytes is None:
         if not flags & os.O_DIRECTORY:
             outside.touch_unrecorded()
@@ -283,7 +329,9 @@ def _describe(descriptor: int, path: str, is_change: bool) -> _Opened:
     status, token = fstat(descriptor), site_of(entropy.real_urandom(8)) if is_change else 0
     # A file of /sys has a nominal size, and changes without growing older. So each read is recorded, as in /proc.
     size_bytes = (0 if path.startswith("/sys/") else status.st_size) if handles.is_regular(descriptor) else None
-    return _Opened(token, size_bytes, status.st_ino, disks.disk_of(path) if is_change else ())
+    return _Opened(
+        token, size_bytes, status.st_ino, disks.disk_of(path) if is_change else (), birth_ns(descriptor) or 0
+    )
 
 
 def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporary: bool = False) -> int:
@@ -297,6 +345,9 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
     if is_afresh := first.is_afresh(flags):
         owned.note_birth(path, first.token, is_logged=True)
     descriptor = None
+    if flags & os.O_RDWR and flags & (os.O_TRUNC | os.O_EXCL) and _is_updated(place := owned.find(path), first.inode):
+        owned.set_aside(place, owned.work_item_name())
+        owned.note_rebuilt(place)
     if first.token and owned.is_lost(path, first.disk) and not first.is_exported(path):
         with contextlib.suppress(OSError):  # It rests on a file of another's, which this machine lacks.
             descriptor = rebuilding.persist(path, lambda: _open_lost(first, path, flags, mode, is_temporary))
@@ -308,11 +359,19 @@ def _open_again(first: _Opened, path: str, flags: int, mode: int, *, is_temporar
     elif is_temporary:
         _require_ownership(fstat(descriptor), path)
     handle = Handle(descriptor, path, flags, first.token, is_real=is_lost)
-    handle.is_lost, handle.first_inode = is_lost, first.inode
+    handle.is_lost, handle.first_inode, handle.first_birth_ns = is_lost, first.inode, first.born_ns
     if first.token and first.size_bytes and flags & os.O_RDWR and not is_lost and disks.is_another(path, first.disk):
         handle.forbid_creation()
     handle.begin(first.size_bytes, is_logged=True)
     return descriptor
+
+
+def _is_updated(path: str, inode: int) -> bool:
+    """If so, native code would read its own later writes there, so the replay begins another."""
+    with unrecorded(), contextlib.suppress(OSError):
+        is_own = stat(path).st_ino == inode or owned.is_marked(path, owned.work_item_name())
+        return is_own and handles.UPDATED in os.listxattr(path) and not disks.is_debugging()
+    return False
 
 
 def _open_lost(first: _Opened, path: str, flags: int, mode: int, is_temporary: bool) -> int | None:
@@ -334,7 +393,7 @@ def _open_lost(first: _Opened, path: str, flags: int, mode: int, is_temporary: b
         if not (is_taken or is_afresh):
             return None
         if disks.is_another(path, first.disk):
-            os.makedirs(os.path.dirname(place), exist_ok=True)
+            lost_folders.make(os.path.dirname(place))
         if owned.is_log(flags) and not disks.is_remade(place):
             logs.begin_again(place)
             owned.note_rebuilt(place)
@@ -418,7 +477,7 @@ def _record_temporary_files(tempfile: Any) -> None:
         owned.note_birth(name, site_of(name), is_logged=request.is_logged)
         if request.is_logged and owned.is_lost(name, disk):
             with unrecorded():
-                os.makedirs(os.path.dirname(path), exist_ok=True)
+                lost_folders.make(os.path.dirname(name))
                 if disks.exists(name) and not owned.has(name):
                     _require_ownership(os.lstat(path), name)
                     owned.set_aside(name, owned.work_item_name())

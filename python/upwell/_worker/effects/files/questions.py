@@ -13,12 +13,12 @@ from typing import Any
 
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Nondeterminism
-from upwell._worker.effects.files import folders
+from upwell._worker.effects.files import folders, former_inodes, rewrites
 from upwell._worker.effects.identity import locations
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, outside, owned, twins
+from upwell._worker.replay import disks, lost_folders, outside, owned, twins
 
 _QUESTIONS = {
     "os": "listdir stat lstat access readlink scandir",
@@ -70,6 +70,7 @@ def site_for(frame: FrameType, name: str, path: str, args: tuple[Any, ...], keyw
 
 def _asking(real: Any, name: str) -> Any:
     is_lazy = name in ("iglob", "iterdir", "rglob") or (name == "glob" and real.__module__ != "glob")
+    is_status = name in ("stat", "lstat")
 
     def call(*args: Any, **keywords: Any) -> Any:
         if args and type(args[0]) is str and args[0].startswith("/proc/"):
@@ -84,24 +85,31 @@ def _asking(real: Any, name: str) -> Any:
         if not path or not is_logged(path, asker[1]):
             if path and path.startswith(_KERNEL_FOLDERS) and asker[1] is Author.USER:
                 Nondeterminism.note()
-            return real(*args, **keywords)
+            answer = real(*args, **keywords)
+            return former_inodes.correct(answer) if is_status and real.__module__ == "posix" else answer
         site = site_for(asker[0], name, path, args, keywords) if descriptor is None else sites.at(asker[0], name, path)
         if owned.has_displaced() and args and descriptor is None:
             args = owned.follow(subject, path), *args[1:]
         ask = functools.partial(real, *args, **keywords)
         if name in _LISTINGS:
+            within = str(args[1] if args[1:] else keywords.get("pattern", "*"))
+            pattern = path if real.__module__ == "glob" else os.path.join(path, "**" * (name == "rglob"), within)
             path = (os.path.dirname(path) if real.__module__ == "glob" else path) + os.sep
-            ask = functools.partial(_list_visible, ask, subject, args[0] if args else subject)
+            ask = functools.partial(_list_visible, ask, pattern, subject, args[0] if args else subject)
         if name == "scandir":
             return _Entries(_listing(site, lambda: list(map(_Entry.describe, ask())), path), descriptor)
         if name == "iterdir" and sys.version_info >= (3, 13):  # It raises at once.
             return iter(_listing(site, ask, path))
         if name in _LISTINGS:
             return _each(site, ask, path) if is_lazy else _listing(site, ask, path)
+        if is_status:
+            return outside.observe(site, lambda: former_inodes.correct(ask()), path)
         if name not in _OF_PRESENCE:
             return outside.observe(site, ask, path)
         was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)), path)
         is_within_move = asker[0].f_globals is vars(shutil)  # Its logged parts follow, so it must take the same branch.
+        if was_there and disk and rewrites.note_presence(path):
+            return was_there
         if not was_there or is_within_move or disks.is_remade(path) or not owned.is_lost(path, disk):
             return was_there
         with unrecorded():  # What was on a lost disk is gone, and must be made again.
@@ -110,9 +118,11 @@ def _asking(real: Any, name: str) -> Any:
     return call
 
 
-def _list_visible(ask: Callable[[], Any], given: Any, followed: Any) -> list[Any]:
+def _list_visible(ask: Callable[[], Any], pattern: str, given: Any, followed: Any) -> list[Any]:
     """Paths begin as they were `given`, though the folder may be displaced."""
     entries = [entry for entry in ask() if not owned.is_hidden(entry)]
+    if not entries:
+        lost_folders.require(pattern)
     return entries if given is followed else [owned.unfollow(entry, given) for entry in entries]
 
 
@@ -175,7 +185,7 @@ class _Entry:
         if follows not in self._statuses:
             site = site_of("entry", folders.path_in(self._folder, self.path), follows)
             ask = functools.partial(os.stat, self.path, dir_fd=self._folder, follow_symlinks=follows)
-            self._statuses[follows] = outside.observe(site, ask)
+            self._statuses[follows] = outside.observe(site, lambda: former_inodes.correct(ask()))
         return self._statuses[follows]
 
     def __fspath__(self) -> Any:

@@ -13,7 +13,7 @@ from importlib.util import spec_from_file_location
 from typing import Any
 
 from upwell._core.recording import recall, replayed, site_of
-from upwell._core.sources import importer
+from upwell._core.sources import importer, ownership
 from upwell._native import Recorder
 from upwell._worker.effects.files import opening
 from upwell._worker.patching import sites
@@ -26,6 +26,8 @@ def install() -> None:
 
     def get_code(self: Any, name: str) -> Any:
         callers, frame = importer.callers(sys._getframe(1))
+        if revised := _of_own_revision(self, callers):
+            return revised
         is_found = "import_module" in callers and sites.author_of(self.path) is Author.USER
         is_found = is_found and not own_modules.answers_for(self.path)
         is_input = is_found or "_find_and_load" not in callers or made.is_recent(self.path)
@@ -34,7 +36,8 @@ def install() -> None:
             replayed(site_of("module", name), lambda: self.path)
         source = _past_source(frame, self.path) if is_input else None
         if source is None:
-            return real_get_code(self, name)
+            code = real_get_code(self, name)
+            return _of_own_revision(self, callers) or code  # Another may just have taken its place.
         own_modules.note_load(self.name, importer.absolute(self.path), source)
         return self.source_to_code(source, self.path)
 
@@ -59,6 +62,16 @@ class _PastFinder:
         spec: Any = spec_from_file_location(name, past[0])
         spec.loader.upwell_is_past = True
         return spec  # type: ignore[no-any-return]
+
+
+def _of_own_revision(loader: Any, callers: set[str]) -> Any:
+    """The code of a `runtime_env`'s module that is being imported, if the file may be of another revision."""
+    file = str(loader.path)
+    source = importer.revised().get(file) if "_find_and_load" in callers and ownership.is_unpacked(file) else None
+    if source is None or made.is_recent(file):
+        return None
+    importer.note(file, source)
+    return loader.source_to_code(source, file)
 
 
 def _past_source(frame: Any, path: str) -> bytes | None:

@@ -9,6 +9,7 @@ import socket
 import sys
 from typing import Any
 
+from upwell._core import recording
 from upwell._core.recording import locate, told
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.identity import pids, thread_ids
@@ -17,6 +18,8 @@ from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import owned
 
 _SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
+_PASS_IT_ON = ("multiprocessing.process", "ident"), ("email.utils", "make_msgid")
+"""The functions of the standard library that give one to their callers."""
 _SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
 _TAKE_A_PID: dict[str, dict[str, tuple[int, ...]]] = {
     "os": dict.fromkeys(["kill", "killpg", "getpgid", "getsid", "pidfd_open"], (0,))
@@ -51,6 +54,7 @@ def note_former_pid(pid: int) -> None:
     """Of the process that this one is an image of. A library may have kept it."""
     told.setdefault(("getpid", pid), pid)
     pids.note_earlier(pid)
+    recording.has_told_former = True
 
 
 def present_pid(pid: Any) -> Any:
@@ -86,6 +90,8 @@ def _record(name: str, module: Any) -> None:
         frame = sys._getframe().f_back
         if args or keywords or not frame:
             return real(*args, **keywords)
+        if (frame.f_globals.get("__name__"), frame.f_code.co_name) in _PASS_IT_ON and frame.f_back:
+            frame = frame.f_back
         if (author := sites.author_of(frame.f_code.co_filename)) is sites.Author.USER:
             return locate(name, sites.at(frame, name, depth=1), real)
         if name != "getpid" or author is sites.Author.ENGINE:

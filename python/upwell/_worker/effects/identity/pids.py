@@ -9,6 +9,8 @@ import os
 from posix import getpid
 from typing import Any
 
+from upwell._core.recording import told
+
 _earlier: set[int] = set()
 """All the numbers that have stood for this process, once it has been restored."""
 file_namers: set[str] = set()
@@ -40,6 +42,16 @@ def for_library() -> int:
         return getpid()
     lasting = _Pid(getpid())
     lasting.others = _earlier
+    return lasting
+
+
+def standing_for_all(pid: int) -> int:
+    """For a number that this process has had. It equals each that the user's code may have kept."""
+    others = {pid, getpid(), *_earlier, *(it for kind, it in told.copy() if kind == "getpid")}
+    if len(others) == 1:
+        return pid
+    lasting = _Pid(pid)
+    lasting.others = others
     return lasting
 
 

@@ -261,13 +261,14 @@ class _Upload:
         while self._is_short_of(_AHEAD):
             self._ahead.append(self._count(await anext(self._stream, None)))
 
-    def take_ahead(self) -> bytes:
+    def take_ahead(self) -> list[bytes]:
+        """They are sent as they came, since a client's time limit is for each piece."""
         ahead, self._ahead = self._ahead, []
-        return b"".join(ahead)
+        return [piece for piece in ahead if piece]
 
     def __iter__(self) -> Iterator[bytes]:
         """The client draws on this unrecorded, and what it runs is the user's."""
-        yield self.take_ahead()
+        yield from self.take_ahead()
         while not self.has_ended:
             was_paused = Recorder.set_paused(False)
             try:
@@ -280,16 +281,17 @@ class _Upload:
         """Awaits `send`, which may be on another loop. The body's own code runs on this one."""
         import asyncio
 
-        queue: asyncio.Queue[bytes | None] = asyncio.Queue()
+        queue: asyncio.Queue[list[bytes] | None] = asyncio.Queue()
         sending: list[Any] = []
 
         async def pieces() -> AsyncIterator[bytes]:
-            while (piece := await queue.get()) is not None:
-                yield piece
+            while (batch := await queue.get()) is not None:
+                for piece in batch:
+                    yield piece
                 queue.task_done()
 
-        async def offer(piece: bytes | None) -> bool:
-            queue.put_nowait(piece)
+        async def offer(batch: list[bytes] | None) -> bool:
+            queue.put_nowait(batch)
             sending[:] = sending or [asyncio.Task(run())]
             await asyncio.wait([taken := asyncio.Task(queue.join()), *sending], return_when=asyncio.FIRST_COMPLETED)
             taken.cancel()
@@ -299,9 +301,9 @@ class _Upload:
             return await _unrecorded(send(pieces()))
 
         try:
-            piece = self.take_ahead()
-            while await _live(functools.partial(offer, piece)) and not self.has_ended:
-                piece = self._count(await anext(self._stream, None))
+            batch = self.take_ahead()
+            while await _live(functools.partial(offer, batch)) and not self.has_ended:
+                batch = [self._count(await anext(self._stream, None))]
             await _live(functools.partial(offer, None))
             return await _live(lambda: sending[0])
         finally:
@@ -470,6 +472,19 @@ def _adapt_httpx(httpx: Any) -> None:
         def __aiter__(self) -> Any:
             return self._pieces
 
+    class WholeBody(httpx.ByteStream):  # type: ignore[misc]
+        """It can be sent again."""
+
+        def __init__(self, pieces: list[bytes]) -> None:
+            self._pieces = pieces
+
+        def __iter__(self) -> Iterator[bytes]:
+            yield from self._pieces
+
+        async def __aiter__(self) -> AsyncIterator[bytes]:
+            for piece in self._pieces:
+                yield piece
+
     @contextlib.contextmanager
     def body_as(request: Any, pieces: Any) -> Iterator[None]:
         own = request.stream
@@ -481,7 +496,7 @@ def _adapt_httpx(httpx: Any) -> None:
 
     def begin(frame: Any, request: Any, upload: _Upload) -> _StreamedExchange:
         if upload.has_ended:
-            request.stream = httpx.ByteStream(upload.take_ahead())
+            request.stream = WholeBody(upload.take_ahead())
             request.read()
         rest = None if upload.has_ended else upload
         return _StreamedExchange(frame, request.method, request.url, request.headers.raw, upload.state()[1], rest)

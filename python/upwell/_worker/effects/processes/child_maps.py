@@ -17,13 +17,14 @@ _is_workers = _has_maps = _is_listening = False
 
 
 def install() -> None:
-    os.register_at_fork(before=_before_fork, after_in_child=_in_child)
+    os.register_at_fork(before=_before_fork, after_in_parent=maps.note_fork, after_in_child=_in_child)
 
 
 def _before_fork() -> None:
     global _is_workers, _has_maps
     if process.is_worker:
         _is_workers, _has_maps = True, any(map(_may_be_shared, maps.prepare_fork()))
+        maps.overlapping.finish_fork()
 
 
 def _in_child() -> None:

@@ -125,10 +125,18 @@ class _Trace(NamedTuple):
     """And those that it only appended to."""
     products: bytes | Summary | None = None
     """What it left on local disks, if no cut has that."""
+    identities: tuple[tuple[str, disks.Identity | None], ...] = ()
+    """Of its own files there."""
+
+    def _lost(self) -> list[str]:
+        """A folder that is mounted in another way passes for another disk, though it has the very same files."""
+        identities = dict(self.identities)
+        lost = (path for path, disk in self.changed if _is_lost(path, disk))
+        return [path for path in lost if not owned.is_as_left(path, identities.get(path))]
 
     def put_back(self) -> _Trace:
         """Makes again what has been lost, if that was kept. Returns the trace of the rest."""
-        lost = [path for path, disk in self.changed if disk and _is_lost(path, disk)] if self.products else []
+        lost = {path for path, disk in self.changed if disk}.intersection(self._lost() if self.products else ())
         if not (self.products and lost and (whole := outside.fetch(self.products))):
             return self
         copies.put_back_products(whole, lost)
@@ -136,7 +144,7 @@ class _Trace(NamedTuple):
 
     def is_lost(self) -> bool:
         """One that has changed anything that is still there is not run again, since that could destroy later work."""
-        return bool(self.changed) and all(_is_lost(*each) for each in self.changed)
+        return bool(self.changed) and len(self._lost()) == len(self.changed)
 
     def make_room(self) -> None:
         for path, _ in self.changed:
@@ -208,12 +216,14 @@ class _Watch:
         logs = tuple(path for path, it in touched.items() if it.appended_bytes is not None)
         trace = _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made, logs=logs)
         local = [path for path, disk in trace.changed if disk and (path in made or path not in logs or owned.has(path))]
+        trace = trace._replace(identities=tuple((path, disks.identity_of(path)) for path in local))
         is_kept = touched and local and Recorder.is_durable() and not maps.has_cuts()
         return trace._replace(products=_keep(local, made)) if is_kept else trace
 
     def imitate(self, trace: _Trace) -> None:
+        identities = dict(trace.identities)
         for path, disk in trace.changed:
-            if path in trace.made and not disks.is_lost(path, disk):
+            if path in trace.made and (not disks.is_lost(path, disk) or owned.is_as_left(path, identities.get(path))):
                 owned.note_all(path)
         for stream, descriptor in self._files():
             if stream in trace.outputs:
@@ -331,7 +341,7 @@ class _Child:
 
         def starting(self: Any, *args: Any, **keywords: Any) -> None:
             options = options_of(*args, **keywords)
-            if not (asker := outside.asker()):
+            if "args" not in options or not (asker := outside.asker()):
                 return start(self, *args, **keywords)  # type: ignore[no-any-return]
             request, watch = Request(_site_for(asker[0], options)), _Watch(options)
             token = request.outcome() if request.is_logged else site_of(excused(entropy.real_urandom)(8))

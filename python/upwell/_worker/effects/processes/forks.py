@@ -19,8 +19,9 @@ import sys
 import weakref
 from typing import Any
 
+from upwell._core.process import process
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import InputLog, Recorder, memory_file
+from upwell._native import InputLog, Nondeterminism, Recorder, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import handles, native_files, opening
 from upwell._worker.effects.network import http_clients, responses
@@ -28,9 +29,10 @@ from upwell._worker.effects.processes import child_changes, child_maps, commands
 from upwell._worker.effects.sqlite import databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import children, disks, entropy, input_streams, made, outside
+from upwell._worker.replay import children, disks, entropy, input_streams, made, outside, repeats
 
 _INPUT_LOG = site_of("process")
+_HAS_JOINED_CLUSTER = site_of("process with a session")
 _END = b"end of tape"
 """A child may be killed as it writes that."""
 
@@ -59,6 +61,7 @@ def note_snapshot() -> None:
 
 def _forget_parent() -> None:
     Recorder.mount(None)
+    Nondeterminism.before_first_output(lambda: None)  # The parent's listener would use the parent's session.
     _running.clear()
     _children.clear()
 
@@ -71,6 +74,8 @@ def _adapt_processes(module: Any) -> None:
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
         if not is_users or not (input_stream := input_streams.start("process")):
             return real(self)  # type: ignore[no-any-return]
+        if input_streams.run_as(input_stream, recall, _HAS_JOINED_CLUSTER):
+            repeats.doubt()  # The cut that followed its end may be in reserve.
         past, file = input_streams.run_as(input_stream, _recall), io.FileIO(memory_file("tape"))
         path = None if past else f"/proc/{os.getpid()}/fd/{file.fileno()}"
         self.run = functools.partial(_run, self, past, path, disks.remade())
@@ -104,7 +109,9 @@ def _watch_ends(module: Any) -> None:
             with ended[1] as file:
                 report = file.readall()
             if report.endswith(_END):
-                input_log, may_have_heard, paths = pickle.loads(report)
+                input_log, may_have_heard, paths, has_joined_cluster = pickle.loads(report)
+                if has_joined_cluster:
+                    input_streams.run_as(ended[0], _log_joining)
                 if has_input_log := input_log is not None and not (may_have_heard and self in _accompanied):
                     input_streams.run_as(ended[0], _log, input_log)
                 if not has_input_log or self in _in_snapshot:
@@ -112,6 +119,12 @@ def _watch_ends(module: Any) -> None:
         return status
 
     sites.replace(module.Popen, "poll", poll)
+
+
+def _log_joining() -> None:
+    if Recorder.is_recording():
+        record(_HAS_JOINED_CLUSTER, None)
+        outside.save()
 
 
 def _log(input_log: bytes) -> None:
@@ -138,10 +151,15 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
         child.run()
     finally:
         Recorder.mount(None)
-        if path and (outside.count_saves() > saves or handles.has_left_a_map) and os.getpid() == pid:
+        has_joined_cluster = bool(process.attachment)  # As a driver, whose calls no replay would leave out.
+        if (
+            path
+            and (outside.count_saves() > saves or handles.has_left_a_map or has_joined_cluster)
+            and os.getpid() == pid
+        ):
             with unrecorded(), contextlib.suppress(OSError), io.BufferedWriter(io.FileIO(path, "w")) as file:
                 made.sync(made.unsynced())
                 paths = [it for it in made.by_this_work_item() if it != path]
                 # What it has written to a map is written again, and so must be all that led up to that.
-                entries = None if handles.has_left_a_map else bytes(input_log.take())
-                file.write(pickle.dumps((entries, siblings.may_have_heard(), paths)) + _END)
+                entries = None if handles.has_left_a_map or has_joined_cluster else bytes(input_log.take())
+                file.write(pickle.dumps((entries, siblings.may_have_heard(), paths, has_joined_cluster)) + _END)

@@ -96,6 +96,8 @@ def _note_creations(module: Any) -> None:
         owned.note(file)
         maps.note_segment(file, is_afresh=True)
         if not children.is_child:
+            if process.actor:  # No pickle could be made for each store by another process.
+                process.actor.allow_cuts()
             ProtectedMaps.carry(file)
         return descriptor
 

@@ -15,7 +15,7 @@ from typing import Any
 from upwell._core.process import process
 from upwell._core.recording import site_of
 from upwell._native import Recorder
-from upwell._worker.effects import pytorch
+from upwell._worker.effects import pytorch, terminals
 from upwell._worker.effects.randomness.libraries import NumPyGenerator, StandardGenerator, TorchGenerator
 from upwell._worker.effects.randomness.streams import OF_AN_ACTOR, SEED_BYTES, Generator, Stream, drawn
 from upwell._worker.patching import sites
@@ -63,7 +63,7 @@ def seed_actor() -> None:
 
 def _draw_for_child() -> None:
     """From the record, so that a replay's child draws the same numbers."""
-    frame, _forking.is_by_worker = sites.caller(), process.is_worker
+    frame, _forking.is_by_worker = sites.caller(past=terminals.forkpty.__code__), process.is_worker
     _forking.seed = entropy.draw(sites.at(frame, "fork"), SEED_BYTES) if frame else entropy.fresh(SEED_BYTES)
     _forking.is_recorded = bool(frame) or entropy.is_inherited()
 
@@ -88,6 +88,7 @@ def begin_step() -> None:
 
 
 def end_task() -> None:
+    entropy.end_task()
     while drawn:
         drawn.pop().begin_anew()
 

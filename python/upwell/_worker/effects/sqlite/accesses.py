@@ -27,9 +27,13 @@ class Accesses:
         self.written: set[Table] = set()
         self.private: set[str] = {"temp"}
         """The databases that end with the connection."""
+        self.attached = ""
+        """The name of the last file that was to be attached."""
 
     def note(self, action: int, first: Any, second: Any, database: Any) -> None:
-        if action == _sqlite3.SQLITE_ALTER_TABLE:
+        if action == _sqlite3.SQLITE_ATTACH:
+            self.attached = first or ""
+        elif action == _sqlite3.SQLITE_ALTER_TABLE:
             self.written.add((first, second))
         elif action in _DEFINITIONS or (action in _WRITES and first not in _SCHEMAS):
             self.written.add((database, first))
@@ -51,12 +55,14 @@ class Accesses:
 
 
 @contextlib.contextmanager
-def watched(connection: Any, *, is_users: bool = True) -> Iterator[Accesses]:
+def watched(connection: Any, *, is_users: bool = True, may_attach: bool = True) -> Iterator[Accesses]:
     """Those of all that is run meanwhile. To be given an authorizer has SQLite prepare its cached statements anew."""
     accesses, users = Accesses(), connection._upwell_setup.authorizer()
 
     def authorize(*request: Any) -> Any:
         accesses.note(*request[:4])
+        if request[0] == _sqlite3.SQLITE_ATTACH and not may_attach:
+            return _sqlite3.SQLITE_DENY
         return users(*request) if users and is_users else _sqlite3.SQLITE_OK
 
     _sqlite3.Connection.set_authorizer(connection, authorize)

@@ -3,6 +3,8 @@
 While it has the write lock, a commit leaves a *witness* in an attribute of the file: the version of the database that
 it builds on, and a digest of some rows as it leaves them. It has failed if the database still has that version, or if a
 later commit has found so. It has succeeded if it went on to say so, or if those rows are there.
+A rollback journal leaves no doubt, since the very call that commits moves it to the name of the commit's *proof*.
+Nor does a WAL, where the commit flips a *toggle*. Each settles the witnesses of others before it flips that again.
 See journal/bugs/F1513-commit-in-doubt.md.
 """
 
@@ -10,16 +12,18 @@ from __future__ import annotations
 
 import _sqlite3
 import contextlib
+import errno
 import json
 import os
 import time
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from upwell._worker.effects.sqlite import temporary_tables
+from upwell._native import Nondeterminism, OwnFiles
+from upwell._worker.effects.sqlite import temporary_tables, toggles
 from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query, quoted, text_of
-from upwell._worker.replay import disks, entropy
+from upwell._worker.replay import disks, entropy, owned
 
 _ATTRIBUTE = "user.upwell.commit."
 _MAX_WITNESSES, _KEPT_S = 8, 3600
@@ -30,6 +34,8 @@ _LAST_FRAME, _CHECKSUM_AND_SALT, _INDEX_HEADER_BYTES = slice(16, 20), slice(24, 
 PREPARING, COMMITTING, DONE, FAILED = "preparing", "committing", "done", "failed"
 MADE = "made"
 """But not synced, so a power cut may have undone it."""
+PROVING = "proving"
+"""It is committing, and will leave a proof."""
 RUNNING = "running"
 """A statement or a script that takes the lock, and commits, at moments of its own."""
 
@@ -42,6 +48,8 @@ class Witness(NamedTuple):
     digest: int | None = None
     counts: Sequence[Any] | None = None
     """What a statement that commits by itself has returned."""
+    toggle: int | None = None
+    """As the commit leaves it."""
 
 
 class Intent(NamedTuple):
@@ -90,21 +98,40 @@ def testify(path: str, intent: Intent, witness: Witness) -> None:
     """If the file has no room for it, an earlier state must not stay."""
     for version in witness, witness._replace(rows=(), digest=None):
         with contextlib.suppress(OSError):
-            return os.setxattr(path, intent.name, json.dumps(version, separators=(",", ":")).encode())
+            return os.setxattr(path, intent.name, _encoded(version))
     return end(path, intent)
 
 
-def announce(path: str, intent: Intent, witness: Witness) -> None:
-    """Just ahead of the commit. A power cut must not keep that, and leave a witness which is still preparing."""
-    testify(path, intent, witness)
+@contextlib.contextmanager
+def announced(path: str, intent: Intent, witness: Witness, *, may_prove: bool) -> Iterator[None]:
+    """Around the commit. A power cut must not keep that, and leave a witness which is still preparing."""
+    proves = may_prove and Nondeterminism.has_net() and _is_open(journal := f"{path}-journal")
+    testify(path, intent, witness._replace(state=PROVING if proves else COMMITTING))
     if disks.exists(f"{path}-wal"):  # Otherwise SQLite syncs the file itself.
         disks.sync(path)
+    with contextlib.ExitStack() as stack:
+        if proves:
+            OwnFiles.keep_journal(journal, proof := _proof_of(path, intent), True)
+            stack.callback(OwnFiles.keep_journal, journal, proof, False)
+        yield
+
+
+def _is_open(path: str) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        return disks.descriptor_of(os.stat(path)) is not None
+    return False
+
+
+def _proof_of(path: str, intent: Intent) -> str:
+    return owned.hidden_name(path, intent.name.rpartition(".")[2])
 
 
 def end(path: str, intent: Intent) -> None:
     """Once its outcome has been saved."""
     with contextlib.suppress(OSError):
         os.removexattr(path, intent.name)
+    with contextlib.suppress(OSError):
+        os.remove(_proof_of(path, intent))
 
 
 def _read(path: str, name: str) -> Witness | None:
@@ -120,8 +147,39 @@ def settle_others(path: str, version: str | None) -> None:
         for name in names:
             if len(names) > _MAX_WITNESSES and int(name.split(".")[-2]) < time.time() - _KEPT_S:
                 os.removexattr(path, name)
-            elif version and (other := _read(path, name)) and other[:2] in ((COMMITTING, version), (MADE, version)):
-                os.setxattr(path, name, json.dumps([FAILED]).encode(), os.XATTR_REPLACE)
+            elif version and (other := _read(path, name)) and other[:2] in _undone_at(version):
+                _replace(path, name, Witness(FAILED))
+
+
+def next_toggle(connection: Any, path: str) -> int | None:
+    """With the write lock. None if that must stay as it is, since another's witness may rest on it."""
+    if not disks.exists(f"{path}-wal") or (toggle := toggles.read(connection)) is None:
+        return None
+    with contextlib.suppress(OSError):
+        for name in os.listxattr(path):
+            if name.startswith(_ATTRIBUTE) and (other := _read(path, name)) and other.toggle:
+                if is_made := other.toggle == toggle:
+                    sync([path])
+                _replace(path, name, Witness(DONE if is_made else FAILED, counts=other.counts))
+        return toggles.after(toggle)
+    return None
+
+
+def _replace(path: str, name: str, witness: Witness) -> None:
+    """Unless its owner has just removed it."""
+    try:
+        os.setxattr(path, name, _encoded(witness), os.XATTR_REPLACE)
+    except OSError as error:
+        if error.errno != errno.ENODATA:
+            raise
+
+
+def _encoded(witness: Witness) -> bytes:
+    return json.dumps(witness, separators=(",", ":")).encode()
+
+
+def _undone_at(version: str) -> list[tuple[str, str]]:
+    return [(state, version) for state in (COMMITTING, PROVING, MADE)]
 
 
 def verdict(connection: Any, path: str, intent: Intent) -> tuple[bool | None, Witness]:
@@ -133,8 +191,14 @@ def verdict(connection: Any, path: str, intent: Intent) -> tuple[bool | None, Wi
         witness = _read(path, intent.name) or intent.witness._replace(state=COMMITTING)
         if witness.state in (DONE, FAILED, PREPARING):
             return witness.state == DONE, witness
+        if witness.toggle and (toggle := toggles.read(connection)) is not None:
+            return toggle == witness.toggle, witness._replace(state=MADE)
         query(connection, "pragma schema_version")  # SQLite rolls a hot journal back.
         if witness.version and witness.version == version_of(connection, path):
+            return False, witness
+        if disks.exists(_proof_of(path, intent)):
+            return True, witness._replace(state=MADE)
+        if witness.state == PROVING:
             return False, witness
         if witness.version and witness.state == MADE:
             return True, witness

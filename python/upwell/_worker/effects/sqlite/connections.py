@@ -119,19 +119,19 @@ class Connection(_sqlite3.Connection):
         return super().total_changes + self._upwell_setup.earlier_changes
 
     def backup(self, target: Any, **options: Any) -> None:
-        self.go_live()
+        self.go_live("backup")
         back_up = functools.partial(super().backup, target, **options)
         asker = outside.asker()
         target.restore_from(asker and asker[0], back_up) if hasattr(target, "restore_from") else back_up()
 
-    def go_live(self) -> None:
-        """What comes next needs the real connection to be as the code believes."""
+    def go_live(self, method: str) -> None:
+        """That is no statement, and needs the real connection to be as the code believes."""
 
 
 def _noting(name: str) -> Callable[..., Any]:
     def method(self: Connection, *args: Any, **keywords: Any) -> Any:
         if name in _DIRECT:
-            self.go_live()
+            self.go_live(name)
         result = sites.call_from(sys._getframe().f_back, getattr(_sqlite3.Connection, name), self, *args, **keywords)
         if name in _UNREPEATABLE:
             self._upwell_setup.obstacle = name

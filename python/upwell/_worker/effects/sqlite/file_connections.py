@@ -14,12 +14,13 @@ from types import FrameType
 from typing import Any
 from urllib.parse import parse_qs, quote, unquote, urlsplit
 
+from upwell._core.process import process, thread
 from upwell._core.recording import Excuse, excused, recall, record, site_of, unrecorded
 from upwell._native import Borrowing, Recorder
 from upwell._worker.effects.sqlite import connections, open_databases, own_queries
 from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
 from upwell._worker.patching import sites
-from upwell._worker.replay import disks, outside, owned
+from upwell._worker.replay import disks, lost_folders, notices, outside, owned
 
 _ATTRIBUTES = "row_factory", "text_factory"
 
@@ -73,16 +74,20 @@ class Cursor(_sqlite3.Cursor):
         connection: Any = self.connection
         if getattr(connection, "autocommit", True):
             _end(connection, frame, "commit")
-        self._run(frame, Statement("executescript", sql))
+        self._reset(script := Statement("executescript", sql))
+        connection._upwell_session.run_script(connection, frame, script)
         return self
 
     def _run(self, frame: FrameType | None, statement: Statement) -> tuple[Outcome, Any]:
+        self._reset(statement)
+        connection: Any = self.connection
+        return connection._upwell_session.run(connection, frame, statement)  # type: ignore[no-any-return]
+
+    def _reset(self, statement: Statement) -> None:
         self._check()
         if not isinstance(statement.text, str):
             raise TypeError(f"{statement.method}() argument 1 must be str, not {type(statement.text).__name__}")
         self.description, self.rowcount, self._rows, self._rest = None, -1, (), None
-        connection: Any = self.connection
-        return connection._upwell_session.run(connection, frame, statement)  # type: ignore[no-any-return]
 
     def _check(self) -> None:
         """The real cursor has no rows, but raises if it is closed, or belongs to another thread."""
@@ -177,17 +182,34 @@ def _open_file(connection: Connection, asker: Any, database: Any, path: str, opt
             _note_journals(path)
             disks.sync(os.path.dirname(path))
         return
-    if (is_new := recall(site_of("new database", path))) and not disks.is_lost(path, request.outcome()):
+    disk = request.outcome()
+    if (is_new := recall(site_of("new database", path))) and not disks.is_lost(path, disk):
         owned.note_birth(path, site_of(path), is_logged=True)
         _note_journals(path)
-    if not (is_new or was_there) and disks.is_another(path, request.outcome()):
+    attachment, may_be_lost = thread.attachment or process.attachment, _may_be_lost(path, disk)
+    may_be_new = not is_new and attachment and attachment.program.is_of_first_release  # Its log does not say.
+    if not (is_new or may_be_new or was_there) and (may_be_lost or disks.is_another(path, disk)):
         connect(":memory:")
         connection._upwell_session.is_missing = True
-    elif owned.is_lost(path, request.outcome()):
-        connect(database, place := owned.make_room(path, keeps_contents=not is_new))
+    elif may_be_lost or owned.is_lost(path, disk):
+        lost_folders.make(os.path.dirname(owned.find(path)))
+        place = owned.make_room(path, keeps_contents=not is_new)
+        is_presumed_new = may_be_new and not disks.exists(place)
+        connect(database, place)
         _note_journals(place)
+        if may_be_lost:
+            disks.note_put_back([place])
+        if is_presumed_new:
+            connection._upwell_session.is_presumed_new = True
+            notices.warn(path, f"has lost {path}, and makes it again. It will lack any rows that others had put there.")
     else:
         connect(database if was_there else ":memory:")
+
+
+def _may_be_lost(path: str, disk: disks.Disk) -> bool:
+    """Formats 35 and 36 say too little of some disks to tell them from the next."""
+    is_vague = 0 < len(disk) < len(disks.disk_of(path))
+    return is_vague and not disks.is_debugging() and bool(disks.absent(path))
 
 
 @unrecorded()
@@ -283,7 +305,9 @@ class Connection(connections.Connection):
         """See `open_databases`. Before Python 3.11 only its own thread can close it."""
         has_usual_locks = parse_qs(self._uri_options()).keys() <= {"mode"}
         setup = self._upwell_setup
-        is_plain = has_usual_locks and setup.obstacle in (None, *connections.RENEWABLE) and not setup.is_closed
+        is_plain = (
+            has_usual_locks and setup.obstacle in (None, "blobopen", *connections.RENEWABLE) and not setup.is_closed
+        )
         return sys.version_info >= (3, 11) and is_plain and self._upwell_session.can_be_renewed()
 
     def _uri_options(self) -> str:
@@ -296,6 +320,7 @@ class Connection(connections.Connection):
         setup.earlier_changes, obstacle = super().total_changes, setup.obstacle
         with contextlib.suppress(_sqlite3.Error):  # It could not roll back.
             Connection.__init__(self, ":memory:")
+        self._upwell_session.end_queries()
 
         def open_again() -> None:
             uri = f"file:{quote(os.fsencode(owned.find(self._upwell_session.path)))}?{self._uri_options()}"
@@ -334,6 +359,15 @@ class Connection(connections.Connection):
             _end(self, _frame_of(outside.asker()), "commit")
         _sqlite3.Connection.isolation_level.__set__(self, level)  # type: ignore[union-attr]
 
+    @property
+    def text_factory(self) -> Any:
+        return factory.users if type(factory := super().text_factory) is own_queries.TextFactory else factory
+
+    @text_factory.setter
+    def text_factory(self, factory: Any) -> None:
+        wrapped = factory if factory in (str, bytes, bytearray) else own_queries.TextFactory(factory)
+        _sqlite3.Connection.text_factory.__set__(self, wrapped)
+
     def __setattr__(self, name: str, value: Any) -> None:
         super().__setattr__(name, value)
         if name == "autocommit" and hasattr(_sqlite3.Connection, name):  # Only its own thread can ask for that.
@@ -346,11 +380,14 @@ class Connection(connections.Connection):
 
         super().set_trace_callback(None if trace_callback is None else trace)
 
-    def go_live(self) -> None:
+    def go_live(self, method: str) -> None:
         if session := _session_of(self):
             with session.use:
-                session.is_unrenewable = True  # What comes next is no statement.
+                session.is_unrenewable |= method == "deserialize"
+                session.has_had_blob |= method == "blobopen"
                 session.go_live(self)
+                if method == "blobopen" and self.in_transaction:
+                    session.transaction.forget()
 
     def restore_from(self, frame: FrameType | None, back_up: Any) -> None:
         session.run(self, frame, Statement("backup", parameters=back_up)) if (

@@ -15,6 +15,7 @@ import weakref
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from upwell._core.recording import unrecorded
 from upwell._native import Borrowing, open_descriptors
 
 if TYPE_CHECKING:
@@ -133,4 +134,12 @@ def renew(paths: list[str], descriptors: list[int]) -> None:
     if any(it.number in descriptors and it.identity[1] == blank.st_ino for it in open_descriptors()):
         raise OSError(f"SQLite has not let go of {', '.join(paths)}")
     for open_again in openers:
+        open_again()
+
+
+@unrecorded()
+def follow_copies(paths: list[str]) -> None:
+    """After an image, in which none was in use. SQLite would refuse to write to these, since their inodes are new."""
+    moved = [it for it in _open_connections() if not set(paths).isdisjoint(it._upwell_session.files())]
+    for open_again in [it.abandon() for it in moved if it.can_be_renewed()]:
         open_again()

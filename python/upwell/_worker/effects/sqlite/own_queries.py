@@ -4,14 +4,35 @@ from __future__ import annotations
 
 import _sqlite3
 import os
-from typing import Any
+import threading
+from typing import Any, NamedTuple
 
 OWN = "/* upwell */"
 """Begins each such statement, which the user's trace leaves out."""
 
 
+class _Thread(threading.local):
+    is_fetching = False
+
+
+_thread = _Thread()
+
+
+class TextFactory(NamedTuple):
+    """In place of the user's, which may make anything of a text, or raise."""
+
+    users: Any
+
+    def __call__(self, text: bytes) -> Any:
+        return text if _thread.is_fetching else self.users(text)
+
+
 def query(connection: Any, text: str) -> list[Any]:
-    return _sqlite3.Cursor(connection).execute(f"{OWN} {text}").fetchall()
+    outer, _thread.is_fetching = _thread.is_fetching, True
+    try:
+        return _sqlite3.Cursor(connection).execute(f"{OWN} {text}").fetchall()
+    finally:
+        _thread.is_fetching = outer
 
 
 def text_of(value: Any) -> str:
@@ -25,11 +46,13 @@ def quoted(name: str | bytes) -> str:
 
 def databases_of(connection: Any) -> dict[str, str]:
     """Each with its path, which is empty if it ends with the connection."""
-    factory, connection.text_factory = connection.text_factory, os.fsdecode  # A path need not be UTF-8.
+    if is_strict := connection.text_factory is str:  # A path need not be UTF-8.
+        connection.text_factory = bytes.decode
     try:
-        return {name: path or "" for _, name, path in query(connection, "pragma database_list")}
+        return {text_of(name): text_of(path) for _, name, path in query(connection, "pragma database_list")}
     finally:
-        connection.text_factory = factory
+        if is_strict:
+            connection.text_factory = str
 
 
 def is_in_transaction(connection: Any) -> bool:

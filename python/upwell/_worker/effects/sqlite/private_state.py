@@ -126,7 +126,7 @@ class PrivateState:
 
 
 def _is_savepoint(statement: Statement, outcome: Outcome) -> bool:
-    return statement.method == "execute" and statement.verb in _SAVEPOINTS and outcome.in_transaction
+    return statement.method != "executescript" and statement.verb in _SAVEPOINTS and outcome.in_transaction
 
 
 def is_committed(last: Statement, outcome: Outcome, *, is_lone: bool) -> bool:

@@ -14,7 +14,7 @@ from typing import Any
 
 _UTF8_AND_INNOCUOUS = 1 | 0x200000
 _COPY_IT = c_ssize_t(-1)
-_LENGTH_LIMIT, _BUSY = 0, 5
+_LENGTH_LIMIT, _BUSY, _WRITING = 0, 5, 2
 _MAX_CHANGED_ROWS = 16
 
 _library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
@@ -56,6 +56,27 @@ def watch_rows(database: int) -> None:
 def flush(database: int) -> bool:
     """Does all of a commit that may wait for readers. Returns False if its timeout has passed."""
     return bool(_ask("db_cacheflush", c_int, c_void_p(database)) != _BUSY)
+
+
+def is_writing(database: int) -> bool:
+    """Whether it is known to have the write lock of its main file."""
+    if not hasattr(_library, "sqlite3_txn_state"):
+        return bool(changed_rows(database))
+    return bool(_ask("txn_state", c_int, c_void_p(database), b"main") == _WRITING)
+
+
+def run(database: int, text: str) -> bool:
+    """No row reaches Python's converters. Returns whether it has succeeded."""
+    return not _ask("exec", c_int, c_void_p(database), text.encode(), None, None, None)
+
+
+def has_open_blob(database: int) -> bool:
+    """SQLite lists one as a statement that has no text."""
+    statement = None
+    while statement := _ask("next_stmt", c_void_p, c_void_p(database), c_void_p(statement)):
+        if not _ask("sql", c_void_p, c_void_p(statement)):
+            return True
+    return False
 
 
 def changed_rows(database: int) -> list[tuple[str, int]]:

@@ -12,17 +12,27 @@ import contextlib
 import functools
 import itertools
 import os
+import pickle
 import re
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._core.process import attached, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.recording import site_of, unrecorded, with_excused_methods
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
-from upwell._worker.effects.sqlite import commits, connections, sqlite_functions, temporary_tables
+from upwell._worker.effects.sqlite import (
+    commits,
+    conflicts,
+    connections,
+    sqlite_functions,
+    temporary_tables,
+    toggles,
+    vacuums,
+)
 from upwell._worker.effects.sqlite.commits import Intent, Witness
 from upwell._worker.effects.sqlite.open_databases import Use
 from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query
@@ -34,6 +44,8 @@ from upwell._worker.replay.outside import Request
 from upwell.exceptions import OutcomeUnknownError
 
 ROWS_AT_A_TIME = 10_000
+PART = "executepart"
+"""The method of one statement of a script. Python neither begins nor ends a transaction for it."""
 _END = object()
 _MAX_WITNESSED_BYTES = 1024
 _BATCH_BYTES, _VALUE_BYTES = 1 << 20, 8
@@ -43,9 +55,15 @@ _INSERTS = "insert", "replace"
 _OPENERS = *_INSERTS, "update", "delete"
 """Python begins a transaction for these."""
 _DEFINITIONS = "create", "drop", "alter"
-_VERB = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*(\w*)", re.DOTALL)
-_LASTING_PRAGMA = re.compile(r"(user_version|schema_version|application_id)\s*[=(]", re.IGNORECASE)
-_SETTING = re.compile(r"\bpragma\s+([\w.]+)\s*[=(]", re.IGNORECASE)
+_BLANK = r"\s|--[^\n]*|/\*.*?\*/"
+_VERB = re.compile(rf"(?:{_BLANK}|[\ufeff;])*(\w*)", re.DOTALL)
+_PYTHONS_VERB = re.compile(rf"(?:{_BLANK})*(\w*)" if sys.version_info >= (3, 11) else r"\s*(\w*)", re.DOTALL)
+"""Python passes over less than SQLite does."""
+_BESIDE_NAMES = re.compile(rf"{_BLANK}|[\ufeff'\"`[\]]", re.DOTALL)
+_LASTING_PRAGMAS = "user_version", "schema_version", "application_id"
+_UNBOUND = re.compile(r"Incorrect number of bindings supplied. The current statement uses (\d+)")
+_SETTING = re.compile(r";*pragma([\w.]+)[=(]")
+_CACHE_SIZE = re.compile(r";*pragma(\w+\.)?(default_)?cache_size;*")
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
 """Outcomes that were taken from the log in search of another."""
@@ -61,8 +79,23 @@ class Statement(NamedTuple):
         return _VERB.match(self.text)[1].lower() if self.method.startswith("execute") else self.method  # type: ignore[index]
 
     @property
+    def setting(self) -> str:
+        """The name of the pragma to which it gives a value, if any."""
+        found = self.verb == "pragma" and _SETTING.match(_BESIDE_NAMES.sub("", self.text).lower())
+        return found[1] if found else ""
+
+    @property
+    def asks_cache_size(self) -> bool:
+        return self.verb == "pragma" and bool(_CACHE_SIZE.fullmatch(_BESIDE_NAMES.sub("", self.text).lower()))
+
+    @property
+    def is_rollback(self) -> bool:
+        """Of the whole transaction."""
+        return self.verb == "rollback" and not re.search(r"\bto\b", self.text, re.IGNORECASE)
+
+    @property
     def is_lasting_pragma(self) -> bool:
-        return self.verb == "pragma" and bool(_LASTING_PRAGMA.search(self.text))
+        return self.setting.endswith(_LASTING_PRAGMAS)
 
     def parts(self) -> Iterator[Statement]:
         if self.method != "executescript":
@@ -75,6 +108,8 @@ class Statement(NamedTuple):
             ):
                 yield Statement("executescript", part)
                 part = ""
+        if part:
+            yield Statement("executescript", part[:-1])
 
 
 class Outcome(NamedTuple):
@@ -96,6 +131,12 @@ class Outcome(NamedTuple):
     seed: int = 0
     """Of its `random()`, if it has used that."""
     times_ns: Sequence[int] = ()
+    transaction_id: bytes = b""
+    """Of the one that it has left open."""
+    copy: vacuums.Copy | None = None
+
+
+_Found = tuple[Outcome | Request, int]
 
 
 class Failure:
@@ -135,29 +176,47 @@ class Session:
         self.has_shown_row = False
         """The code has asked for a `lastrowid` in the open transaction."""
         self.held: list[tuple[Statement, Outcome]] = []
+        self._held_at: conflicts.Place = None
+        """Where the first of those was found."""
+        self._transaction_id, self._void_ids = b"", set[bytes]()
+        self._has_conflict = False
+        """Another has changed what the open transaction had read, so that must not commit."""
         self.skipped_changes = 0
         self.is_missing = False
         """Another had made the file, on a disk that is lost."""
+        self.is_presumed_new = False
+        """The file is being made again, though the log does not say whether it began empty."""
         self._is_gone = is_gone
         """The file has been removed since, and the connection has a database in memory in its place."""
         self._has_written = self._has_defined = False
         """In the open transaction."""
+        self._toggle: int | None = None
+        """What its commit is to leave, once that has been tried."""
+        self._earlier_changes = 0
         self._last_skipped: Outcome | None = None
         self._private = PrivateState()
         self._batches: dict[int, Callable[[], None]] = {}
         """By thread, what logs the rows that it has run from an iterator so far."""
         self.use, self.transaction = Use(), Transaction()
         self.is_unrenewable = False
-        """A new connection would lack something that this one has been given, such as a blob."""
+        """A new connection would lack something that this one has been given, such as a database in memory."""
+        self.has_had_blob = False
         self._settings: dict[str, Statement] = {}
         self._last_run: Outcome | None = None
         self._queries: weakref.WeakSet[_sqlite3.Cursor] = weakref.WeakSet()
         """Those that have more rows to give."""
 
     def can_be_renewed(self) -> bool:
-        is_in_use = self.use.depth or self._queries
+        is_in_use = self.use.depth
+        if self.has_had_blob and not is_in_use and (not self.address or sqlite_functions.has_open_blob(self.address)):
+            return False
         is_whole = self.transaction.is_whole and self._private.history.is_whole
         return is_whole and not (is_in_use or self.is_unrenewable or self._is_gone)
+
+    def end_queries(self) -> None:
+        """Those that are half read would keep an abandoned connection open. Each is run again, as in a replay."""
+        while self._queries:
+            self._queries.pop().close()
 
     def files(self) -> list[str]:
         with unrecorded():
@@ -174,9 +233,22 @@ class Session:
                     raise error
             self._make_private_state(connection, done)
         self.held, self._last_skipped = held, self._last_skipped or self._last_run
-        self.disk, self.transaction = disks.disk_of(self.path), Transaction()
+        self.disk, self.transaction, self._held_at = disks.disk_of(self.path), Transaction(), None
 
-    def run(self, connection: Any, frame: FrameType | None, statement: Statement) -> tuple[Outcome, Any]:
+    def run_script(self, connection: Any, frame: FrameType | None, script: Statement) -> None:
+        """By its parts, since each may commit. Formats 35 and 36 have it as one."""
+        logged = self._find(frame, script.method, script.text, parameters=()) if frame else None
+        is_invalid = "\0" in script.text or script.text.encode(errors="replace").decode() != script.text
+        if is_invalid or (logged and (isinstance(logged[0], Outcome) or logged[0].was_begun)):
+            self.run(connection, frame, script, logged)
+            return
+        for part in script.parts():
+            if part.text.strip() != ";":
+                self.run(connection, frame, Statement(PART, part.text))
+
+    def run(
+        self, connection: Any, frame: FrameType | None, statement: Statement, logged: _Found | None = None
+    ) -> tuple[Outcome, Any]:
         """Also returns the cursor that has the rest of the rows, if there is one."""
         verb = statement.verb
         self._end_batch()
@@ -193,7 +265,7 @@ class Session:
                 with self.use, unrecorded(), native_reads.unseen():
                     may_write = bool(self._private.accesses_of(connection, statement).written)
             self.use.may_write = may_write
-            commits_itself = may_write and not connection.in_transaction and not _opens_transaction(connection, verb)
+            commits_itself = may_write and not (connection.in_transaction or _opens_transaction(connection, statement))
             if isinstance(statement.parameters, Iterator):
                 self.transaction.forget()
             if frame and may_write and not connection.in_transaction and Nondeterminism.has_new_draw():
@@ -202,18 +274,28 @@ class Session:
                 outside.save_news()
             self._has_written |= may_write
             with native_reads.unseen():
-                outcome, cursor = self._run_once(connection, frame, statement, commits_itself)
+                outcome, cursor = self._run_once(connection, frame, statement, commits_itself, logged)
         if not outcome.in_transaction:
-            self._has_written = self._has_defined = self.has_shown_row = False
+            self._has_written = self._has_defined = self.has_shown_row = self._has_conflict = False
+            self._transaction_id = b""
         if outcome.error:
             raise outcome.error
         return outcome, cursor
 
     def _run_once(
-        self, connection: Any, frame: FrameType | None, statement: Statement, commits_itself: bool
+        self,
+        connection: Any,
+        frame: FrameType | None,
+        statement: Statement,
+        commits_itself: bool,
+        logged: _Found | None,
     ) -> tuple[Outcome, Any]:
         found: Outcome | Request | _CoveredRequest
-        if frame:
+        if logged:
+            found, checksum = logged
+        elif frame and statement.method == PART:
+            found, checksum = self._find(frame, PART, parameters=statement.text)
+        elif frame:
             found, checksum = self._find(frame, statement.method, statement.text, parameters=statement.parameters)
         else:
             found, checksum = _CoveredRequest(self.path), 0
@@ -225,9 +307,11 @@ class Session:
         is_change = statement.verb in (*_OPENERS, *_DEFINITIONS, "with") or statement.method == "executescript"
         if is_commit or (commits_itself and is_change):
             outcome, cursor = self._commit(connection, statement, found, checksum, is_lone=not is_commit)
+        elif isinstance(found, Request) and (copied := self._make_copy(connection, statement, found)):
+            outcome, cursor = copied, None
         else:
             with self.use:
-                self.go_live(connection)
+                self.go_live(connection, ahead_of=statement)
                 with unrecorded():
                     outcome, cursor = self._execute_and_copy(connection, statement)
                 outcome = self._with_last_changes(connection, outcome)
@@ -235,13 +319,60 @@ class Session:
         has_committed = self._has_written and not outcome.in_transaction
         if has_committed and (outcome.error or not found.was_begun):
             commits.sync(self.files())
-        found.end(outcome._replace(checksum=checksum))
+        found.end(outcome._replace(checksum=checksum, transaction_id=self._id_if(connection, outcome.in_transaction)))
         # Or else a process that went on from the reserve would be in doubt of this commit.
         if frame and has_committed and (not found.was_begun or outside.is_cut_in_reserve):
             outside.save()
         if isinstance(found.intent, Intent):
             commits.end(self.files()[0], found.intent)
         return outcome, cursor
+
+    def _make_copy(self, connection: Any, statement: Statement, request: Request) -> Outcome | None:
+        """None unless it is a `VACUUM INTO` a file."""
+        if statement.verb != "vacuum":
+            return None
+        with self.use:
+            self.go_live(connection, ahead_of=statement)
+            with unrecorded():
+                intent = request.intent or vacuums.intent_of(connection, statement)
+        if not intent:
+            return None
+        was_begun = request.was_begun
+        was_begun |= request.begin(intent)
+        with self.use:
+            self.go_live(connection, ahead_of=statement)
+            with unrecorded():
+                if was_begun:
+                    vacuums.undo(intent)
+                outcome = self._execute(connection, vacuums.into(statement, intent.path))[0]
+        return outcome if outcome.error else outcome._replace(copy=vacuums.note(intent.path))
+
+    def _skip_copy(self, connection: Any, statement: Statement, copy: vacuums.Copy, disk: disks.Disk) -> None:
+        """The `disk` is the database's."""
+        if not owned.is_lost(copy.path, copy.disk):
+            return owned.note(owned.find(copy.path))
+        if self.is_missing:
+            return None
+        if not (self._is_gone or owned.is_redone(self.path, disk)):
+            notices.warn(copy.path, f"has lost {copy.path}, and makes it again from {self.path} as that is now.")
+        with unrecorded():
+            vacuums.make_room(copy.path)
+            if not self._execute(connection, vacuums.into(statement, copy.path))[0].error:
+                vacuums.note(copy.path)
+        return None
+
+    def _id_if(self, connection: Any, in_transaction: bool) -> bytes:
+        """It ends with the version of the file on which the transaction builds."""
+        if not in_transaction:
+            self._transaction_id = b""
+        elif not self._transaction_id:
+            self._transaction_id = conflicts.new_id() + self._version(connection)
+        return self._transaction_id
+
+    def _version(self, connection: Any) -> bytes:
+        """Empty if it is unknown."""
+        with self.use, unrecorded(), native_reads.unseen():
+            return b"" if self._private.attached else (commits.version_of(connection, self.files()[0]) or "").encode()
 
     def _with_last_changes(self, connection: Any, outcome: Outcome) -> Outcome:
         if outcome.lastrowid is not None:
@@ -261,7 +392,9 @@ class Session:
                 if is_in_doubt and (outcome := self._settle(connection, earlier, is_lone=is_lone)):
                     self.transaction = Transaction()
                     return outcome, None
-                self.go_live(connection)
+                self.go_live(connection, ahead_of=statement)
+                if self._has_conflict and not is_lone and self._has_changed(connection):
+                    return self._refuse_commit(connection), None
                 with unrecorded():
                     path, is_wrapped = self.files()[0], is_lone and _can_wrap(connection, statement)
                     if not is_lone:
@@ -282,6 +415,21 @@ class Session:
                 if outside.restores == restores:
                     return self._commit_now(connection, statement, intent, is_wrapped=is_wrapped)
 
+    def _has_changed_rows(self, connection: Any) -> bool:
+        """In the open transaction."""
+        return bool(_sqlite3.Connection.total_changes.__get__(connection) > self._earlier_changes)
+
+    def _has_changed(self, connection: Any) -> bool:
+        has_set = any(statement.is_lasting_pragma for statement, _ in self.transaction.statements)
+        return self._has_changed_rows(connection) or self._has_defined or self.has_had_blob or has_set
+
+    def _refuse_commit(self, connection: Any) -> Outcome:
+        with unrecorded():
+            self._execute_and_copy(connection, Statement("rollback"))
+            _roll_back(connection)
+        why = f"another process changed what it had read in {self.path} while its own was being recovered"
+        return Outcome(error=_sqlite3.OperationalError(f"the transaction has been rolled back: {why}"), disk=self.disk)
+
     def _witness(self, connection: Any, path: str) -> Witness:
         rows = sqlite_functions.changed_rows(self.address)
         witness = commits.witness_of(connection, path, rows, has_new_schema=self._has_defined)
@@ -289,15 +437,25 @@ class Session:
             commits.settle_others(path, witness.version)
         return witness._replace(version=None) if self._private.attached and not rows else witness
 
+    def _flip_toggle(self, connection: Any) -> int | None:
+        """Only if the transaction has changed rows of its one file, so that it takes no lock and spoils no snapshot."""
+        has_changed = self._has_changed_rows(connection)
+        if has_changed and not self._private.attached and self.address and sqlite_functions.is_writing(self.address):
+            self._toggle = self._toggle or commits.next_toggle(connection, self.files()[0])
+            if self._toggle and toggles.write(connection, self._toggle):
+                return self._toggle
+        return None
+
     @contextlib.contextmanager
     def _announced(self, connection: Any, intent: Intent, witness: Witness, *, is_final: bool) -> Iterator[None]:
         """Around a commit. It waits for readers first, so that a death meanwhile leaves no doubt."""
+        witness = witness._replace(toggle=self._flip_toggle(connection))
         is_late = is_final and self.address and witness.rows and not sqlite_functions.flush(self.address)
-        commits.announce(self.files()[0], intent, witness._replace(state=commits.COMMITTING))
         if timeout_ms := is_late and query(connection, "pragma busy_timeout")[0][0]:
             query(connection, "pragma busy_timeout = 0")
-        try:
-            yield
+        try:  # With several files, another call commits.
+            with commits.announced(self.files()[0], intent, witness, may_prove=not self._private.attached):
+                yield
         finally:
             if timeout_ms:
                 query(connection, f"pragma busy_timeout = {timeout_ms}")
@@ -337,7 +495,8 @@ class Session:
             if is_wrapped:  # It may have been interrupted.
                 _roll_back(connection)
         if not outcome.error and not outcome.in_transaction:
-            commits.testify(path, intent, witness._replace(state=commits.MADE, counts=_counts_of(outcome)))
+            if not self._toggle:
+                commits.testify(path, intent, witness._replace(state=commits.MADE, counts=_counts_of(outcome)))
             commits.sync(self.files())
             commits.testify(path, intent, Witness(commits.DONE, counts=_counts_of(outcome)))
         elif outcome.in_transaction and statement.method != "executescript":
@@ -353,10 +512,11 @@ class Session:
             is_done, witness = commits.verdict(connection, self.files()[0], intent) if is_known else (None, None)  # type: ignore[arg-type]
         # With no rows to look for, as in a table that has no row numbers, its own changes would make it differ.
         held, has_rows = self.held, isinstance(intent, Intent) and intent.witness.digest is not None
-        if is_done is None and not (self.go_live(connection, may_differ=not has_rows) and not has_rows):
+        if is_done is None and (has_rows or not self.go_live(connection, may_differ=True)):
             try:
                 repeats.allow(f"a commit to {self.path}")
             except OutcomeUnknownError as refusal:
+                self.held = []
                 _roll_back(connection)
                 return Outcome(error=refusal)
             return None
@@ -425,6 +585,7 @@ class Session:
         def log() -> None:
             changes, is_open = connection.total_changes - before, connection.in_transaction
             ended = outcome._replace(rowcount=count, changes=changes, in_transaction=is_open)
+            ended = ended._replace(transaction_id=self._id_if(connection, is_open))
             found.end(ended._replace(drawn=drawn, seed=dice.seed, times_ns=tuple(dice.times_ns)))
 
         self._batches[owner] = log
@@ -458,7 +619,7 @@ class Session:
         if self._batches and (log := self._batches.pop(threading.get_ident(), None)):
             log()
 
-    def _find(self, frame: FrameType, *what: object, parameters: Any) -> tuple[Outcome | Request, int]:
+    def _find(self, frame: FrameType, *what: object, parameters: Any) -> _Found:
         """The parameters are not part of the site, since a step may have millions of them."""
         site, input_stream = sites.at(frame, self.path, *what), Recorder.input_stream()
         checksum = site_of(outside.describe(sorted(parameters.items()) if type(parameters) is dict else parameters))
@@ -467,15 +628,27 @@ class Session:
             return waiting.popleft(), checksum
         has_differed = False
         while (request := Request(site)).is_logged:
-            if (outcome := request.outcome()).checksum == checksum:
+            if isinstance(request.intent, Intent) and not disks.is_debugging():  # Its attempt may have died just then.
+                with unrecorded():
+                    commits.end(self.files()[0], request.intent)
+            if self._is_void((outcome := request.outcome()).transaction_id):
+                continue
+            if outcome.checksum == checksum:
                 return outcome, checksum
-            if not has_differed and (Nondeterminism.take_for_draw() or Nondeterminism.has_drawn()):
+            if not has_differed and (
+                Nondeterminism.take_for_draw() or Nondeterminism.has_drawn() or outside.has_raced()
+            ):
                 repeats.doubt()
             has_differed = True
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
         if has_differed and self._has_written and Nondeterminism.has_drawn() and Recorder.has_changes_ahead():
             notices.warn(self.path, f"was recovered with no cut, and may add its rows to {self.path} twice.")
         return request, checksum
+
+    def _is_void(self, transaction_id: bytes) -> bool:
+        if transaction_id and transaction_id not in self._void_ids and conflicts.is_void(transaction_id):
+            self._void_ids.add(transaction_id)
+        return transaction_id in self._void_ids
 
     def _repeat(self, connection: Any, statement: Statement, past: Outcome) -> Outcome:
         _give_inputs(connection, past)
@@ -484,6 +657,7 @@ class Session:
     def _watch_rows(self, connection: Any) -> None:
         if self.address and not self.transaction.is_open and not connection._upwell_setup.is_closed:
             sqlite_functions.watch_rows(self.address)
+            self._toggle, self._earlier_changes = None, _sqlite3.Connection.total_changes.__get__(connection)
 
     def _execute(self, connection: Any, statement: Statement, *, goes_on: bool = False) -> tuple[Outcome, Any]:
         """If it `goes_on` with a batch, it shares that one's seed."""
@@ -499,6 +673,11 @@ class Session:
                 parameters()
             elif not method.startswith("execute"):
                 getattr(_sqlite3.Connection, method)(connection)
+            elif method == PART:
+                with _Running(connection):
+                    is_query = statement.verb in ("select", "values", "with") and not self.use.may_write
+                    if not (is_query and self.address and sqlite_functions.run(self.address, text)):
+                        outcome = Outcome(lastrowid=_run_part(connection, text))
             else:
                 with _Running(connection):
                     cursor = _sqlite3.Cursor(connection)
@@ -506,6 +685,8 @@ class Session:
                     only_reads = statement.verb in _READS and not (statement.verb == "with" and self.use.may_write)
                     batch = _batch_of(cursor) if only_reads else (cursor.fetchall(), False)
                 outcome = Outcome(*batch, cursor.description, cursor.rowcount, cursor.lastrowid)
+                if statement.asks_cache_size:
+                    outcome = outcome._replace(rows=toggles.hidden_from(outcome.rows))
         except Exception as error:
             outcome = Outcome(error=error)
         has_ended = (
@@ -514,6 +695,13 @@ class Session:
         state = is_in_transaction(connection) and not has_ended, connection.total_changes - before, self.disk
         outcome = Outcome(*outcome[:6], *state, seed=dice.seed, times_ns=tuple(dice.times_ns[earlier_readings:]))
         self.transaction.add(statement, outcome)
+        if (
+            self.has_had_blob
+            and outcome.in_transaction
+            and self.address
+            and sqlite_functions.has_open_blob(self.address)
+        ):
+            self.transaction.forget()
         if not goes_on:
             self._note_settings(statement)
         if cursor and outcome.has_more:
@@ -521,11 +709,9 @@ class Session:
         return outcome, cursor if outcome.has_more else None
 
     def _note_settings(self, statement: Statement) -> None:
-        if (statement.method == "executescript" or statement.verb == "pragma") and _SETTING.search(statement.text):
-            for part in statement.parts():
-                if part.verb == "pragma" and not part.is_lasting_pragma and (name := _SETTING.search(part.text)):
-                    self._settings[name[1].lower()] = Statement("execute", part.text)
-                    self.is_unrenewable |= name[1].lower().endswith("locking_mode") and "exclusive" in part.text.lower()
+        for part in statement.parts():
+            if part.setting and not part.is_lasting_pragma:
+                self._settings[part.setting] = Statement("execute", part.text)
 
     def more_rows(
         self, connection: Any, frame: FrameType | None, query: Statement, cursor: Any, last: Any, count: int
@@ -534,25 +720,34 @@ class Session:
         found, checksum = self._find(frame, query.text, count, parameters=query.parameters) if frame else (None, 0)
         if isinstance(found, Outcome):
             return found, None
-        with self.use, unrecorded(), native_reads.unseen():
-            if cursor is None:
+        if cursor not in self._queries:
+            with self.use, native_reads.unseen():
                 self.go_live(connection)
+        with self.use, unrecorded(), native_reads.unseen():
+            if cursor not in self._queries:
                 self._queries.add(cursor := _sqlite3.Cursor(connection).execute(query.text, query.parameters))
                 if [row for _, row in zip(range(count), cursor, strict=False)][count - 1 :] != [last]:
                     outside.report_change(f"a long query's result in {self.path}")
             outcome = Outcome(*_batch_of(cursor), checksum=checksum)
         if found:
-            found.end(outcome)
+            found.end(outcome._replace(transaction_id=self._id_if(connection, connection.in_transaction)))
         return outcome, cursor
 
     def _skip(self, connection: Any, statement: Statement, outcome: Outcome) -> None:
+        if outcome.copy:
+            self._skip_copy(connection, statement, outcome.copy, outcome.disk)
+            return
         if self._is_gone or owned.is_redone(self.path, outcome.disk):
             with unrecorded():
                 if not (outcome.error and is_busy(outcome.error)):
-                    self._repeat(connection, statement, outcome)
+                    now = self._repeat(connection, statement, outcome)
+                    if self.is_presumed_new:
+                        self.is_missing |= now.lastrowid != outcome.lastrowid or not _are_alike(now, outcome)
             return
         if statement.method != "backup":
             statement = statement._replace(parameters=fixed(statement.parameters))
+        if not self.held:
+            self._held_at = conflicts.place()
         self.held.append((statement, outcome))
         self.skipped_changes += outcome.changes
         if outcome.lastrowid is not None:
@@ -575,7 +770,7 @@ class Session:
         self.skipped_changes -= connection.total_changes - before
         self.transaction = Transaction()
 
-    def go_live(self, connection: Any, *, may_differ: bool = False) -> bool:
+    def go_live(self, connection: Any, *, may_differ: bool = False, ahead_of: Statement | None = None) -> bool:
         """Returns whether the open transaction has come out otherwise. If it `may_differ`, it is then rolled back."""
         if self.is_missing:
             raise _sqlite3.OperationalError(f"unable to open database file: {self.path} was on a disk that is lost")
@@ -589,8 +784,31 @@ class Session:
         if not is_same and may_differ:
             _roll_back(connection)
         elif not is_same:
-            outside.report_change(f"what an open transaction had found in {self.path}")
+            self._resolve_conflict(connection, held, ahead_of)
         return not is_same
+
+    def _resolve_conflict(
+        self, connection: Any, held: list[tuple[Statement, Outcome]], next_: Statement | None
+    ) -> None:
+        has_changed = self._has_changed(connection) or any(past.changes for _, past in held)
+        ids = {past.transaction_id for _, past in held}
+        version = self._version(connection)
+        self._has_conflict |= not (version and all((it or self._transaction_id).endswith(version) for it in ids))
+        if next_ and (next_.is_rollback or (next_.verb in _COMMITS and not has_changed)):
+            return
+        if not self._has_conflict:  # So a function or a converter has given something else.
+            outside.report_change(f"what an open transaction had found in {self.path}")
+            return
+        if process.is_worker:
+            repeats.doubt()
+        notices.warn(self.path, f"was recovered amid a transaction, and what that had read in {self.path} has changed.")
+        # A reader of a WAL keeps no writer out, so the change may even be the step's own.
+        is_writer = has_changed or self.use.may_write or (self.address and sqlite_functions.is_writing(self.address))
+        can_go_back = self._held_at and self._held_at == conflicts.place() and all(ids)
+        if can_go_back and (is_writer or not disks.exists(f"{self.files()[0]}-wal")):
+            conflicts.replay_without(ids)
+        if has_changed:  # Though it may have found no row to change this time.
+            self._earlier_changes = -1
 
     def _run_again(self, connection: Any, statement: Statement, past: Outcome) -> bool:
         """Returns whether it came out the same."""
@@ -603,7 +821,7 @@ class Session:
             raise now.error
         is_row_known = self.has_shown_row and statement.verb in _INSERTS and past.changes
         is_same_row = now.lastrowid == past.lastrowid or not is_row_known
-        return is_same_row and (now.rows, now.changes, type(now.error)) == (past.rows, past.changes, type(past.error))
+        return is_same_row and _are_alike(now, past)
 
     def _set_last_row(self, connection: Any, number: int | None, changes: int) -> None:
         """Only a statement can set what `last_insert_rowid()` and `changes()` give."""
@@ -631,6 +849,31 @@ class _Running:
         connections.running.dice = self._outer
 
 
+def _run_part(connection: Any, text: str) -> int:
+    """Returns `last_insert_rowid()`. `executescript` would commit first. Unlike `execute`, it leaves parameters null
+    and decodes no rows."""
+    cursor = _sqlite3.Cursor(connection)
+    try:
+        collections.deque(cursor.execute(text) if is_in_transaction(connection) else cursor.executescript(text), 0)
+    except (_sqlite3.ProgrammingError, _sqlite3.OperationalError) as error:
+        if unbound := _UNBOUND.match(str(error)):
+            collections.deque(cursor.execute(text, [None] * int(unbound[1])), 0)
+        elif not str(error).startswith("Could not decode"):
+            raise
+    return cursor.execute("").lastrowid or 0
+
+
+def _are_alike(*outcomes: Outcome) -> bool:
+    """A converter may give what `==` cannot compare."""
+    one, other = ((it.rows, it.changes, type(it.error)) for it in outcomes)
+    with contextlib.suppress(Exception):
+        if one == other:
+            return True
+    with contextlib.suppress(Exception):
+        return len({pickle.dumps(pickle.loads(pickle.dumps(it))) for it in (one, other)}) == 1
+    return False
+
+
 def _give_inputs(connection: Any, past: Outcome) -> None:
     """To the next statement."""
     dice = connection._upwell_setup.dice
@@ -650,7 +893,7 @@ def _has_callbacks(connection: Any) -> bool:
 def _can_wrap(connection: Any, statement: Statement) -> bool:
     """Whether a lone statement can be given a transaction, for its witness's sake, with no other code seeing that."""
     is_alone = connection._upwell_setup.options.get("check_same_thread", True) or threading.active_count() == 1
-    is_single = statement.method == "execute" or (statement.method == "executemany" and _is_one_row(statement))
+    is_single = statement.method in ("execute", PART) or (statement.method == "executemany" and _is_one_row(statement))
     return bool(is_alone and is_single and not _has_callbacks(connection))
 
 
@@ -671,9 +914,10 @@ def _counts_of(outcome: Outcome) -> list[Any]:
     ]
 
 
-def _opens_transaction(connection: Any, verb: str) -> bool:
+def _opens_transaction(connection: Any, statement: Statement) -> bool:
     is_automatic = connection.isolation_level is None or getattr(connection, "autocommit", False) is True
-    return verb in _OPENERS and not is_automatic
+    verb = _PYTHONS_VERB.match(statement.text)[1].lower()  # type: ignore[index]
+    return verb in _OPENERS and statement.method != PART and not is_automatic
 
 
 def _batch_of(cursor: Any) -> tuple[list[Any], bool]:

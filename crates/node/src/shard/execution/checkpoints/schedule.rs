@@ -28,6 +28,8 @@ const MAX_STEPS_IN_SHARD: u64 = 100_000;
 const MIN_STEPS: u64 = 1000;
 /// Every copy of the shard keeps its calls' arguments. So many are worth a checkpoint at once, unless that is larger.
 const MAX_ARGS_BYTES: u64 = 64 << 20;
+/// Each time that so many have gathered, calls wait for a checkpoint that is under way, though it may never end.
+const MAX_HOLD: Duration = Duration::from_secs(5);
 
 /// The most urgent is first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,7 +166,13 @@ impl Schedule {
     }
 
     pub fn has_heavy_arguments(&self) -> bool {
-        self.uncovered.args_bytes >= MAX_ARGS_BYTES.max(self.cost.unwrap_or_default().blob_bytes)
+        self.may_gather_more_at().is_some()
+    }
+
+    /// If its arguments are heavy, when it may be given more although the last checkpoint is still under way.
+    pub fn may_gather_more_at(&self) -> Option<Time> {
+        let loads = self.uncovered.args_bytes / MAX_ARGS_BYTES.max(self.cost.unwrap_or_default().blob_bytes);
+        (loads > 0).then(|| self.since + MAX_HOLD * loads as u32)
     }
 
     pub fn is_far_behind(&self, now: Time) -> bool {

@@ -1,0 +1,139 @@
+//! Takes a chain back to an earlier cut, if every process that goes on from the last one ends itself.
+//!
+//! A *waypoint* is a cut since which the work item has made no call, item or reply. A process that goes on from there
+//! reads afresh what has led to the crash, such as its own marker, and still agrees with all that others were sent. It
+//! may repeat its latest side effects, so that is tried only once a replay has differed.
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::TaskId;
+
+use super::Tables;
+use super::cuts::{self, Begun};
+use super::record::Record;
+use super::work_item::WorkItem;
+
+/// Each may take a worker, and a marker is seldom followed by more changes than this.
+const MAX_WAYPOINTS: usize = 8;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Waypoints {
+    /// The oldest first.
+    list: Vec<Waypoint>,
+    stage: Retreat,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Waypoint {
+    /// How many the chain had.
+    deltas: usize,
+    /// How many pieces of them the history had.
+    turns: usize,
+    begun: Vec<Begun>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Retreat {
+    #[default]
+    Needless,
+    /// The last cut is doomed, and the chain is in reserve.
+    Due,
+    /// Both count deltas.
+    Made { from: usize, to: usize },
+}
+
+impl WorkItem {
+    fn retreat(&self) -> Retreat {
+        self.extension.as_ref().and_then(|it| it.waypoints.as_ref()).map_or(Retreat::Needless, |it| it.stage)
+    }
+
+    fn waypoints_mut(&mut self) -> Option<&mut Waypoints> {
+        self.extension.as_mut()?.waypoints.as_deref_mut()
+    }
+
+    /// Whether to turn to its reserve is to go back to a waypoint.
+    pub fn is_reserve_doomed(&self) -> bool {
+        self.retreat() == Retreat::Due
+    }
+
+    /// If so, its replay is known to differ. Until its next output its chain keeps all holds, as it may go back again.
+    pub fn has_gone_to_waypoint(&self) -> bool {
+        matches!(self.retreat(), Retreat::Made { .. })
+    }
+
+    pub(super) fn has_waypoints(&self) -> bool {
+        self.is_covered() && self.extension.as_ref().is_some_and(|it| it.waypoints.is_some())
+    }
+
+    pub(super) fn forget_waypoints(&mut self) {
+        self.extension.iter_mut().for_each(|extension| extension.waypoints = None);
+    }
+}
+
+/// The chain's last cut becomes one.
+pub(super) fn add(tables: &mut Tables, id: TaskId) {
+    let work_item = tables.work_items.named(id);
+    let chain = work_item.any_chain().expect("a delta is about to follow");
+    let turns = work_item.background().map_or(0, |background| background.turns.len());
+    let waypoint = Waypoint { deltas: chain.deltas.len(), turns, begun: chain.begun.clone() };
+    let list = &mut work_item.extension.get_or_insert_default().waypoints.get_or_insert_default().list;
+    list.push(waypoint);
+    list.drain(..list.len().saturating_sub(MAX_WAYPOINTS));
+}
+
+/// Ahead of a new link. Nothing can go back past a cut that is no waypoint.
+pub(super) fn handle_link(work_item: &mut WorkItem, is_base: bool) {
+    let deltas = work_item.any_chain().map(|chain| chain.deltas.len());
+    if is_base || work_item.waypoints_mut().and_then(|it| it.list.last()).map(|last| last.deltas) != deltas {
+        work_item.forget_waypoints();
+    }
+}
+
+/// The history is no longer what they knew.
+pub(super) fn forget_if_cut(tables: &mut Tables, record: &Record) {
+    if let Record::Checkpoint { step, .. } | Record::Savepoint { step, .. } = record {
+        tables.work_items.get_mut(&step.work_item).into_iter().for_each(WorkItem::forget_waypoints);
+    }
+}
+
+/// For a chain whose last cut is doomed. Returns true if it has gone further back at once, which costs no retry.
+pub(super) fn handle_doom(tables: &mut Tables, id: TaskId) -> bool {
+    let work_item = tables.work_items.named(id);
+    let deltas = work_item.any_chain().map_or(0, |chain| chain.deltas.len());
+    match work_item.waypoints_mut().map(|it| &mut it.stage) {
+        Some(stage @ Retreat::Needless) => {
+            *stage = Retreat::Due;
+            cuts::put_in_reserve(tables, id);
+        }
+        // It has got further, so this is another crash, which may have been bad luck.
+        Some(Retreat::Made { from, to }) if deltas > *from => (*from, *to) = (deltas, deltas),
+        Some(Retreat::Made { .. }) => return go_back(tables, id),
+        Some(Retreat::Due) | None => cuts::discard(tables, id),
+    }
+    false
+}
+
+/// Only a replay can be shown a marker, or be made to forget its inputs.
+pub(super) fn give_way_to_replay(tables: &mut Tables, id: TaskId) {
+    if tables.work_item(id).is_some_and(|it| it.retreat() != Retreat::Needless && it.is_meant_to_differ()) {
+        cuts::discard(tables, id);
+    }
+}
+
+/// To the latest waypoint that has not been tried. Returns false if there is none, and the chain is gone.
+pub(super) fn go_back(tables: &mut Tables, id: TaskId) -> bool {
+    let work_item = tables.work_items.named(id);
+    let deltas = work_item.any_chain().map_or(0, |chain| chain.deltas.len());
+    let waypoints = work_item.waypoints_mut().expect("it is in retreat");
+    let (from, tried) = if let Retreat::Made { from, to } = waypoints.stage { (from, to) } else { (deltas, deltas) };
+    waypoints.list.retain(|waypoint| waypoint.deltas < tried);
+    let Some(Waypoint { deltas: to, turns, begun }) = waypoints.list.pop() else {
+        cuts::discard(tables, id);
+        return false;
+    };
+    waypoints.stage = Retreat::Made { from, to };
+    if work_item.background().is_some() {
+        work_item.background_mut().turns.truncate(turns);
+    }
+    cuts::shorten(tables, id, to, begun);
+    true
+}

@@ -1,0 +1,11 @@
+# F1907: the rest of an interrupted `recvmsg` lost its descriptors
+
+**Found by** the tester of the fix for [F1312](F1312-childs-write-cut-short.md). By reading, that for [F1301](F1301-snapshot-cut-a-write-short.md) had the same hole.
+
+**How it showed.** A snapshot found a child halfway through `recvmsg(MSG_WAITALL)`. The descriptor that came with the other half was silently dropped.
+
+**Cause.** The rest was received with no room for ancillary data.
+
+**Fix.** A call that has such room is not continued, so nothing is lost (`design/childs_message_loses_its_descriptor.py`).
+
+**Still open.** It returns early instead (`design/snapshot_cuts_a_message_with_descriptors_short.py`). The kernel overwrites the size of the room as the call is interrupted, so that would have to be read before each stop. That was not tried.

@@ -1,0 +1,17 @@
+# F2453: a recovered transaction undid another's commit
+
+**Found** during the work on [F2452](F2452-restored-database.md).
+
+**How it showed.** A task read a counter after `begin immediate`, and was killed. The driver, which had been waiting for the lock, added 10. The replay was given the logged value, and wrote 1 over the 10, with a warning. An actor died instead.
+
+**Cause.** Locks die with their process, and the transaction's reads outlived them in the log.
+
+**Fix.** Each entry names its transaction. If one comes out differently when it is run again, the log is told that its entries are void, and the step is replayed once more without them (`effects/sqlite/conflicts.py`). Calls and replies that rested on the old rows count as a divergence. Writes to files that did are not compared, so the driver is warned.
+
+**Test.** `assumptions/recovered_transaction_undoes_anothers_commit.py`.
+
+The tester of this fix found that a transaction which had only read could no longer commit (`files/read_transaction_is_taken_for_a_conflict.py`). Only one that has changed something is now refused, and a mere reader of a WAL keeps its old rows. A converter's or a function's result also passed for another's change (`files/lone_transaction_is_rolled_back.py`). There is now no conflict if the file is known to have the same version.
+
+**Cost.** Some forty bytes for each logged statement, a look at the file's version for each transaction, and a second replay after such a conflict.
+
+**Still open** is a transaction that began in an earlier call, or before the snapshot from which its process goes on. The code has the old rows, and cannot go back. Its commit now raises and rolls back, so the other's commit stays and the actor lives (`assumptions/transaction_over_two_calls_is_rolled_back.py`). Only a lock that outlasts its holder would avoid that, and SQLite in a driver or an outside program would not know of one.

@@ -1,0 +1,14 @@
+# R2303: a port in a log cost an actor its connection
+
+**Found by** the tester of the fix for [R2300](R2300-raced-replay-changed-files.md), which caused it.
+
+**How it showed.** An actor had once used threads, kept a socket, and had logged its local port. After a death every call raised `ConnectionResetError`.
+
+**Cause.** The replay's line had another port, so it turned to the cut in reserve, whose connections are reset.
+
+**Fix.** Nothing tells a harmless difference from one that matters. So an actor's bytes are not compared for a race, since its threads take recorded turns. A task whose replay has a connection open goes on, with a warning.
+Other files, commands, rows and requests still turn to the reserve.
+
+**Test.** `listed/logged_port_breaks_an_actors_connection.py`.
+
+**What is left** of R2300 is listed under [R540](R540-no-cut-can-be-had.md). `listed/raced_task_with_a_connection_leaves_its_log.py` shows it. To close it, a restored process would have to make its connections again.

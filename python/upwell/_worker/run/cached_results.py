@@ -1,0 +1,66 @@
+"""Notices that a `functools.cache` holds what another process would not fill it with.
+
+Such a result rests on an input of the task that asked first, or is an object that has changed since.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import weakref
+from types import FunctionType
+from typing import Any
+
+from upwell._core.process import process
+from upwell._core.recording import unrecorded
+from upwell._worker.checkpoint.pickle import caches, origins, scopes
+from upwell._worker.checkpoint.pickle.fingerprints import UNKNOWN, glance, wary_fingerprint
+
+_MAX_COMPARED, _MAX_GLANCED = 16, 256
+"""Of a cache's results."""
+
+_first: weakref.WeakKeyDictionary[Any, dict[Any, int]] = weakref.WeakKeyDictionary()
+"""The fingerprints of each lasting cache's results: by `id` for those that are new, and then by entry."""
+_unrepeatable: weakref.WeakSet[Any] = weakref.WeakSet()
+
+
+def watch(cached: Any) -> None:
+    _first.setdefault(cached, {})
+
+
+def note_fill(cached: Any, result: Any, has_read_inputs: bool) -> None:
+    if process.actor or not (has_read_inputs or cached in _first):
+        return
+    with unrecorded(), contextlib.suppress(Exception):  # The call must not fail of this.
+        if has_read_inputs and not (origins.is_known(cached.__wrapped__) or caches.holds_descriptors(cached)):
+            _unrepeatable.add(cached)
+        elif cached in _first:
+            _first[cached][id(result)] = glance(_state_of(result))
+
+
+def rests_on_inputs(cached: Any) -> bool:
+    return cached in _unrepeatable and cached.cache_info().currsize > 0
+
+
+def any_rests_on_inputs(packages: set[str]) -> bool:
+    return any(origins.package_of(it.__module__) in packages for it in _unrepeatable)
+
+
+def has_changed_result(cached: Any) -> bool:
+    _, misses, _, count = cached.cache_info()
+    first, now = _first.get(cached, {}), dict[Any, int]()
+    for key, result in caches.entries_of(cached) if 0 < count <= _MAX_GLANCED else ():
+        if not scopes.is_constant(result):
+            entry, state = (id(result), *map(id, key)), _state_of(result)
+            now[entry] = glance(state)
+            if id(result) in first and misses == count:  # Or else another may have had that address.
+                first[entry] = first[id(result)]
+            if count <= _MAX_COMPARED:
+                now[entry, "thorough"] = wary_fingerprint(state)
+    if any(mark == UNKNOWN or first.get(entry, mark) != mark for entry, mark in now.items()):
+        return True
+    _first[cached] = now
+    return False
+
+
+def _state_of(result: Any) -> Any:
+    return result.__closure__ if type(result) is FunctionType else result

@@ -1,0 +1,33 @@
+"""A replay that is tried ahead of a partial snapshot must not go on with other values than its first run has shown."""
+
+import socket
+
+import pytest
+
+import upwell
+from net import matrix
+from recovery.pauses import kill_paused, pause_once
+
+RUNS = []
+
+
+@pytest.mark.parametrize("output", ["append", "file"])
+def test_a_task_that_has_inherited_a_count_keeps_it(idle_testbed, tmp_path, output, matrix_by_value):
+    @upwell.remote
+    def count(server=None):
+        RUNS.append(key := str(len(RUNS)))
+        if server:
+            socket.create_connection(server).detach()
+            show(folder, None, key)
+            pause_once(tmp_path)
+        return key
+
+    (show, shown), folder = matrix.OUTPUTS[output], tmp_path / "shown"
+    folder.mkdir()
+    idle_testbed.start(1, 1)
+    assert [upwell.get(count.remote()) for _ in range(2)] == ["0", "1"]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        result = count.remote(server.getsockname())
+        kill_paused(tmp_path)
+        assert [upwell.get(result)] == shown(folder, None) == ["2"]
+    assert [it for it in idle_testbed.warnings() if "a connection to" not in it] == []
