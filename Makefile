@@ -15,7 +15,7 @@ PINS := tests/requirements.txt
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build check test test-tools lint lint-imports test-rust test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
+.PHONY: build check test test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
 .PHONY: first-release second-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
@@ -108,6 +108,11 @@ test-together: test-tools
 # Every kind of work, input and output together, each through a death. It takes hours.
 test-matrix: test-tools
 	WHOLE_MATRIX=1 $(PYTEST) --numprocesses $(TEST_PROCESSES) tests/net/test_matrix.py
+
+# What must pass before a change to the worker is merged, with the programs in tests/bugs for its area.
+test-worker: build .venv/dev-tools system-tools
+	$(PYTEST) --numprocesses $(TEST_PROCESSES) -m "not alone" \
+		tests/recovery tests/net tests/test_crashes.py tests/test_training.py
 
 test-heavy: test-tools
 	$(PYTEST) --numprocesses $(shell echo $$(( ($(CORES) + 3) / 4 ))) --durations 10 -m heavy
