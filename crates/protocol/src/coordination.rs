@@ -25,7 +25,7 @@ impl RaftGroupId {
         RaftGroupId(Self::DATED << 56 | u64::from(unix_s) << 24 | (random << 1) & 0xff_ffff | u64::from(is_lone))
     }
 
-    /// Before format 37 an ID had no date, though one in 256 seems to.
+    /// Before format 38 an ID had no date, though one in 256 seems to.
     pub fn recovered_at_s(self) -> Option<u32> {
         (self.0 >> 56 == Self::DATED).then_some((self.0 >> 24) as u32)
     }

@@ -16,7 +16,7 @@ use super::record::{ActorMessage, Envelope, ShardMessage};
 use super::work_item::WorkItem;
 use super::{Tables, actor_messages, cancel, groups, names, streams, succession};
 
-const ENDS_OWNERLESS_TASKS_SINCE: u32 = 37;
+const ENDS_OWNERLESS_TASKS_SINCE: u32 = 38;
 
 /// Where the results of this shard's submissions must come from. Calls are not here, since their call queues tell.
 #[derive(Debug, Default, Serialize, Deserialize)]

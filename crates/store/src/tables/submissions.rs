@@ -14,7 +14,7 @@ use super::streams::Stream;
 use super::work_item::{Answer, WorkItem};
 use super::{Effect, Tables, actor_messages, names, orphan_sets};
 
-const PINGS_LOST_OWNERS_SINCE: u32 = 37;
+const PINGS_LOST_OWNERS_SINCE: u32 = 38;
 
 pub(super) fn submit(d: &mut Delivery, by: By, spec: Arc<Spec>) {
     let (id, tables) = (spec.id, &mut *d.tables);
