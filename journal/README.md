@@ -643,7 +643,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S1206](bugs/S1206-lone-copy-frees-nothing.md): a shard with one copy could not drop its values.
 - [S1207](bugs/S1207-full-disk-strands-work.md): work waited for a node with a full disk, and nothing said so.
 - [S1609](bugs/S1609-majority-waits-for-a-voter.md): after every node was killed, a majority waits for the last voter. **Still open, in whole or in part.**
-- [S2200](bugs/S2200-copies-that-leave-no-trace.md): folders that were copied without a trace go on without the last voter. **Still open, in whole or in part.**
+- [S2200](bugs/S2200-copies-that-leave-no-trace.md): folders that were copied without a trace go on without the last voter.
 - [S1208](bugs/S1208-rolling-window.md): a rolling window of small values was refused on disks with room.
 - [O1800](bugs/O1800-sigterm-beside-a-waiting-shard.md): a node with a copy of a waiting shard handed nothing over at SIGTERM.
 - [O1801](bugs/O1801-forget-all-forgets-a-booting-voter.md): `upwell forget --all` forgot a voter that was only slow to boot.

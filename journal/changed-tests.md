@@ -99,7 +99,7 @@ A reader who wrote none of the changes found each as strict or stricter, but for
 
 | Change | What was done |
 |---|---|
-| Three tests demanded the wait that [S1609](bugs/S1609-majority-waits-for-a-voter.md) removes | They demand it of folders that were copied |
+| Three tests demanded the wait that [S1609](bugs/S1609-majority-waits-for-a-voter.md) removes | They demanded it of folders that were copied, and have their first form again now that the seal is gone |
 | The model's moves always break the seal | What that hides is S2200, which has programs |
 | A newcomer's first sync in the coordinator's tests took 1 ms | Restored |
 

@@ -11,7 +11,7 @@ all of its nodes turn up without the news. We now choose safety, and ask an oper
 
 | Rule | Closes | Costs |
 |---|---|---|
-| A majority does without the rest only if one of them has been running all along, or if their folders are [sealed](bugs/S1609-majority-waits-for-a-voter.md) | S24, but for [S2200](bugs/S2200-copies-that-leave-no-trace.md) | If every voter was killed, their folders were read, and one stays away, `upwell forget` |
+| A majority does without the rest only if one of them has been running all along | S24 | If every voter was killed and one stays away, `upwell forget` |
 | An empty disk takes part in a recovery, but is no part of its majority | S420 | `upwell resume` if most voters lose their disks at once. Of two, that is one, if the other has restarted too |
 | A council of one waits after a reboot, unless it can save alone | S1 | `upwell resume` if the founder reboots before anybody has joined |
 | A key founds one cluster, and its file says so | S3 | `--found`, to use a key again |
@@ -32,8 +32,8 @@ process that is still running. One such process in the majority is therefore eno
 1. Every node is killed. All but one are started again, on their own machines.
 2. Those same nodes are killed, and go on from copies of their folders elsewhere, with the last. Work is saved. Everything stops, and the originals are started again while the last is late.
 
-The originals have the same disks and memory in both, and hear the same. To go on in the first is to lose saved work in the second, so the second release waited in both. That had a price: the check of the promises
-failed B9 at its fault `one_stays_down_after_blackout`, which is the first run. [A seal](bugs/S1609-majority-waits-for-a-voter.md) now tells the two apart, unless the copy left no trace, or empty disks took the originals' place.
+The originals have the same disks and memory in both, and hear the same. To go on in the first is to lose saved work in the second, so we wait in both. That has a price: the check of the promises
+fails B9 at its fault `one_stays_down_after_blackout`, which is the first run. [A seal](bugs/S1609-majority-waits-for-a-voter.md) was built to tell the two apart, and taken out, since it [could lose saved work](bugs/S2200-copies-that-leave-no-trace.md).
 
 **A rule that is safe, and keeps B9 too?** There is none. Suppose that an engine, with no operator and no clock in its safety, does both of these, for three or more machines:
 
@@ -66,7 +66,7 @@ any cluster, so only a used one needs the flag. A key that was made by hand is m
 folder is lost with the disk, nothing is left that differs from a first start. The address is printed only once the cluster is on the disk and the key is marked.
 
 **Stop both of two rivals.** A stray pair of backups could then stop a healthy cluster. If only one side recovered at the fork, it is the
-stale one for certain. If both did, the later by the wall clock stops. Failing dates, it is the one with fewer members, and then the lower version.
+stale one for certain. If both did, the one with fewer members, and then the lower version, stops.
 
 ## What we got wrong
 

@@ -1,6 +1,6 @@
 # S2200: folders that were copied without a trace go on without the last voter
 
-**Found by** review of the fix for [S1609](S1609-majority-waits-for-a-voter.md), which brings it.
+**Found by** review of the fix for [S1609](S1609-majority-waits-for-a-voter.md), which brought it. No release has it.
 
 **How it shows.** Two nodes of three are killed, and go on from snapshots of their disks on other machines. Later all are down, and the originals are started on machines that never rebooted, while the third is late. They go on, and what was saved meanwhile is gone.
 
@@ -13,10 +13,12 @@ The voters also wait if a node without a vote remembers the very next version, a
 
 **Weighed.** To stop whichever side rested on seals needs no clock. But a cluster that had rightly gone on from its seals could then be stopped by a stray backup, as it could if both sides stopped.
 
-**Still open,** until the two sides meet. [No rule](../old-disks.md) can tell this run from the one in which B9 demands that a majority goes on. B9 was chosen, since a kill of every node is far commoner.
+**Why it could not be narrowed to nothing.** [No rule](../old-disks.md) can tell this run from the one in which B9 demands that a majority goes on. B9 was chosen at first, since a kill of every node is far commoner.
 Waiting on every `noatime` mount would narrow it, and would break B9 on many servers.
 
 **The second reader's verdict:** the proof is sound, but a seal shows only that a folder was not read, and the rule needs that no recovery went on without it. No loss was found without a copy or an operator's word.
-The model's `Move` always breaks the seal. `Defect::TrustsAMajorityThatIsSure` is this bug, and forks. To have the second release's rule back, take `Evidence::Sealed` out of `Turnout::is_quorum`.
 
-**Tests.** `originals_of_snapshots_come_back.py` and `replaced_voters_come_back_sealed.py` in `tests/bugs/cluster` show what is open. `of_two_recoveries_from_one_state…` and `sealed_originals_wait…`, in the coordinator, show what is closed.
+**Fix.** The seal is gone, and with it the dates in recoveries' IDs and the wait for the very next version, which only narrowed this bug. Choosing B9 over saved work was wrong: a failure may cost time, but never an answer.
+In the model, `Defect::TrustsAMajorityThatIsSure` is this bug, and forks.
+
+**Tests.** `originals_of_snapshots_come_back.py` and `replaced_voters_come_back.py` in `tests/bugs/cluster`, and `originals_whose_copies_have_gone_on_wait_for_the_other_voters` in the coordinator.

@@ -13,22 +13,11 @@ pub(crate) struct Clock {
     inner: Time,
     /// The latest stretch of the node's time that was left out.
     pause: Range<Time>,
-    /// A moment of the node's time, and the Unix time in seconds then.
-    date: (Time, u32),
 }
 
 impl Clock {
     pub fn new(now: Time) -> Self {
-        Clock { outer: now, inner: now, pause: now..now, date: (now, 0) }
-    }
-
-    pub fn set_date(&mut self, unix_s: u32) {
-        self.date = (self.outer, unix_s);
-    }
-
-    /// This counts pauses too.
-    pub fn unix_s(&self) -> u32 {
-        self.date.1.wrapping_add((self.outer - self.date.0).as_secs() as u32)
+        Clock { outer: now, inner: now, pause: now..now }
     }
 
     /// Takes the node's time, and returns this clock's.

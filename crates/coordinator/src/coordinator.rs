@@ -120,15 +120,8 @@ impl Coordinator {
     }
 
     /// For a node that knows its file to have all that these incarnations had.
-    pub fn successor_of(mut self, incarnations: &[Incarnation], is_sealed: bool) -> Self {
-        self.role.is_sealed = is_sealed;
+    pub fn successor_of(mut self, incarnations: &[Incarnation]) -> Self {
         self.role.incarnations.extend(incarnations);
-        self
-    }
-
-    /// Gives the Unix time, by which recoveries are dated.
-    pub fn started_at(mut self, unix_s: u32) -> Self {
-        self.clock.set_date(unix_s);
         self
     }
 
@@ -714,7 +707,7 @@ impl Coordinator {
             (Membership::Joining(joining), Some(state)) => joining.doubters(state),
             _ => Vec::new(),
         };
-        self.role.poll_recovery(now, self.clock.unix_s(), doubters, &mut self.cluster_state, &mut self.outbox);
+        self.role.poll_recovery(now, doubters, &mut self.cluster_state, &mut self.outbox);
         self.role.poll(now, &self.info, &mut self.cluster_state, &mut self.outbox, &mut self.random)
     }
 

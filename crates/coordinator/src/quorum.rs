@@ -2,8 +2,7 @@
 //!
 //! A voter's disk may be old without knowing it, so the rules ask for every voter, in the hope of one good disk among
 //! those that took part in any decision. An empty disk is known to be no such thing, and so does not count towards the
-//! majority. Fewer will do only if no copy of their folders has run elsewhere: if those are sealed, or if one of them
-//! has been running all along.
+//! majority. Fewer will do only if one of them has been running all along.
 
 /// What a voter that takes part in a recovery can show of its past.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -15,8 +14,6 @@ pub enum Evidence {
     /// Its machine's memory shows that it has all that the voter slot's holder wrote there. But a copy of its folder
     /// may have taken part in a recovery on another machine.
     Sure,
-    /// It is sure, and its folder shows no sign of being a copy, nor of having been copied since the node last served.
-    Sealed,
     /// It is the very process that was given the voter slot.
     Unbroken,
 }
@@ -36,8 +33,7 @@ impl Turnout<'_> {
         let is_everybody =
             self.present.len() + self.gone >= self.voter_slots && self.meets_every_majority(Evidence::Empty);
         // No recovery that copies of their folders took part in can have done without the one that is unbroken.
-        let least = if self.count(Evidence::Unbroken) > 0 { Evidence::Sure } else { Evidence::Sealed };
-        is_everybody || self.count(least) >= self.majority()
+        is_everybody || (self.count(Evidence::Sure) >= self.majority() && self.count(Evidence::Unbroken) > 0)
     }
 
     /// Whether so many disks are empty that a single old one could bring back a Raft group that has ended. An operator

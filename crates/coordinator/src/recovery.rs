@@ -67,8 +67,6 @@ struct Holder {
     successor: Option<Peer>,
     /// The latest incarnation that is known to have lost nothing since the voter slot's.
     sure: Peer,
-    /// The latest that is sure, and has a sealed folder too.
-    sealed: Option<Peer>,
     /// The latest incarnation that has said that it began with an empty disk.
     emptied: Option<Peer>,
     /// When it last said that it is stranded, and whether it was still seated.
@@ -86,7 +84,6 @@ impl Holder {
         match self.successor {
             None => Evidence::Unbroken,
             incarnation if incarnation == self.emptied => Evidence::Empty,
-            incarnation if incarnation == self.sealed => Evidence::Sealed,
             Some(incarnation) if incarnation == self.sure => Evidence::Sure,
             Some(_) => Evidence::Disk,
         }
@@ -105,7 +102,6 @@ pub(crate) struct Recovery {
     timeouts: Timeouts,
     random: Random,
     is_sure: bool,
-    is_sealed: bool,
     started: Time,
     holders: Vec<Holder>,
     /// And since when.
@@ -136,7 +132,6 @@ impl Recovery {
             voter_slot_last_heard: now,
             successor: None,
             sure: voter_slot,
-            sealed: None,
             emptied: None,
             stranded: None,
             is_gone: false,
@@ -147,7 +142,6 @@ impl Recovery {
             timeouts,
             random: Random::new(seed),
             is_sure: false,
-            is_sealed: false,
             started: now,
             holders: state.raft_group.voter_slots.iter().map(holder).collect(),
             standing: (Standing::Led, now),
@@ -166,8 +160,7 @@ impl Recovery {
         })
     }
 
-    pub fn note_standing(&mut self, now: Time, standing: Standing, forebears: &[Incarnation], is_sealed: bool) {
-        self.is_sealed = is_sealed;
+    pub fn note_standing(&mut self, now: Time, standing: Standing, forebears: &[Incarnation]) {
         self.is_sure = self.raft_group.voter_slots.iter().any(|voter_slot| forebears.contains(&voter_slot.incarnation));
         if standing != self.standing.0 {
             self.standing = (standing, now);
@@ -217,9 +210,6 @@ impl Recovery {
             (RecoveryMessage::Canvass, _) if is_stranded && cluster_state.was_emptied() => {
                 outbox.send(from.address, Body::Recovery(RecoveryMessage::Emptied));
             }
-            (RecoveryMessage::Canvass, _) if self.standing.0 == Standing::Vacated && self.is_sure && self.is_sealed => {
-                outbox.send(from.address, Body::Recovery(RecoveryMessage::Sealed));
-            }
             (RecoveryMessage::Canvass, _) if is_stranded => {
                 let (has_voter_slot, is_sure) = (self.standing.0 != Standing::Vacated, self.is_sure);
                 outbox.send(from.address, Body::Recovery(RecoveryMessage::Stranded { has_voter_slot, is_sure }));
@@ -244,9 +234,6 @@ impl Recovery {
                     holder.sure = from;
                 }
             }
-            (RecoveryMessage::Sealed, Some(holder)) => {
-                (holder.stranded, holder.sealed) = (Some((now, false)), Some(from));
-            }
             (RecoveryMessage::Emptied, Some(holder)) => {
                 (holder.stranded, holder.emptied) = (Some((now, false)), Some(from));
             }
@@ -270,7 +257,6 @@ impl Recovery {
     pub fn poll(
         &mut self,
         now: Time,
-        unix_s: u32,
         doubters: Vec<SocketAddr>,
         cluster_state: &mut ClusterState,
         outbox: &mut Outbox,
@@ -301,13 +287,7 @@ impl Recovery {
         attempt.promises.retain(|_, it| it.version <= state.view.version || present.contains(&it.info.peer));
         let has_promised = |peer: &Peer| attempt.promises.get(&peer.node).is_some_and(|it| it.info.peer == *peer);
         if attempt.delta.is_none() && present.iter().all(has_promised) {
-            // The next version has been decided, and none of this quorum knows how.
-            let later = self.remembered.filter(|(version, _)| *version > state.view.version && attempt.has_no_news());
-            if let Some((_, node)) = later.filter(|_| !self.is_reported_alive) {
-                self.attempt = Some(attempt);
-                return self.show_wait(now, Some(Awaited::Later(node)), outbox);
-            }
-            attempt.choose(now, unix_s, &state, self.info.peer, self.random.draw());
+            attempt.choose(now, &state, self.info.peer, self.random.draw());
         }
         let is_decided = self.judge(&Vec::from_iter(attempt.accepted_by.iter().copied()), |turnout| {
             turnout.is_quorum() && (self.is_reported_alive || !turnout.rests_on_empty_disks())
@@ -412,28 +392,16 @@ impl Attempt {
         Attempt { ballot, base, promises: BTreeMap::new(), delta: None, accepted_by: BTreeSet::new(), next_send: now }
     }
 
-    /// The proposals that may have been committed.
-    fn in_doubt(&self) -> impl Iterator<Item = &Proposal> {
-        self.promises.values().flat_map(|each| &each.accepted).filter(|each| each.delta.base == self.base)
-    }
-
-    fn is_behind(&self) -> bool {
-        self.promises.values().any(|each| each.version > self.base.version)
-    }
-
-    fn has_no_news(&self) -> bool {
-        !self.is_behind() && self.in_doubt().next().is_none()
-    }
-
     /// Picks the delta to decide, unless any that has promised is ahead.
-    fn choose(&mut self, now: Time, unix_s: u32, state: &State, convener: Peer, random: u64) {
-        if self.is_behind() {
+    fn choose(&mut self, now: Time, state: &State, convener: Peer, random: u64) {
+        let promises = self.promises.values();
+        if promises.clone().any(|each| each.version > self.base.version) {
             return;
         }
-        let promises = self.promises.values();
         let machines = BTreeSet::from_iter(promises.clone().map(|each| &each.info.machine));
-        let next_raft_group = RaftGroupId::of_recovery(random, unix_s, machines.len() == 1);
-        self.delta = Some(match self.in_doubt().max_by_key(|proposal| proposal.rank) {
+        let next_raft_group = RaftGroupId::of_recovery(random, machines.len() == 1);
+        let in_doubt = promises.clone().flat_map(|each| &each.accepted).filter(|each| each.delta.base == self.base);
+        self.delta = Some(match in_doubt.max_by_key(|proposal| proposal.rank) {
             Some(proposal) => proposal.delta.clone(),
             None => Arc::new(plan::reseat(state, convener, promises.map(|each| &each.info), next_raft_group)),
         });

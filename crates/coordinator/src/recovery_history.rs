@@ -4,8 +4,6 @@
 //! may reach the history that went on. One that a single machine began is given up. Any other may be a backup that an
 //! operator has restored, so it only stops.
 
-use std::cmp::Reverse;
-
 use upwell_protocol::coordination::{RaftGroupId, RecoveryHistory};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,13 +31,9 @@ pub(crate) fn compare(mine: &RecoveryHistory, theirs: &RecoveryHistory) -> Kinsh
         // If both recovered from one state, either may be the copy, and a copy may have gained the more nodes.
         is_lone && this.members < other.members && (next(other) != fork || this.members == 1)
     };
-    // If both recovered from one state, the second had forgotten the first. Failing dates, that is taken to be the one
-    // that has come less far.
-    let date = |recovery_history: &RecoveryHistory| recovery_history.recoveries.get(shared)?.1.recovered_at_s();
-    let are_dated = date(mine).is_some() && date(theirs).is_some();
+    // Nothing shows which is the copy if both recovered from one state, so then it is the one that has come less far.
     let progress = |recovery_history: &RecoveryHistory| {
-        let seniority = Reverse(date(recovery_history).filter(|_| are_dated));
-        (next(recovery_history), seniority, recovery_history.members, recovery_history.version)
+        (next(recovery_history), recovery_history.members, recovery_history.version)
     };
     if fork > mine.version.min(theirs.version) {
         Kinship::Same

@@ -33,8 +33,6 @@ pub(crate) struct Role {
     no_doubt_until: Time,
     /// The earlier incarnations that had nothing which this one lacks.
     pub incarnations: Vec<Incarnation>,
-    /// As in [`upwell_protocol::DiskImage`].
-    pub is_sealed: bool,
     voter_slot: Option<VoterSlot>,
     pub leader: Option<Leader>,
     pub recovery: Option<Recovery>,
@@ -51,7 +49,6 @@ impl Role {
             appeals,
             no_doubt_until,
             incarnations,
-            is_sealed: false,
             voter_slot: None,
             leader: None,
             recovery: None,
@@ -150,7 +147,7 @@ impl Role {
         outbox: &mut Outbox,
     ) {
         let Some(recovery) = &mut self.recovery else { return };
-        recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations, self.is_sealed);
+        recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations);
         recovery.handle_message(now, from, position, message, cluster_state, outbox);
         // A node that has promised must leave the Raft group's Raft group for good.
         if cluster_state.promised().is_some() {
@@ -161,14 +158,13 @@ impl Role {
     pub fn poll_recovery(
         &mut self,
         now: Time,
-        unix_s: u32,
         doubters: Vec<SocketAddr>,
         cluster_state: &mut ClusterState,
         outbox: &mut Outbox,
     ) {
         if let Some(recovery) = &mut self.recovery {
-            recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations, self.is_sealed);
-            recovery.poll(now, unix_s, doubters, cluster_state, outbox);
+            recovery.note_standing(now, standing(self.voter_slot.as_ref()), &self.incarnations);
+            recovery.poll(now, doubters, cluster_state, outbox);
         }
     }
 

@@ -67,8 +67,6 @@ struct Node {
     slot_in: u8,
     /// The same for all processes of which the machine's memory shows that nothing is lost.
     sure_of: u8,
-    /// Its folder was copied while it was down, and it has had no voter slot since.
-    has_broken_seal: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -124,7 +122,6 @@ impl Succession {
         match self.defect {
             _ if has(node.slot_in, raft_group) => Evidence::Unbroken,
             Some(Defect::TrustsAMajorityThatIsSure) if has(node.sure_of, raft_group) => Evidence::Unbroken,
-            _ if has(node.sure_of, raft_group) && !node.has_broken_seal => Evidence::Sealed,
             _ if has(node.sure_of, raft_group) => Evidence::Sure,
             defect if node.disk.was_emptied && defect != Some(Defect::CountsEmptyDisks) => Evidence::Empty,
             _ => Evidence::Disk,
@@ -151,7 +148,6 @@ impl Succession {
             let node = &mut world.nodes[node];
             (node.slot_in, node.sure_of) = (node.slot_in | 2 << raft_group, node.sure_of | 2 << raft_group);
             node.disk.was_emptied &= node.disk.raft_group != next;
-            node.has_broken_seal = false;
         }
         world.voter_slots.push(voter_slots);
         world.budget.raft_groups = world.budget.raft_groups.saturating_sub(1);
@@ -163,12 +159,7 @@ impl Model for Succession {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let voter = Node {
-            disk: Disk { raft_group: Some(0), was_emptied: false },
-            slot_in: 1,
-            sure_of: 1,
-            has_broken_seal: false,
-        };
+        let voter = Node { disk: Disk { raft_group: Some(0), was_emptied: false }, slot_in: 1, sure_of: 1 };
         vec![World {
             nodes: Vec::from_iter((0..self.nodes).map(|node| if node < self.first { voter } else { Node::default() })),
             copies: vec![None; self.nodes],
@@ -246,8 +237,7 @@ impl Model for Succession {
             }
             Step::Move(node) => {
                 next.budget.moves -= 1;
-                (next.copies[node], next.nodes[node]) =
-                    (Some(Node { has_broken_seal: true, ..killed(node) }), rebooted(node));
+                (next.copies[node], next.nodes[node]) = (Some(killed(node)), rebooted(node));
             }
             Step::PutBack(node) => next.nodes[node] = next.copies[node].take()?,
         }

@@ -65,7 +65,7 @@ impl Node {
             outbox.push(Output::Log(format!("this disk lacks some of what the node had, so it asks {others:?} first")));
         }
         Node {
-            coordinator: coordinator.successor_of(watermarks.incarnations(), disk.is_sealed).started_at(disk.read_at_s),
+            coordinator: coordinator.successor_of(watermarks.incarnations()),
             global: Global::default(),
             silence: SilenceDetector::default(),
             follower_acks: FollowerAcks::default(),

@@ -17,17 +17,9 @@ pub struct ClusterId(pub u64);
 pub struct RaftGroupId(pub u64);
 
 impl RaftGroupId {
-    /// The first byte of an ID whose next four are a date.
-    const DATED: u64 = 0xda;
-
-    /// The ID of a Raft group that a recovery forms also says when, and whether one machine formed it by itself.
-    pub fn of_recovery(random: u64, unix_s: u32, is_lone: bool) -> Self {
-        RaftGroupId(Self::DATED << 56 | u64::from(unix_s) << 24 | (random << 1) & 0xff_ffff | u64::from(is_lone))
-    }
-
-    /// Before format 38 an ID had no date, though one in 256 seems to.
-    pub fn recovered_at_s(self) -> Option<u32> {
-        (self.0 >> 56 == Self::DATED).then_some((self.0 >> 24) as u32)
+    /// The ID of a Raft group that a recovery forms also says whether one machine formed it by itself.
+    pub fn of_recovery(random: u64, is_lone: bool) -> Self {
+        RaftGroupId(random << 1 | u64::from(is_lone))
     }
 
     pub fn is_of_lone_recovery(self) -> bool {
@@ -331,6 +323,4 @@ pub enum RecoveryMessage {
     Accepted(Ballot),
     /// In place of `Stranded`, from a voter that began with an empty disk.
     Emptied,
-    /// In place of `Stranded`, from a restarted voter that is sure, and whose folder has not been copied meanwhile.
-    Sealed,
 }

@@ -58,10 +58,6 @@ pub struct DiskImage {
     pub blobs: BTreeMap<BlobId, u64>,
     /// What the last life left in the machine's memory. It is no part of the disk.
     pub watermarks: Bytes,
-    /// The folder is the very one that the node last served from, and nobody has copied it since.
-    pub is_sealed: bool,
-    /// When all this was read, in Unix time. It only decides which of two forked histories is to stop.
-    pub read_at_s: u32,
 }
 
 /// How much room a node's disk has. The last of it is a *reserve* for the log, without which the node would stop, and

@@ -4,7 +4,7 @@
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 use std::{io, mem, thread};
 
 use mio::{Events, Poll};
@@ -20,7 +20,7 @@ use upwell_protocol::{
 
 use crate::blobs::{Blobs, Partials, WriteMode};
 use crate::debugging::Debugging;
-use crate::disk::{LogScrubber, Seal, SetAsideReview, VolumeWriter, WatermarkFile};
+use crate::disk::{LogScrubber, SetAsideReview, VolumeWriter, WatermarkFile};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
@@ -108,7 +108,6 @@ pub struct EventLoop<C> {
     volumes: Option<[VolumeWriter; 2]>,
     _scrubber: Option<LogScrubber>,
     watermarks: Option<WatermarkFile>,
-    seal: Option<Seal>,
     voucher: Option<Voucher>,
     write_lease: WriteLease,
     poll: Poll,
@@ -150,10 +149,7 @@ impl<C: Core> EventLoop<C> {
         if !mem::replace(has_lived, true) {
             blobs.verify_all()?;
         }
-        let seal = folder.as_ref().map(|folder| Seal::of(&folder.path));
-        let is_sealed = seal.as_ref().is_some_and(Seal::is_intact);
-        let read_at_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as u32;
-        let mut image = DiskImage { blobs: blobs.sizes().collect(), is_sealed, read_at_s, ..DiskImage::default() };
+        let mut image = DiskImage { blobs: blobs.sizes().collect(), ..DiskImage::default() };
         let (mut volumes, mut _scrubber, mut watermarks) = (None, None, None);
         if let Some(folder) = folder {
             (image.log, image.coordinator) = (folder.load(Volume::Log)?, folder.load(Volume::Coordinator)?);
@@ -218,7 +214,6 @@ impl<C: Core> EventLoop<C> {
             volumes,
             _scrubber,
             watermarks,
-            seal,
             voucher,
             write_lease: WriteLease::new(options.timeouts),
             poll,
@@ -559,7 +554,6 @@ impl<C: Core> EventLoop<C> {
     fn write(&mut self, now: Time) {
         if let Some(view) = self.core.view() {
             self.sessions.share_contacts(view, &self.blobs);
-            self.seal.iter_mut().for_each(|seal| seal.renew(now, || self.blobs.janitor()));
             self.contact_lookup = None;
         }
         self.contact_lookup.iter_mut().for_each(|lookup| lookup.poll(now));

@@ -7,7 +7,6 @@ def loses_work(copy):
     sh("mount -t tmpfs shm /dev/shm")
     *moved, late = machines = [Machine(n) for n in (1, 2, 3)]
     address = address_of(form(machines), *machines)
-    assert wait_until(lambda: all(os.path.exists(f"{machine.dir}/seal") for machine in moved), 30)
     kill_nodes(*moved)
     sh(f"mkdir {DIR}/left && mv {DIR}/disk[12] /dev/shm/upwell-*/*-0000000[12] {DIR}/left")
     for machine in moved:

@@ -1,5 +1,5 @@
 # Bug S6: fixed.
-"""Three nodes are killed and backed up. Two start again, and wait for the third, but `upwell forget` is refused.
+"""All three nodes are killed, and two are started again. They wait for the third, and `upwell forget` is refused.
 Right: they name the third, since it may know that copies of their folders have run elsewhere, and go on once it is
 forgotten. The command says what that may lose."""
 
@@ -11,7 +11,6 @@ def main():
     address = address_of(form(machines), *machines)
     assert ask(address_of(address, first), DEPOSIT) == "100"
     kill_nodes(*machines)
-    sh(f"mkdir {DIR}/backup && cp -a {DIR}/disk? {DIR}/backup")
     for machine in machines if CONTROL else others:
         machine.start()
     if not CONTROL:

@@ -1,5 +1,4 @@
-# Bug S2200: open, now and then.
-# Symptom: "expected 100"
+# Bug S2200: fixed.
 """Two nodes of three go on from copies that left no trace, as snapshots of their disks would. Later the originals are
 started again, and go on without the third node, and without the account. They should wait for it."""
 

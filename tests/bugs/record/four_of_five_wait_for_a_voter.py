@@ -1,4 +1,5 @@
-# Bug S1609: fixed.
+# Bug S1609: open.
+# Symptom: "the total is unknown"
 # It takes a minute or so.
 """All five nodes are killed while their machines stay up, and four are started again with their own disks. They wait
 for the fifth. They should go on, with the actor's state."""

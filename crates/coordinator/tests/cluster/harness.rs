@@ -37,7 +37,6 @@ pub struct Node {
     pub frozen_until: Time,
     pub expulsions: u32,
     pub messages_sent: u64,
-    pub is_sealed: bool,
     unsynced: Vec<DiskOp>,
     /// In the machine's memory: the incarnations that have lost nothing, and the disk as the last one left it.
     incarnations: Vec<Incarnation>,
@@ -142,7 +141,6 @@ impl Cluster {
             frozen_until: Time(0),
             expulsions: 0,
             messages_sent: 0,
-            is_sealed: true,
             unsynced: Vec::new(),
             incarnations: Vec::new(),
             watermark: Files::new(),
@@ -168,8 +166,7 @@ impl Cluster {
         node.watermark = node.disk.clone();
         let process =
             Coordinator::new(node.info.clone(), found, contacts, node.disk.clone(), self.timeouts, 7, self.now);
-        let unix_s = (self.now - Time(0)).as_secs() as u32;
-        node.process = Some(process.successor_of(&node.incarnations, node.is_sealed).started_at(unix_s));
+        node.process = Some(process.successor_of(&node.incarnations));
         self.schedule(self.now, index, Happening::CopiesTurn(incarnation));
     }
 

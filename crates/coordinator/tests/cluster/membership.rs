@@ -172,13 +172,12 @@ fn two_nodes_carry_on_once_the_dead_one_returns_even_with_an_empty_disk() {
 }
 
 #[test]
-fn only_all_of_the_voters_go_on_once_each_has_been_killed_and_copied_or_has_lost_power() {
+fn only_all_of_the_voters_go_on_once_each_has_been_killed_or_has_lost_power() {
     for (size, is_sure) in (2..=5).flat_map(|size| [(size, true), (size, false)]) {
         for gone in 0..size {
             let mut cluster = Cluster::of(size, 8);
             let version = cluster.view().version;
             (0..size).for_each(|index| if is_sure { cluster.kill(index) } else { cluster.power_off(index) });
-            cluster.nodes.iter_mut().for_each(|node| node.is_sealed = !is_sure);
             let order: Vec<_> = (1..=size).map(|step| (gone + step) % size).collect();
             order[..size - 1].iter().for_each(|index| cluster.start_with(*index, Some(CLUSTER_CONFIG), Vec::new()));
             cluster.run_for(ms(10_000));

@@ -188,48 +188,25 @@ fn an_unbroken_quorum_goes_on_when_it_meets_a_fork() {
     assert_eq!(Vec::from_iter((0..5).map(has_view)), [false, false, true, true, true]);
 }
 
-/// Most voters have gone on from copies that left no trace. Then every node was killed, and their originals started.
-/// Returns the other voters too.
-fn with_sealed_originals(size: usize, seed: u64) -> (Cluster, Vec<usize>) {
-    let mut cluster = Cluster::of(size, seed);
-    cluster.run_for(ms(1000));
-    let mut moved = Vec::from_iter(cluster.view().voters.iter().map(|node| node.0 as usize));
-    let others = moved.split_off(moved.len() / 2 + 1);
-    let originals = Vec::from_iter(moved.iter().map(|index| cluster.move_away(*index)));
-    moved.iter().for_each(|index| cluster.restart(*index));
-    cluster.settle();
-    cluster.run_for(ms(2000));
-    (0..size).for_each(|index| cluster.kill(index));
-    cluster.views.clear();
-    originals.into_iter().for_each(|original| cluster.move_back(original));
-    (cluster, others)
-}
-
 #[test]
-fn of_two_recoveries_from_one_state_the_second_stops_however_far_it_has_come() {
-    for seed in 0..10 {
-        let (mut cluster, others) = with_sealed_originals(3, seed);
+fn originals_whose_copies_have_gone_on_wait_for_the_other_voters() {
+    for (size, seed) in [3, 6].into_iter().flat_map(|size| (0..10).map(move |seed| (size, seed))) {
+        let mut cluster = Cluster::of(size, seed);
+        cluster.run_for(ms(1000));
+        let mut moved = Vec::from_iter(cluster.view().voters.iter().map(|node| node.0 as usize));
+        moved.truncate(moved.len() / 2 + 1);
+        let originals = Vec::from_iter(moved.iter().map(|index| cluster.move_away(*index)));
+        moved.iter().for_each(|index| cluster.restart(*index));
         cluster.settle();
-        let (mut cluster, good) = (cluster.grown_to(5), others[0]);
-        let disk = cluster.nodes[good].disk.clone();
-        cluster.restart(good);
-        cluster.run_for(ms(10_000));
-        assert!(cluster.is_silent());
-        assert_eq!(cluster.awaited(3), Some(Awaited::Rival(NodeId(good as u32))));
-        assert_eq!((cluster.awaited(good), &cluster.nodes[good].disk), (None, &disk));
-    }
-}
+        cluster.run_for(ms(2000));
+        (0..size).for_each(|index| cluster.kill(index));
+        cluster.views.clear();
 
-#[test]
-fn sealed_originals_wait_while_a_node_that_never_voted_remembers_the_very_next_version() {
-    for seed in 0..10 {
-        let (mut cluster, others) = with_sealed_originals(6, seed);
-        let witness = (0..6).find(|index| cluster.nodes[*index].process.is_none() && !others.contains(index)).unwrap();
-        cluster.restart(witness);
+        originals.into_iter().for_each(|original| cluster.move_back(original));
         cluster.run_for(ms(30_000));
         assert!(cluster.views.is_empty());
-        assert!((0..6).any(|index| cluster.awaited(index) == Some(Awaited::Later(NodeId(witness as u32)))));
-        others.into_iter().for_each(|index| cluster.restart(index));
+
+        (0..size).filter(|index| !moved.contains(index)).for_each(|index| cluster.restart(index));
         cluster.run_until(|cluster| !cluster.is_silent());
         cluster.settle();
     }

@@ -100,8 +100,7 @@ fn two_disks_that_may_be_old_never_outvote_a_third_however_late_it_is() {
 #[test]
 fn after_all_are_killed_every_shard_goes_on_without_any_one_machine_in_whatever_order_the_rest_return() {
     for (gone, seed) in (0..9).flat_map(|gone| (0..12).map(move |seed| (gone, seed))) {
-        let (mut cluster, is_sealed) = (Cluster::of(9, seed), seed >= 6);
-        cluster.nodes.iter_mut().for_each(|node| node.is_sealed = is_sealed);
+        let mut cluster = Cluster::of(9, seed);
         (0..9).for_each(|index| cluster.kill(index));
         let mut off: Vec<_> = (0..9).filter(|index| *index != gone).collect();
         while !off.is_empty() {
@@ -109,8 +108,8 @@ fn after_all_are_killed_every_shard_goes_on_without_any_one_machine_in_whatever_
             cluster.restart(off.remove(next as usize));
             cluster.run_for(ms(pause));
         }
-        // Copies of their folders may have run elsewhere, so a missing voter is waited for. A shard's copy is not.
-        if !is_sealed && cluster.view().voters.contains(&NodeId(gone as u32)) {
+        // No voter has been running all along, so one that is missing is waited for. A copy is not.
+        if cluster.view().voters.contains(&NodeId(gone as u32)) {
             cluster.run_for(ms(10_000));
             assert!(cluster.is_silent());
             cluster.forget((gone + 1) % 9, gone);

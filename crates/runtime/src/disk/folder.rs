@@ -1,4 +1,4 @@
-//! The layout of a node's folder: `id`, `fingerprint`, `python`, `seal`, `log/`, `coordinator/` and `blobs/`.
+//! The layout of a node's folder: `id`, `fingerprint`, `python`, `log/`, `coordinator/` and `blobs/`.
 
 use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
@@ -10,7 +10,6 @@ use upwell_protocol::{Files, NodeId, Volume, codec::READABLE_VERSIONS};
 use upwell_store::copies::{closed_to_first_release, format_of};
 
 use super::first_python::{FRONT_OF_BLOB_BYTES, versions_in};
-use super::seal::SEAL_FILE;
 use super::set_aside::ABANDONED_PREFIX;
 use super::{At, DRAFT_SUFFIX};
 use crate::{Error, os};
@@ -190,7 +189,7 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
     }
     let is_expected = |path: &Path| match path.file_name().and_then(|name| name.to_str()).unwrap_or_default() {
         "lost+found" | "running.json" => true,
-        "id" | FINGERPRINT_FILE | PYTHON_FILE | SEAL_FILE => has_id,
+        "id" | FINGERPRINT_FILE | PYTHON_FILE => has_id,
         "failures" => has_id || is_empty(path),
         name if PARTS.contains(&name) => is_empty(path),
         name if name.starts_with(ABANDONED_PREFIX) => has_id,

@@ -8,7 +8,6 @@ mod first_python;
 mod folder;
 mod growing;
 mod scrub;
-mod seal;
 mod set_aside;
 mod volume;
 mod watermarks;
@@ -18,7 +17,6 @@ use std::{io, path::Path};
 
 pub use folder::{Folder, LOG_FOLDER, check_folder, check_format, has_record, is_vacant_folder_of, list, sync_folder};
 pub use scrub::LogScrubber;
-pub use seal::Seal;
 pub use set_aside::{SetAsideReview, describe_abandoned};
 pub use volume::VolumeWriter;
 pub use watermarks::{WatermarkFile, remove_watermarks};

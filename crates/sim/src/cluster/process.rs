@@ -79,8 +79,7 @@ impl Process {
         for blob in disk.rotten.extract_if(.., |_| cx.rng.percent(30)) {
             disk.blobs.remove(&blob);
         }
-        let read_at_s = (cx.now() - Time(0)).as_secs() as u32;
-        let image = DiskImage { watermarks: watermarks.clone(), is_sealed: true, read_at_s, ..disk.mount() };
+        let image = DiskImage { watermarks: watermarks.clone(), ..disk.mount() };
         let clock_offset = cx.rng.span_ms(1..=1_000_000_000);
         let mut process = Process {
             incarnation,

@@ -1,5 +1,4 @@
-# Bug S2200: open, now and then.
-# Symptom: "Failed to look up actor with name 'account'"
+# Bug S2200: fixed.
 """Two nodes of three are killed, and are replaced by empty ones and `upwell resume`. Later the originals are started
 again, and go on without the third node, and without the account. They should wait for it."""
 
@@ -21,8 +20,6 @@ def main():
 
     kill_nodes(*machines)
     sh(f"rm -r {DIR}/disk[12] && mv {DIR}/left/disk[12] {DIR} && mv {DIR}/left/* /dev/shm/upwell-*")
-    if CONTROL:
-        sh(f"cat {DIR}/disk[12]/upwell/seal")
     for machine in replaced:
         machine.start()
     alone = ask(address_of(address, *replaced), BALANCE, 20)
