@@ -258,6 +258,8 @@ pub enum Op {
     ReadCancellation,
     /// The actor has come to need [a last step](TaskId::farewell), though its class may have no hooks.
     ExpectFarewell,
+    /// Answered by [`Reply::SavedAsOf`]. Unlike a confirmation it overtakes what waits for a cut, and calls for none.
+    AwaitSave,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -407,6 +409,7 @@ impl Op {
             | Op::BeginCheckpoint
             | Op::Unfit
             | Op::ExpectFarewell
+            | Op::AwaitSave
             | Op::Disown
             | Op::LetGo(_)
             | Op::Decline
@@ -614,6 +617,8 @@ pub enum Reply {
     Deltas(Vec<Value>),
     /// This call has failed. An exception is to be raised in it once it is back where it was. It may precede the call.
     Unwind(TaskId, Unwind),
+    /// All that was in the log when the [`Op::AwaitSave`] with this number came is replicated.
+    SavedAsOf(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

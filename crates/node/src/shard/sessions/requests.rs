@@ -188,6 +188,10 @@ impl RequestHandler<'_> {
             Op::Consume { task, count } => self.shard_log.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) => {}
             Op::Flush => {}
+            Op::AwaitSave => {
+                let reply = Deferred::Reply(id.session, Reply::SavedAsOf(id.number).into());
+                self.shard_log.wait_for(Mark::Replicated, self.shard_log.appended(), reply)
+            }
             // One that is among another's requests. Its session router sees to any other.
             Op::Cut(_) => cx.reply(id.session, Reply::Cut { is_kept: false }),
             Op::Inexact(reason) => cuts::pass_inexact(cx, self.shard_log, self.executor, id.session, reason),

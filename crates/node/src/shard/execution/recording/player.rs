@@ -151,6 +151,7 @@ impl Player {
             }
             Op::Finish(finish) => within.into_iter().for_each(|task| self.finish(task, finish.clone())),
             Op::Notify { notice, .. } => self.cues.push_back(Cue::Show(notice)),
+            Op::AwaitSave => self.reply(Reply::SavedAsOf(number)),
             Op::Restored => self.cues.extend(self.held_back.drain(..).map(Cue::Reply)),
             Op::EndCheckpoint(_) => self.reply(Reply::Checkpointed { is_kept: false }),
             Op::Diverge { reason } => self.note_difference(reason),
