@@ -13,6 +13,7 @@ import threading
 import time
 
 from upwell._core.process import Engine, process, thread
+from upwell._core.switches import is_on
 
 RAISED, READ = "raised", "read"
 CONSTRUCTOR = "constructor"
@@ -37,7 +38,7 @@ class _Unread:
             return
         # Either gains only quiet, so there is nothing to measure. Off because a failed task could then go unseen. Set
         # it if the program drops failed refs on purpose. The journal has no entry on it.
-        if "1" in (os.environ.get("UPWELL_IGNORE_UNHANDLED_ERRORS"), os.environ.get("RAY_IGNORE_UNHANDLED_ERRORS")):
+        if is_on("UPWELL_IGNORE_UNHANDLED_ERRORS") or "RAY_IGNORE_UNHANDLED_ERRORS" in os.environ:
             return
         with self._lock:
             is_known = kind in self._timers or kind in self._reported or self.was_read(kind, _TIMEOUT_S)

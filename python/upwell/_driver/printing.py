@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import collections
 import contextlib
-import os
 import re
 import sys
 import threading
@@ -12,6 +11,7 @@ import time
 from collections.abc import Callable
 
 from upwell._core import unread
+from upwell._core.switches import is_on
 from upwell._driver import ray_bars
 from upwell._driver.bars import Bars
 
@@ -31,7 +31,7 @@ listeners: dict[str, Callable[[str], None]] = {
 class Printer:
     def __init__(self, shows_output: bool) -> None:
         self._shows_output = shows_output
-        self._folds = "0" not in (os.environ.get("UPWELL_FOLD_PRINTS"), os.environ.get("RAY_DEDUP_LOGS"))
+        self._folds = is_on("UPWELL_FOLD_PRINTS", default=True) and is_on("RAY_DEDUP_LOGS", default=True)
         self._lock = threading.Lock()
         self._bars = Bars()
         self._seen: collections.Counter[tuple[str, str]] = collections.Counter()

@@ -4,21 +4,30 @@ a replay has computed on them."""
 import array
 import contextlib
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from upwell._core.process import attached, process
 from upwell._core.recording import site_of, unrecorded
+from upwell._core.switches import is_on
 from upwell._native import Caller, Recorder, Run, Session
 
 _VARIABLE = "CUDA_VISIBLE_DEVICES"
-# Read as the template starts, before any program's `env_vars` apply.
-_NODES_DEVICES = [device for device in os.environ.get(_VARIABLE, "").split(",") if device]
+
+
+def _listed_devices() -> list[str]:
+    return [device for device in os.environ.get(_VARIABLE, "").replace(" ", "").split(",") if device]
+
+
+_devices = _listed_devices()
+"""The node's, since this is read as the template starts, unless the program's `env_vars` list others."""
 _DEVICE_FILES = "/dev/nvidia", "/dev/kfd"
 are_present = any(map(os.path.exists, ("/dev/nvidiactl", "/dev/kfd")))
 """Whether this machine has any, which code may use without having reserved one."""
 _FIRST_INDICES = site_of("gpus")
 
 _has_replayed = False
+_given: list[int] = []
+"""The indices of the work item's devices on this node."""
 _indices: list[int] = []
 """By which the work item knows its devices, among those that the node itself can see."""
 _order: list[int] = []
@@ -27,12 +36,12 @@ _order: list[int] = []
 
 def use(indices: list[int]) -> None:
     """The process ends with this work item."""
-    _indices[:] = indices
+    _given[:] = _indices[:] = indices
     process.gpu_ids = _names(indices)
 
 
 def _names(indices: list[int]) -> list[int | str]:
-    return [_NODES_DEVICES[index] if index < len(_NODES_DEVICES) else index for index in indices]
+    return [_devices[index] if index < len(_devices) else index for index in indices]
 
 
 def save() -> bytes:
@@ -59,9 +68,15 @@ def keep_from_history(session: Session) -> None:
         Recorder.record(_FIRST_INDICES, save())
 
 
-def show() -> None:
-    """Follows the program's `env_vars`, which may ask to see every device."""
-    if process.gpu_ids and not os.environ.get(f"RAY_EXPERIMENTAL_NOSET_{_VARIABLE}"):
+def show(variables: Container[str]) -> None:
+    """Follows the program's `env_vars`, which may list the devices to choose from, or ask to see every device."""
+    if _given and _VARIABLE in variables:
+        _devices[:] = _listed_devices()
+        if max(_given + _order) >= len(_devices):
+            _order.clear()
+        # As on Ray, it has all of a list that is too short.
+        process.gpu_ids = _names(_given) if max(_given) < len(_devices) else [*_devices]
+    if process.gpu_ids and not is_on(f"RAY_EXPERIMENTAL_NOSET_{_VARIABLE}"):
         os.environ[_VARIABLE] = ",".join(map(str, process.gpu_ids))
     elif _order:
         os.environ[_VARIABLE] = ",".join(map(str, _names(_order)))

@@ -134,7 +134,7 @@ class Surroundings:
             inherited := os.environ.get("PYTHONPATH", "")
         ):
             os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [ray_libraries.FOLDER, inherited]))
-        gpus.show()
+        gpus.show(variables)
         return [os.path.normpath(os.path.join(directory, it)) for it in entries]
 
 
