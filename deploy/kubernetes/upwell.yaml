@@ -83,7 +83,9 @@ spec:
             timeoutSeconds: 5
           securityContext:
             allowPrivilegeEscalation: false
-            capabilities: {drop: [ALL]}
+            # The default seccomp profile allows pidfd_getfd only with this one, and a snapshot needs that call to hold
+            # a worker's child processes. No process has the capability itself, since none runs as root.
+            capabilities: {drop: [ALL], add: [SYS_PTRACE]}
           volumeMounts:
             - {name: data, mountPath: /data}
             # An actor's snapshot may need the libraries of the image before an update, which are kept here.

@@ -1,5 +1,6 @@
 //! The `upwell` command.
 
+mod abilities;
 mod args;
 mod cluster;
 mod debugging;

@@ -39,6 +39,7 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     if !founds && args.cluster_config != args::ClusterConfig::default() {
         return Err(Error::ClusterConfigWhenJoining);
     }
+    crate::abilities::warn_of_lacks();
     let mut contacts = args.join.as_ref().map(Address::resolve).transpose()?.unwrap_or_default();
     let own_ip = || machine::own_ip(contacts.first().copied());
     let (listen, _claim) = match args.listen {
