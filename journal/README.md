@@ -552,6 +552,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O2753](bugs/O2753-stop-missed-a-waiting-shard.md): `upwell stop` reported success while a shard had no living copy.
 - [R2751](bugs/R2751-each-load-searched-every-library.md): each library that a worker loaded had all earlier ones searched again.
 - [G2460](bugs/G2460-imap-yields-errors.md): `Pool.imap` yields a call's error as a value. **Still open, in whole or in part.**
+- [G3503](bugs/G3503-rays-variables.md): Ray's variables meant other things.
 - [C1613](bugs/C1613-child-after-shutdown-starts-a-node.md): a child that was started after `shutdown()` submitted to a private node.
 - [C1701](bugs/C1701-scripts-executor-drops-calls.md): a submitted script ended before its executor's late calls had run.
 - [C1703](bugs/C1703-interrupted-get-loses-an-item.md): an interrupted `Queue.get` lost its item.
@@ -707,5 +708,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O1707](bugs/O1707-node-exits-amid-its-drain.md): a node that was taken for dead during a drain exited with 0.
 - [O1710](bugs/O1710-upgrade-kills-a-queues-maker.md): an upgrade killed an actor that had made a `Queue`.
 - [O1712](bugs/O1712-warning-ends-a-slurm-cluster.md): Slurm's warning of a time limit ended the cluster.
+- [O3501](bugs/O3501-signal-ends-a-slurm-cluster.md): any other signal ended a Slurm job's cluster.
+- [O3502](bugs/O3502-first-parts-memory.md): every node of a heterogeneous job took the first part's memory.
+- [O3504](bugs/O3504-pod-cannot-hold-a-child.md): the shipped pod could not snapshot a child process.
 - [O1715](bugs/O1715-taken-id-is-silent.md): a node whose ID was taken waited in silence.
 - [S2205](bugs/S2205-power-cut-as-the-first-nodes-join.md): a power cut just as the first nodes join needs `upwell resume`. **Still open, in whole or in part.**

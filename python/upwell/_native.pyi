@@ -103,14 +103,14 @@ class Leftovers:
     def end_group() -> None:
         """Kills this process group, and all that its workers have started. It does not return."""
 
-def die_with_children() -> None:
-    """Kills this process if it has a child that does not ignore SIGTERM."""
+def die_with_children(signal: int) -> None:
+    """Kills this process if it has a child that does not ignore that signal."""
 
 def trap_interrupt() -> None:
     """Has a child's SIGINT raise `KeyboardInterrupt`. Any other still ends the process."""
 
-def trap_termination() -> None:
-    """Has SIGTERM call `die_with_children` at once, until another handler is set."""
+def trap_warnings(signals: list[int]) -> None:
+    """Has each of these, from outside, call `die_with_children` at once, until another handler is set."""
 
 def free_memory_bytes() -> int:
     """Of the machine or of a control group that this process is in, whichever has the least."""

@@ -29,29 +29,84 @@ pub struct Slurm {
     script: Vec<OsString>,
 }
 
+#[derive(Serialize)]
+struct Options<'a> {
+    #[serde(flatten)]
+    args: &'a Slurm,
+    part: Option<u64>,
+}
+
 /// This process becomes the Python module that looks after the node and the script.
 pub fn launch(args: &Slurm, python: &Python) -> Result<(), Error> {
-    let options = serde_json::to_string(args).at(args.scratch.as_deref().unwrap_or(&python.executable))?;
+    let options = serde_json::to_string(&Options { args, part: own_part() });
+    let options = options.at(args.scratch.as_deref().unwrap_or(&python.executable))?;
     let mut command = python.command("upwell._commands.slurm");
     command.arg(machine::home()).arg(options).args(&args.script);
     Err(command.exec()).at(&python.executable)
 }
 
 pub fn allocated_cores() -> Option<usize> {
-    amount("SLURM_CPUS_ON_NODE").map(|cores| cores as usize)
+    amount("SLURM_CPUS_ON_NODE").filter(|cores| *cores > 0).map(|cores| cores as usize)
 }
 
 pub fn allocated_memory_bytes(visible_gpus: usize) -> Option<u64> {
     // A shell that `salloc` starts on a login machine has the sizes of memory too, but not this.
-    let cores = amount("SLURM_CPUS_ON_NODE")?;
+    let cores = allocated_cores()? as u64;
     let gpus = amount("SLURM_GPUS_ON_NODE").unwrap_or(visible_gpus as u64);
     // A site's default for each core may be there besides the one that the user has asked for.
-    let ways = [("SLURM_MEM_PER_GPU", gpus), ("SLURM_MEM_PER_NODE", 1), ("SLURM_MEM_PER_CPU", cores)];
-    let mebibytes = ways.into_iter().find_map(|(each, count)| Some(amount(each)? * count).filter(|it| *it > 0))?;
-    Some(mebibytes << 20)
+    let ways = [("GPU", gpus), ("NODE", 1), ("CPU", cores)].into_iter().filter(|(_, count)| *count > 0);
+    // In a heterogeneous job, those with no suffix are the first part's on every machine.
+    let suffix = own_part().map(|part| format!("_HET_GROUP_{part}")).unwrap_or_default();
+    let mebibytes =
+        { ways }.find_map(|(each, count)| Some(amount(&format!("SLURM_MEM_PER_{each}{suffix}"))? * count))?;
+    // To Slurm, zero means all that there is.
+    (mebibytes > 0).then_some(mebibytes << 20)
 }
 
-/// To Slurm, zero means all that there is.
 fn amount(variable: &str) -> Option<u64> {
-    env::var(variable).ok()?.parse().ok().filter(|amount| *amount > 0)
+    env::var(variable).ok()?.parse().ok()
+}
+
+/// Of a heterogeneous job. A bare `srun` gives the parts' machines only under an older name.
+fn own_part() -> Option<u64> {
+    let host = env::var("SLURMD_NODENAME").ok()?;
+    let lists = |part| ["HET", "PACK"].map(|name| env::var(format!("SLURM_JOB_NODELIST_{name}_GROUP_{part}")));
+    (0..amount("SLURM_HET_SIZE")?).find(|part| lists(*part).iter().flatten().any(|list| is_listed(&host, list)))
+}
+
+/// In a list such as `login,rack[1-2]n[01-08,12]`.
+fn is_listed(host: &str, list: &str) -> bool {
+    let mut is_in_brackets = false;
+    let is_separator = |character| {
+        is_in_brackets = character == '[' || (is_in_brackets && character != ']');
+        character == ',' && !is_in_brackets
+    };
+    list.split(is_separator).any(|pattern| fits(host, pattern))
+}
+
+fn fits(host: &str, pattern: &str) -> bool {
+    let Some((prefix, rest)) = pattern.split_once('[') else { return host == pattern };
+    let Some((host, (ranges, rest))) = host.strip_prefix(prefix).zip(rest.split_once(']')) else { return false };
+    let digits = host.bytes().take_while(u8::is_ascii_digit).count();
+    let mut splits = (1..=digits).map(|length| host.split_at(length));
+    splits.any(|(number, tail)| ranges.split(',').any(|range| is_in(number, range) == Some(true)) && fits(tail, rest))
+}
+
+/// A range's numbers are padded to the width of its first.
+fn is_in(number: &str, range: &str) -> Option<bool> {
+    let (first, last) = range.split_once('-').unwrap_or((range, range));
+    let value: u64 = number.parse().ok()?;
+    Some((first.parse().ok()?..=last.parse().ok()?).contains(&value) && number == format!("{value:00$}", first.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_hosts_has_those_that_slurm_would_expand_it_to() {
+        let has = |host| is_listed(host, "login,rack[1-2]n[01-08,12],gpu1[8-11]");
+        assert!(["login", "rack2n03", "rack1n12", "gpu19", "gpu110"].into_iter().all(has));
+        assert!(!["log", "rack3n03", "rack1n3", "rack1n09", "rack1n012", "gpu9", "gpu112"].into_iter().any(has));
+    }
 }

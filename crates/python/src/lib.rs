@@ -73,7 +73,7 @@ mod _native {
         nondeterminism::{Nondeterminism, races::Races},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         payload::{Failure, digest, stand_in},
-        preemption::{die_with_children, trap_termination},
+        preemption::{die_with_children, trap_warnings},
         recipe::Recipe,
         refs::{ObjectRef, adopt},
         restored_threads::release_restored_threads,

@@ -1,5 +1,6 @@
-//! Slurm warns of a preemption by sending SIGTERM to every process. A worker outlasts that, unless its children do not:
-//! it would save their deaths as its step's result. So it then dies with them, as it would with its machine.
+//! Slurm warns of a preemption by sending SIGTERM, or the signal that the job has asked for, to every process. A
+//! worker outlasts that, unless its children do not: it would save their deaths as its step's result. So it then dies
+//! with them, as it would with its machine.
 //!
 //! All of this runs in a signal's handler, before the interrupted thread can see a child's end, and allocates nothing.
 
@@ -23,15 +24,18 @@ const PID_BITS: u32 = 22;
 /// When some children ended, each above its PID. The kernel does not keep that.
 static ENDS: [AtomicU64; 251] = [const { AtomicU64::new(0) }; 251];
 
-/// Takes the place of the interpreter's handler, which only the main thread runs, and perhaps much later.
+/// A bit for each signal that this process outlasts if a stranger sends it.
+static WARNINGS: AtomicU64 = AtomicU64::new(0);
+
+/// For SIGTERM it takes the place of the interpreter's handler, which only the main thread runs, and perhaps much
+/// later. The others are trapped while they have their default action, which the work item's own signals still have.
 #[pyfunction]
-pub fn trap_termination() {
-    extern "C" fn handle(_signal: libc::c_int) {
-        // SAFETY: it is this thread's own.
-        let error = unsafe { *libc::__errno_location() };
-        die_with_children();
-        // SAFETY: as above.
-        unsafe { *libc::__errno_location() = error };
+pub fn trap_warnings(signals: Vec<libc::c_int>) {
+    extern "C" fn handle(signal: libc::c_int) {
+        hear(signal);
+    }
+    extern "C" fn forget() {
+        WARNINGS.store(0, Relaxed);
     }
     extern "C" fn note_end(_signal: libc::c_int, info: *mut libc::siginfo_t, _context: *mut libc::c_void) {
         // SAFETY: the kernel has filled it in, for a signal that has a sender.
@@ -46,7 +50,27 @@ pub fn trap_termination() {
         action.sa_sigaction = note_end as *const () as libc::sighandler_t;
         action.sa_flags |= libc::SA_SIGINFO | libc::SA_NOCLDSTOP;
         libc::sigaction(libc::SIGCHLD, &action, ptr::null_mut());
+        libc::pthread_atfork(None, None, Some(forget));
     }
+    WARNINGS.store(signals.iter().copied().map(bit_of).sum(), Relaxed);
+    signals.into_iter().for_each(crate::script::traps::trap_signal);
+}
+
+fn bit_of(signal: libc::c_int) -> u64 {
+    1 << (signal - 1)
+}
+
+pub fn is_warning(signal: libc::c_int) -> bool {
+    WARNINGS.load(Relaxed) & bit_of(signal) != 0
+}
+
+/// For a handler.
+pub fn hear(signal: libc::c_int) {
+    // SAFETY: it is this thread's own.
+    let error = unsafe { *libc::__errno_location() };
+    die_with_children(signal);
+    // SAFETY: as above.
+    unsafe { *libc::__errno_location() = error };
 }
 
 fn now_ms() -> u64 {
@@ -61,21 +85,21 @@ fn has_long_ended(pid: u32) -> bool {
 }
 
 #[pyfunction]
-pub fn die_with_children() {
+pub fn die_with_children(signal: libc::c_int) {
     let has_children = waitid(WaitId::All, PEEK).is_ok();
-    if has_children && spares_all_children() != Some(true) {
+    if has_children && spares_all_children(signal) != Some(true) {
         _ = kill_process(getpid(), Signal::KILL);
     }
 }
 
-fn spares_all_children() -> Option<bool> {
+fn spares_all_children(signal: libc::c_int) -> Option<bool> {
     let (mut entries, mut list, mut count) = ([MaybeUninit::uninit(); 1024], [0; 256], 0);
     let mut threads = RawDir::new(open(format_args!("/proc/self/task"))?, &mut entries);
     while let Some(thread) = threads.next() {
         let Ok(thread) = thread.ok()?.file_name().to_str().ok()?.parse::<u32>() else { continue };
         for child in read(format_args!("/proc/self/task/{thread}/children"), &mut list)?.split_whitespace() {
             count += 1;
-            if !spares(child)? {
+            if !spares(signal, child)? {
                 return Some(false);
             }
         }
@@ -84,12 +108,12 @@ fn spares_all_children() -> Option<bool> {
 }
 
 /// It ignores the signal, as `multiprocessing`'s resource tracker does, or has ended earlier or for another reason.
-fn spares(pid: &str) -> Option<bool> {
+fn spares(signal: libc::c_int, pid: &str) -> Option<bool> {
     const IGNORED_AFTER_NAME: usize = 30;
     let mut buffer = [0; 1024];
     let (_, fields) = read(format_args!("/proc/{pid}/stat"), &mut buffer)?.rsplit_once(')')?;
     let mut masks = fields.split_whitespace().skip(IGNORED_AFTER_NAME);
-    let mut has_it = || Some(masks.next()?.parse::<u64>().ok()? & (1 << (libc::SIGTERM - 1)) != 0);
+    let mut has_it = || Some(masks.next()?.parse::<u64>().ok()? & bit_of(signal) != 0);
     let (ignores, handles) = (has_it()?, has_it()?);
     // One with a handler may have just answered the signal by exiting, with any status.
     let ended = match waitid(WaitId::Pid(Pid::from_raw(pid.parse().ok()?)?), PEEK) {
@@ -97,9 +121,8 @@ fn spares(pid: &str) -> Option<bool> {
         ended => ended.ok()?,
     };
     let is_old = ended.is_some() && has_long_ended(pid.parse().ok()?);
-    let is_by_it = |end: WaitIdStatus| {
-        end.terminating_signal() == Some(libc::SIGTERM) || end.exit_status() == Some(128 + libc::SIGTERM)
-    };
+    let is_by_it =
+        |end: WaitIdStatus| end.terminating_signal() == Some(signal) || end.exit_status() == Some(128 + signal);
     Some(ignores || is_old || ended.is_some_and(|end| !handles && !is_by_it(end)))
 }
 

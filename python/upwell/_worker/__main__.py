@@ -65,7 +65,8 @@ def main() -> None:
         with contextlib.suppress(OSError):
             os.write(control, b"R")
     else:  # If its node is killed, nobody else is left to end what the workers have started.
-        signal.signal(signal.SIGPWR, lambda *_: _native.Leftovers.end_group())
+        signal.signal(signal.SIGPWR, lambda *_: os.getppid() == node or _native.Leftovers.end_group())
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGPWR])
         _native.Leftovers.outlive_parent()
     while (keys := _await_requests(control, others, surroundings, variables)) is not None:
         for origin in others.poll(keys) if others else [Origin(key, has_variables=True) for key in keys]:
@@ -178,7 +179,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.signal(signal.SIGPWR, signal.SIG_DFL)
             leftovers.begin_worker()
-            exits.overhear_termination()
+            exits.overhear_warnings()
             _native.trap_interrupt()
             _hand_over_output(control)
             _native.Spooler.listen_for_faults()  # First, so that its turn comes after the stack is written.

@@ -45,7 +45,7 @@ def lines(name):
     return (WORK / name).read_text().splitlines() if (WORK / name).exists() else []
 
 
-def srun_task(rank, machines, *words):
+def srun_task(rank, machines, *words, **others):
     """What `srun --nodes MACHINES upwell slurm WORDS` starts on one machine."""
     given = dict(
         JOB_ID=7,
@@ -56,5 +56,6 @@ def srun_task(rank, machines, *words):
         MEM_PER_NODE=2000,
         CPUS_ON_NODE=2,
     )
-    variables = {f"SLURM_{name}": str(value) for name, value in given.items()} | {"SLURMD_NODENAME": f"host-{rank}"}
+    variables = {f"SLURM_{name}": str(value) for name, value in (given | others).items()}
+    variables["SLURMD_NODENAME"] = f"host-{rank}"
     return launch(UPWELL, "slurm", *words, env=os.environ | variables)

@@ -109,7 +109,7 @@ pub fn has_heard_stranger() -> bool {
 }
 
 /// Only if it has its default action. Python is not told, so the script sees no handler.
-fn trap_signal(signal: c_int) {
+pub fn trap_signal(signal: c_int) {
     if handler_of(signal) == Some(libc::SIG_DFL) {
         // SAFETY: all zeros is a valid action, and the handler has the signature that `SA_SIGINFO` calls for.
         unsafe {
@@ -204,6 +204,10 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, context: 
         }
         if is_own && is_script() {
             return ask_to_end(SIGNALLED + signal, SIGNAL_TIMEOUT);
+        }
+        let is_from_stranger = !is_own && (*info).si_code == libc::SI_USER && (*info).si_pid() != libc::getpid();
+        if is_from_stranger && crate::preemption::is_warning(signal) {
+            return crate::preemption::hear(signal);
         }
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);

@@ -10,11 +10,12 @@ use rustix::event::{EventfdFlags, eventfd};
 static STOP: OnceLock<OwnedFd> = OnceLock::new();
 static COUNT: AtomicU32 = AtomicU32::new(0);
 
-/// Takes over both signals for good. The result becomes readable each time that either arrives.
+/// Takes over both signals for good. The result becomes readable each time that either arrives. `upwell slurm` blocks
+/// them, and sends the last real-time signal in their place.
 pub fn stop_requests() -> io::Result<BorrowedFd<'static>> {
     let fresh = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
     let stop = STOP.get_or_init(|| fresh);
-    for signal in [libc::SIGTERM, libc::SIGINT] {
+    for signal in [libc::SIGTERM, libc::SIGINT, libc::SIGRTMAX()] {
         // SAFETY: the handler only uses atomics and makes one system call, which a signal handler may do.
         if unsafe { libc::signal(signal, request_stop as *const () as libc::sighandler_t) } == libc::SIG_ERR {
             return Err(io::Error::last_os_error());

@@ -6,7 +6,6 @@ import contextlib
 import itertools
 import json
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -14,8 +13,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from upwell._commands.slurm import LaunchError, allocation
-from upwell._commands.slurm.node import UPWELL, WARNINGS, Node, running_node
+from upwell._commands.slurm import LaunchError, allocation, signals
+from upwell._commands.slurm.node import UPWELL, Node, running_node
 from upwell._commands.slurm.notice import Notice
 
 _COPIES = 3
@@ -23,7 +22,6 @@ _ADDRESS_ENDPOINTS = 8
 _START_LIMIT_S = 300
 _START_POLL_S = 0.2
 # Every machine asks the file server this often.
-_BROADCAST_S = 1.0
 _WATCH_POLL_S = 2
 # A machine that is lent asks Slurm too, more seldom.
 _POLLS_PER_QUESTION = 30
@@ -35,6 +33,8 @@ class Options(NamedTuple):
     join: int | None
     scratch: str | None
     durability: str | None
+    part: int | None
+    """Of a heterogeneous job, the one that this machine is in."""
 
 
 def lead(home: Path, options: Options, machines: int, script: list[str]) -> int:
@@ -62,7 +62,7 @@ def follow(home: Path, options: Options) -> None:
     notice = Notice.of_this_step(home)
     address = _await(notice.address, f"the first machine left no address in {home}, which all must share")
     with running_node(options.scratch, f"--join={address}") as node:
-        _on_stop(lambda _: None)
+        signals.handle(signals.FATAL, lambda _: None)
         _serve(node, notice)
 
 
@@ -73,10 +73,11 @@ def lend(home: Path, options: Options, job: int) -> None:
     with running_node(options.scratch, f"--join={_await(notice.address, missing)}", "--spot") as node:
 
         def drain_once(_signal: int) -> None:
-            _on_stop(lambda _: None)  # Slurm repeats itself, and the node would take that for haste.
+            # Slurm repeats itself, and the node would take that for haste.
+            signals.handle(signals.FATAL, lambda _: None)
             node.drain()
 
-        _on_stop(drain_once)
+        signals.handle(signals.FATAL, drain_once)
         # A job that is killed outright leaves its notice.
         _serve(node, notice, lambda: allocation.has_ended(job))
 
@@ -90,27 +91,9 @@ def _serve(node: Node, notice: Notice, has_ended: Callable[[], bool] = lambda: F
         time.sleep(_WATCH_POLL_S)
 
 
-class _Forwarder:
-    """Slurm signals either this process or all, and the script must hear once. An idle child tells which it was."""
-
-    def __init__(self, driver: subprocess.Popen[bytes]) -> None:
-        self._driver, self._witness = driver, self._start_witness()
-
-    def _start_witness(self) -> subprocess.Popen[bytes]:
-        return subprocess.Popen(["cat"], stdin=subprocess.PIPE)
-
-    def handle(self, number: int) -> None:
-        try:
-            self._witness.wait(_BROADCAST_S)
-        except subprocess.TimeoutExpired:
-            self._driver.send_signal(number)
-        else:
-            self._witness = self._start_witness()
-
-
 def _run(script: list[str], address: str, node: Node) -> int:
     driver = subprocess.Popen([*UPWELL, "run", "--address", address, "--", *script])
-    _on_stop(_Forwarder(driver).handle)
+    signals.Forwarder(driver)
     while driver.poll() is None:
         node.keep_running(address)
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -134,18 +117,14 @@ def _await(condition: Callable[[], T | None], complaint: str) -> T:
     raise LaunchError(complaint)
 
 
-def _on_stop(handle: Callable[[int], object]) -> None:
-    for stop in signal.SIGTERM, signal.SIGINT, *WARNINGS:
-        signal.signal(stop, lambda number, _frame: handle(number))
-
-
 def main(home: str, encoded_options: str, *script: str) -> int | str:
     options = Options(**json.loads(encoded_options))
-    _on_stop(lambda number: sys.exit(128 + number))  # Until there is work to protect.
+    signals.handle(signals.ALL, lambda _: None)
+    signals.handle(signals.FATAL, lambda number: sys.exit(128 + number))  # Until there is work to protect.
     try:
         machines = allocation.machines()
         allocation.export_cores()
-        allocation.export_memory()
+        allocation.export_memory(options.part)
         if options.join is not None:
             lend(Path(home), options, options.join)
         elif os.environ["SLURM_PROCID"] != "0":

@@ -37,19 +37,22 @@ def _cores_of_job() -> int:
     return counts[int(os.environ["SLURM_PROCID"])] if len(counts) == machines() else min(counts, default=0)
 
 
-def export_memory() -> None:
+def export_memory(part: int | None) -> None:
     """`sbatch` and `salloc` put the job's memory in the environment, but a bare `srun` does not."""
-    if any(f"SLURM_MEM_PER_{each}" in os.environ for each in ("NODE", "CPU", "GPU")):
+    suffix = "" if part is None else f"_HET_GROUP_{part}"
+    if any(f"SLURM_MEM_PER_{each}{suffix}" in os.environ for each in ("NODE", "CPU", "GPU")):
         return
     try:
-        job = subprocess.check_output(["scontrol", "show", "job", os.environ["SLURM_JOB_ID"]], text=True)
+        shown = subprocess.check_output(["scontrol", "show", "job", os.environ["SLURM_JOB_ID"]], text=True)
     except (OSError, subprocess.CalledProcessError):
         return  # A cgroup may still say.
+    parts = re.split(r"(?m)^(?=JobId=)", shown)
+    job = shown if part is None else next((it for it in parts if re.search(rf"\bHetJobOffset={part}\b", it)), "")
     if asked := re.search(r"MemPerTres=(?:gres[:/])?gpu[:=](\d+)", job):
-        os.environ["SLURM_MEM_PER_GPU"] = asked[1]
+        os.environ[f"SLURM_MEM_PER_GPU{suffix}"] = asked[1]
     elif asked := re.search(r"MinMemory(Node|CPU)=([\d.]+)([MGT])", job):
         per, amount, unit = asked.groups()
-        os.environ[f"SLURM_MEM_PER_{per.upper()}"] = str(int(float(amount) * _MIB_PER_UNIT[unit]))
+        os.environ[f"SLURM_MEM_PER_{per.upper()}{suffix}"] = str(int(float(amount) * _MIB_PER_UNIT[unit]))
 
 
 def has_ended(job: int) -> bool:

@@ -10,11 +10,9 @@ import tempfile
 from collections.abc import Iterator
 
 from upwell import _launch
-from upwell._commands.slurm import LaunchError
+from upwell._commands.slurm import LaunchError, signals
 
 UPWELL = _launch.command("upwell")
-WARNINGS = signal.SIGUSR1, signal.SIGUSR2
-"""What `sbatch --signal` usually sends ahead of a time limit. It too may reach every process."""
 
 
 class Node:
@@ -27,19 +25,14 @@ class Node:
 
     def _start(self, *flags: str) -> None:
         own = [f"--dir={self._folder}", f"--machine={os.environ['SLURMD_NODENAME']}", f"--die-with={os.getpid()}"]
-        # Slurm may send SIGTERM to every process, which would crash the workers and have the node leave its script.
-        # They inherit this mask instead, and the launcher decides.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-        try:
+        with signals.blocked(signals.ALL):
             self._process = subprocess.Popen(
                 [*UPWELL, "node", *own, *flags],
-                preexec_fn=_ignore_warnings,
+                preexec_fn=signals.shield_node,
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 text=True,
             )
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         if endpoint := self._await_word("listens on"):
             self._listen = [f"--listen={endpoint}"]
 
@@ -68,16 +61,11 @@ class Node:
 
     def drain(self) -> None:
         self._is_draining = True
-        self._process.send_signal(signal.SIGINT)
+        self._process.send_signal(signals.DRAIN)
 
     def kill(self) -> None:
         self._process.kill()
         self._process.wait()
-
-
-def _ignore_warnings() -> None:
-    for number in WARNINGS:
-        signal.signal(number, signal.SIG_IGN)
 
 
 @contextlib.contextmanager

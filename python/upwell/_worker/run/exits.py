@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
-from upwell._native import Recorder, TaskContext, die_with_children, trap_termination
+from upwell._native import Recorder, TaskContext, die_with_children, trap_warnings
 
 _HARMLESS = {0, signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT}
 _STOPS = {signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
@@ -96,18 +96,18 @@ def install() -> None:
     vars(_thread).update(interrupt_main=interrupt_main)
 
 
-def overhear_termination() -> None:
-    # `upwell slurm` blocks SIGTERM, so that work outlasts the warning of a preemption. But a task's own children would
-    # inherit that, and `terminate()` would not end them.
-    if signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, []):
+def overhear_warnings() -> None:
+    # `upwell slurm` blocks SIGTERM and others, so that work outlasts the warning of a preemption. But a task's own
+    # children would inherit that, and `terminate()` would not end them.
+    if signal.SIGTERM in (warnings := signal.pthread_sigmask(signal.SIG_BLOCK, [])):
         signal.signal(signal.SIGTERM, _hear_warning)  # For code that sets a handler, and later puts this one back.
-        trap_termination()
+        trap_warnings(list(warnings | {signal.SIGPWR}))
         os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, warnings)
 
 
-def _hear_warning(*_: object) -> None:
-    die_with_children()
+def _hear_warning(number: int, _frame: object) -> None:
+    die_with_children(number)
 
 
 def has_users_handler(number: int) -> bool:

@@ -223,6 +223,12 @@ pub fn install(launch: Vec<OsString>, listener: impl Fn(bool) + Send + Sync + 's
 pub fn supervise() -> io::Result<()> {
     let worker = rustix::process::getppid().ok_or(io::ErrorKind::NotFound)?;
     std::env::set_current_dir("/")?;
+    // SAFETY: the set is filled before it is read. A signal to all of a job's processes must not end this one.
+    unsafe {
+        let mut all = std::mem::zeroed();
+        libc::sigfillset(&mut all);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
+    }
     // SAFETY: the process has one thread, and nothing else uses its input. The fork is no child of the worker's.
     unsafe { if libc::fork() == 0 { supervisor::run(worker, OwnedFd::from_raw_fd(0)) } else { Ok(()) } }
 }
