@@ -1,5 +1,6 @@
 //! The vocabulary that every other crate shares: identities, submissions, messages, errors and the codec.
 
+pub mod appends;
 pub mod codec;
 pub mod coordination;
 pub mod debug;

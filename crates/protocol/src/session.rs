@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::appends::{Append, Appended, Receipt};
 use crate::watch::Remark;
 use crate::{
     BlobId, CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, ShardId, Spec,
@@ -260,6 +261,11 @@ pub enum Op {
     ExpectFarewell,
     /// Answered by [`Reply::SavedAsOf`]. Unlike a confirmation it overtakes what waits for a cut, and calls for none.
     AwaitSave,
+    /// The node is to make this append of the step `within`, once it is saved. If it has a fallback, it is answered by
+    /// [`Reply::Appended`].
+    Append(Box<Append>),
+    /// The worker has synced the file since it was given this.
+    Synced(Receipt),
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -409,6 +415,8 @@ impl Op {
             | Op::BeginCheckpoint
             | Op::Unfit
             | Op::ExpectFarewell
+            | Op::Append(_)
+            | Op::Synced(_)
             | Op::AwaitSave
             | Op::Disown
             | Op::LetGo(_)
@@ -619,6 +627,10 @@ pub enum Reply {
     Unwind(TaskId, Unwind),
     /// All that was in the log when the [`Op::AwaitSave`] with this number came is replicated.
     SavedAsOf(u64),
+    Appended {
+        number: u64,
+        outcome: Appended,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
+use upwell_protocol::appends::Appended;
 use upwell_protocol::session::{NodeReport, Op, Request};
 use upwell_protocol::{Body, Failure, Map, ObjectId, ShardId, TaskId, Time};
 
@@ -28,6 +29,8 @@ pub enum Answer {
     Identity(Option<TaskId>),
     /// It depends on a quarantined shard, as this says.
     Stuck(String),
+    /// `None` in a process that has gone on from a cut, and so is never told.
+    Appended(Option<Appended>),
 }
 
 const REMEMBERED_REFUSALS: usize = 1 << 10;

@@ -11,6 +11,7 @@ mod abandonment;
 mod absences;
 mod actor;
 mod actor_messages;
+pub mod appends;
 mod background;
 mod call_queues;
 mod cancel;
@@ -119,6 +120,8 @@ pub struct Tables {
     name_leases: name_leases::NameLeases,
     #[serde(with = "upwell_protocol::codec::appended")]
     destinations: orphan_sets::Destinations,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    appends: appends::Appends,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -204,6 +207,7 @@ impl Tables {
             sources: Sources::default(),
             stops: Stops::default(),
             format: 0,
+            appends: appends::Appends::default(),
             name_leases: name_leases::NameLeases::default(),
             destinations: orphan_sets::Destinations::default(),
         }
@@ -246,6 +250,10 @@ impl Tables {
 
     pub fn leases(&self) -> &Leases {
         &self.leases
+    }
+
+    pub fn appends(&self) -> &appends::Appends {
+        &self.appends
     }
 
     pub fn sources(&self) -> &Sources {

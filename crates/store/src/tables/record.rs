@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use upwell_protocol::appends::FileId;
 use upwell_protocol::session::{CallSite, Finish, InputStream, Warning};
 use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Epoch, Failure, GroupId, Name, ObjectId, Peer, ShardId, SourceOffer,
@@ -13,6 +14,7 @@ use upwell_protocol::{
 
 use super::absences::Absence;
 use super::actor::{Call, Fence};
+use super::appends::AppendRecord;
 use super::background::Extent;
 use super::crashes::Crash;
 use super::cuts::Link;
@@ -262,6 +264,7 @@ pub enum Record {
     KeepDestinations(Epoch),
     /// The actor is to have [a last step](TaskId::farewell), whatever it was created with.
     ExpectFarewell(TaskId),
+    Append(FileId, AppendRecord),
 }
 
 /// Who asked, and so who holds what was made.

@@ -59,6 +59,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
                 crashes::note_change(work_item, step.index, has_marker);
             }
         }
+        Record::Append(file, record) => super::appends::apply(tables, file, record),
         Record::Want(objects) => objects.into_iter().for_each(|id| _ = tables.objects.want(id, None)),
         Record::NameRoute(route) => tables.names.route = route,
         Record::KeepDestinations(epoch) => tables.destinations.since = Some(epoch),

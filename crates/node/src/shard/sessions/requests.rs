@@ -188,6 +188,7 @@ impl RequestHandler<'_> {
             Op::Consume { task, count } => self.shard_log.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) => {}
             Op::Flush => {}
+            Op::Append(_) | Op::Synced(_) => {}
             Op::AwaitSave => {
                 let reply = Deferred::Reply(id.session, Reply::SavedAsOf(id.number).into());
                 self.shard_log.wait_for(Mark::Replicated, self.shard_log.appended(), reply)
