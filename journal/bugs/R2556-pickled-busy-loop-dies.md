@@ -1,9 +1,17 @@
-# R2556: a pickled actor with a busy event loop died in its replay, once
+# R2556: an async actor died in its replay, on Python 3.14
 
-**Found by** CI, on Python 3.14, at a load of about 150 on 32 cores.
+**Found by** CI, twice, on Python 3.14.8 and a crowded machine.
 
-**How it showed.** In `test_each_call_of_a_polling_coroutine_takes_effect_once[False-pickle]` the actor lost its node and then its worker. Its second replay "went another way than before", and it died.
+**How it showed.** In `test_each_call_of_a_polling_coroutine_takes_effect_once[False-pickle]` the actor lost its node and then its worker. Its replay "went another way than before", and it died.
 
-**Cause.** Not known. The actor asks for pickles and never rests, so it has neither a checkpoint nor a cut, and rests on its recorded turns alone.
+**Cause.** A loop's record rests on this: the outcome of a ref or of a thread reaches it by `call_soon_threadsafe`. Late releases of Python 3.14 skip that on the loop's own thread.
+So if the thread was held up between asking for a value and wrapping its future, and the value came meanwhile, the `await` did not suspend. In the replay it did.
+A task's own loop had the same gap. The test's actors with pickles showed it, since the others have cuts.
 
-**Still open.** Nothing has been tried, and no program shows it at will.
+**Fix** (`replay/wakeups.py`). A worker's `wrap_future` always posts, as every earlier Python's does. It runs asyncio's own code, which is told that no loop is running.
+
+**Not chosen.** Hiding the running loop only while the future is wrapped leaves a second race: a cancellation posts the outcome if the value has come, and otherwise does not.
+
+**Wrong guesses.** A piece of the record that arrives after its worker's death, and the pickle's attempts.
+
+**Test.** `test_a_value_that_came_before_it_was_awaited_may_come_later_in_a_replay` gives CI's very words on 3.14.8 without the fix.

@@ -1,6 +1,8 @@
 """Async actors, through the loss of their node."""
 
+import _thread
 import asyncio
+import concurrent.futures
 import itertools
 import time
 
@@ -117,6 +119,37 @@ def test_each_call_of_a_polling_coroutine_takes_effect_once(testbed, rests, opti
     assert counts == tuple(range(count))
     assert ticks == tuple(sorted(ticks))
     assert ticks[-1] > ticks[-15]
+
+
+def test_a_value_that_came_before_it_was_awaited_may_come_later_in_a_replay(testbed, tmp_path):
+    @remote(checkpoint="pickle")
+    class Asker:
+        def __init__(self):
+            self.task, self.log = asyncio.create_task(never_rest()), []
+
+        async def ask(self):
+            future = concurrent.futures.Future()
+            with upwell.unrecorded(saves=False):
+                is_first = attempt(tmp_path / "attempts") == 1
+                if is_first:
+                    future.set_result("value")
+            awaited = asyncio.wrap_future(future)
+            with upwell.unrecorded(saves=False):
+                if not is_first:
+                    _thread.start_new_thread(future.set_result, ("value",))
+            asyncio.get_running_loop().call_soon(self.log.append, "callback")
+            self.log.append(await awaited)
+            await asyncio.sleep(0.01)
+
+        async def read(self):
+            return self.log
+
+    asker = Asker.remote()
+    get(asker.ask.remote())
+    before = get(asker.read.remote())
+    testbed.kill_node_of("Asker")
+    assert get(asker.read.remote()) == before
+    assert (tmp_path / "attempts").read_text() == ".."
 
 
 def test_races_between_refs_threads_timers_and_groups_come_out_the_same(testbed):

@@ -573,8 +573,23 @@ def _follow_aiohttp(aiohttp: Any) -> None:
     order_ends(aiohttp.StreamReader, "read", "readany", "readuntil", "readchunk", "readexactly", are_reads=True)
 
 
+def _with_globals(function: Any, **names: Any) -> Any:
+    copy = types.FunctionType(function.__code__, function.__globals__ | names)
+    copy.__kwdefaults__ = function.__kwdefaults__
+    return copy
+
+
+def _always_posting(futures: Any) -> Any:
+    """A `wrap_future` whose outcome reaches the loop by `call_soon_threadsafe` alone, where its place is recorded.
+
+    Python 3.14's goes without that on the loop's own thread, so a future that is done in time would be no wake-up.
+    """
+    elsewhere = types.SimpleNamespace(_get_running_loop=lambda: None)
+    return _with_globals(futures.wrap_future, _chain_future=_with_globals(futures._chain_future, events=elsewhere))
+
+
 def _follow_loops(asyncio: Any) -> None:
-    base, wrap_for_real = asyncio.BaseEventLoop, asyncio.wrap_future
+    base, wrap_for_real = asyncio.BaseEventLoop, _always_posting(asyncio.futures)
     real = dict(vars(base))
 
     def run_forever(self: Any) -> Any:
