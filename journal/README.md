@@ -501,7 +501,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [U2553](bugs/U2553-slow-clock-wins-after-a-power-cut.md): one slow clock set monotonic time back after a power cut.
 - [M2554](bugs/M2554-rank-catches-a-lost-peers-error.md): a rank that caught a lost peer's error parted from its group.
 - [F2555](bugs/F2555-two-create-one-lock-file.md): two tasks were both told that they had created one file.
-- [R2556](bugs/R2556-pickled-busy-loop-dies.md): a pickled actor with a busy event loop died in its replay, once. **Still open, in whole or in part.**
+- [R2556](bugs/R2556-pickled-busy-loop-dies.md): an async actor died in its replay, on Python 3.14.
 - [K2550](bugs/K2550-restored-waiter-keeps-a-mutex.md): a restored waiter for LMDB's lock could never give it up.
 - [N1600](bugs/N1600-pauses-add-up.md): every pause held up writes for as long as all earlier ones together.
 - [R863](bugs/R863-task-outlives-its-failed-call.md): an asyncio task can outlive its failed call.
@@ -563,6 +563,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1708](bugs/C1708-forked-child-cannot-use-refs.md): a driver's forked child could not use the refs that it inherited. **Still open, in whole or in part.**
 - [C2456](bugs/C2456-removed-working-dir.md): first use after `shutdown` raised if the `working_dir` had been removed.
 - [C1716](bugs/C1716-daemon-keeps-script-alive.md): a daemon thread's executor kept its script from ending.
+- [C3100](bugs/C3100-id-dropped-a-cancellation.md): `id()` dropped a cancellation.
 - [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short.
 - [F1614](bugs/F1614-threads-lose-appends.md): threads that shared a descriptor lost appends, with no fault.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.

@@ -10,6 +10,7 @@ import pytest
 import upwell
 from support import CPUS, PATIENCE_S, Counter, attempt, echo, is_running, once_exists, until
 from upwell import cancel, get, remote
+from upwell._worker.patching import sites
 from upwell.exceptions import RayTaskError, TaskCancelledError, WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("engine")
@@ -77,6 +78,26 @@ def test_a_task_is_interrupted_only_once_its_import_is_whole(tmp_path):
     cancel(ref)
     assert_cancelled(ref)
     assert (tmp_path / "whole").exists()
+
+
+def test_an_interrupt_that_lands_beneath_a_built_in_is_not_lost(tmp_path):
+    @remote(max_calls=1)
+    def asker():
+        def stall(filename):
+            """`id` asks this of each new file."""
+            if filename == "<new>":
+                (tmp_path / "begun").touch()
+                time.sleep(FOR_EVER_S)
+            return author_of(filename)
+
+        author_of, sites.author_of = sites.author_of, stall
+        eval(compile("id(0)", "<new>", "eval"))
+        time.sleep(FOR_EVER_S)
+
+    ref = asker.remote()
+    until((tmp_path / "begun").exists)
+    cancel(ref)
+    assert_cancelled(ref)
 
 
 def test_tasks_that_wait_for_a_core_a_resource_or_an_argument_never_run(tmp_path):

@@ -71,7 +71,7 @@ unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) 
     // SAFETY: Python calls a function with its lock held, and these are its arguments.
     unsafe {
         let is_known = super::IS_NOTED.load(Relaxed) && output_gate::knows_of_new_draw();
-        if !is_known && caller_counts(Python::assume_attached(), watched).unwrap_or(true) {
+        if !is_known && caller_counts(Python::assume_attached(), watched) {
             super::note_as_draw();
         }
         if !super::spelling::has_spelt() {
@@ -119,7 +119,7 @@ unsafe extern "C" fn thread_id<const KIND: usize>(
     // SAFETY: as above.
     unsafe {
         let py = Python::assume_attached();
-        if caller_counts(py, watched).unwrap_or(false)
+        if caller_counts(py, watched)
             && let Err(error) = crate::host::call_or_stay(listener.bind(py), &pyo3::types::PyTuple::empty(py), None)
         {
             error.restore(py);
@@ -130,7 +130,7 @@ unsafe extern "C" fn thread_id<const KIND: usize>(
 }
 
 pub fn is_users_frame(py: Python) -> bool {
-    ID.get().is_some_and(|watched| caller_counts(py, watched).unwrap_or(false))
+    ID.get().is_some_and(|watched| caller_counts(py, watched))
 }
 
 /// Only the engine is told addresses, since a library may share a table of `id`s with the user's code.
@@ -149,7 +149,12 @@ fn innermost_code(py: Python) -> Option<Bound<PyAny>> {
     }
 }
 
-fn caller_counts(py: Python, Watched { counts, files, .. }: &Watched) -> PyResult<bool> {
+/// It runs Python, in which a signal's handler may raise. A cancellation that is reported as dropped is raised again.
+fn caller_counts(py: Python, watched: &Watched) -> bool {
+    ask_if_caller_counts(py, watched).map_err(|error| error.write_unraisable(py, None)).unwrap_or(true)
+}
+
+fn ask_if_caller_counts(py: Python, Watched { counts, files, .. }: &Watched) -> PyResult<bool> {
     let Some(code) = innermost_code(py) else { return Ok(false) };
     let file = code.getattr(intern!(py, "co_filename"))?;
     if let Some((answer, _)) = files.lock().get(&file.as_ptr().addr()) {
