@@ -232,7 +232,7 @@ def test_a_task_with_endless_retries_gets_past_a_marker_though_it_changes_a_file
 
 
 def test_a_task_that_does_something_new_in_each_attempt_and_always_crashes_still_fails(tmp_path):
-    @remote(max_retries=2)
+    @remote(max_retries=2, on_divergence="warn")
     def doomed():
         get(echo.remote(attempt(tmp_path / "tally")))
         crash()

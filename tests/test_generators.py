@@ -108,8 +108,8 @@ def test_a_crash_half_way_repeats_no_value(tmp_path):
     assert get(first + list(stream)) == list(range(10))
 
 
-@pytest.mark.parametrize("on_divergence", ["warn", "fail"])
-def test_a_rerun_that_yields_other_values_goes_on_after_those_read_unless_it_is_to_fail(tmp_path, on_divergence):
+@pytest.mark.parametrize("on_divergence", ["warn", "fail", None])
+def test_a_rerun_that_yields_other_values_ends_its_stream_unless_it_is_to_go_on(tmp_path, on_divergence):
     @remote(on_divergence=on_divergence)
     def unseeded():
         yield unreplayable()
@@ -123,12 +123,42 @@ def test_a_rerun_that_yields_other_values_goes_on_after_those_read_unless_it_is_
     value = get(first)
     (tmp_path / "read").touch()
     (last,) = stream
-    if on_divergence == "fail":
+    if on_divergence != "warn":
         with pytest.raises(NondeterminismError, match="unseeded"):
             get(last)
     else:
         assert get(last) == "from the second run"
     assert get(first) == value
+
+
+@pytest.mark.parametrize(
+    ("first", "retry", "read", "is_one_run"),
+    [
+        ("abc", "abcde", "abcde", True),
+        ("abc", "dbeafc", "abcdef", True),
+        ("abc", "uvwxyz", "abcxyz", False),
+        ("abc", "ab", "abc", False),
+        ("aab", "abaab", "aabab", False),
+    ],
+    ids=["the same", "another order", "other values", "fewer", "readings"],
+)
+@pytest.mark.parametrize("on_divergence", [None, "warn"])
+def test_a_retry_gives_no_new_item_until_it_has_repeated_the_earlier(on_divergence, first, retry, read, is_one_run):
+    @remote(retry_exceptions=True, on_divergence=on_divergence)
+    def deal(tries):
+        if get(tries.add.remote()) == 1:
+            yield from first
+            raise OSError
+        yield from retry
+
+    counting = {"numbers": itertools.count(1), "add": lambda self: next(self.numbers)}
+    refs = list(deal.remote(remote(type("Tries", (), counting)).remote()))
+    if is_one_run or on_divergence:
+        assert get(refs) == list(read)
+    else:
+        assert get(refs[:-1]) == list(first)
+        with pytest.raises(NondeterminismError, match=r"deal yielded something different.*on_divergence"):
+            get(refs[-1])
 
 
 def test_a_generator_that_always_crashes_ends_in_that_error():

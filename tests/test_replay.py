@@ -267,14 +267,16 @@ def test_a_rerun_task_knows_the_classes_that_it_defined_before(tmp_path):
     assert get(author.remote(tmp_path / "attempts"))
 
 
-def test_a_rerun_task_that_asks_something_else_gets_a_new_answer(tmp_path):
+def test_a_rerun_task_that_asks_something_else_raises_or_gets_a_new_answer(tmp_path):
     @remote
     def fickle(path):
         number = attempt(path)
         answers = get([remote(lambda: number).remote(), echo.remote(number)])
         return answers if number > 1 else crash()
 
-    assert get(fickle.remote(tmp_path / "attempts")) == [2, 2]
+    with pytest.raises(NondeterminismError, match="fickle was run again"):
+        get(fickle.remote(tmp_path / "strict"))
+    assert get(fickle.options(on_divergence="warn").remote(tmp_path / "attempts")) == [2, 2]
 
 
 @pytest.mark.parametrize("is_child_declared", [False, True])

@@ -11,7 +11,7 @@ import uuid
 
 import upwell
 from chaos.clients.ordinary import die_once
-from chaos.clients.programs import Ledger, actor, digest, make, noise, seeded, summary, task
+from chaos.clients.programs import Ledger, actor, digest, make, noise, noisy_task, seeded, summary, task
 from upwell.exceptions import RayError
 
 # Longer than any storm, so a task that ends by itself was never cancelled.
@@ -31,7 +31,7 @@ def stream(source, *plan):
     yield from _items(*plan, "seeded" if source == "seeded" else f"{uuid.uuid4()} {time.time()} {random.random()}")
 
 
-@task
+@noisy_task
 def noisy_stream(_source, *plan):
     """A function of its own, since a warning names only the function, and `stream` must earn none."""
     yield from _items(*plan, noise())

@@ -18,7 +18,7 @@ import uuid
 import numpy as np
 
 import upwell
-from chaos.clients.programs import actor, cohort, noise, task
+from chaos.clients.programs import actor, cohort, noise, noisy_task, task
 from chaos.clients.shortcuts import sight
 from upwell.exceptions import ActorUnavailableError, RayActorError
 
@@ -262,7 +262,7 @@ def run_fickle(count, checkpoint):
         return {"told": told, "death": str(error)}
 
 
-@task
+@noisy_task
 def experiment(name, marker):
     """Every run of it is different, and must be given the actor that the first one made. So each writes that down."""
     made = Fickle.options(name=name).remote(noise())

@@ -15,6 +15,8 @@ from upwell._core.process import attached, process
 
 # The faults kill workers as often as they like, which must not be taken for a bug in the code that they ran.
 task = upwell.remote(max_retries=-1)
+# Its replays differ by design. It goes on, so that the checker sees whether any call is then applied twice.
+noisy_task = upwell.remote(max_retries=-1, on_divergence="warn")
 actor = upwell.remote(max_restarts=-1, max_task_retries=-1)
 
 TREE_WIDTH = 3
@@ -114,7 +116,7 @@ def seated(name, size, group_name, folder):
     return _combine(name, size, [])
 
 
-@task
+@noisy_task
 def rollout(name, size, ledger, folder, steps, seeded_steps, races):
     """Steps a ledger as if it were a simulator. With `races`, an action depends on which child finishes first.
 

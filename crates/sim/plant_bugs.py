@@ -28,8 +28,8 @@ BUGS = {
     "guess-in-silence": ("node/src/shard/execution/divergence.rs", "= (&alike, question", "= (&None::<()>, question"),
     "repeat-a-call-that-has-other-values": (
         "node/src/shard/execution/matcher.rs",
-        "index.same_site(input_stream, site).filter(|_| !is_ignored).or(oldest)?",
-        "oldest.filter(|_| false)?",
+        ".filter(|_| !index.unordered.contains(&stack))?",
+        ".filter(|_| false)?",
     ),
     "run-an-unsaved-call-with-no-history": (
         "node/src/shard/execution/actor.rs",

@@ -44,7 +44,8 @@ def remote(*targets: Any, **options: Any) -> Any:
         scheduling_strategy: "DEFAULT", "SPREAD" or a `NodeAffinitySchedulingStrategy`.
         deterministic: promises that running it again does the same, which saves waits and copies. It is checked.
         on_divergence: what happens if it is run again after a failure, and does something else: "fail", or "warn" and
-            go on. By default only an actor fails, in a call that it has answered, and not if it has a GPU.
+            go on. By default a task or a call in progress raises, and an actor dies if it had answered the call. One
+            with a GPU goes on.
 
     For tasks:
         num_returns: how many refs a call gives. A generator gives an `ObjectRefGenerator` unless this is a number, or

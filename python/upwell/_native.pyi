@@ -1405,6 +1405,9 @@ class TaskContext:
     def report_divergence(self, reason: str) -> None:
         """Says that the replay of this thread's step is not faithful. `reason` is a clause: "data.csv has changed"."""
 
+    def report_repeat(self, reason: str) -> None:
+        """Fails this thread's step if it is open, and has not asked to go on. Use `notices.refuse`."""
+
     def report_error(self, function: str, cause: str, traceback: str) -> None:
         """Tells the node, for those who watch it."""
 
@@ -1459,7 +1462,7 @@ class Session:
         """Sends what is pending and says goodbye, without hanging on a dead cluster. Blocked calls raise."""
 
     def submit(
-        self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], match_key: int | None = None
+        self, recipe: Recipe, args: Outgoing, needs: Sequence[ObjectRef[Any]], reaches_actors: bool = False
     ) -> Any:
         """Submits, and waits for whatever the rules ask: an identity, a save, or nothing (implied, or in a batch).
 

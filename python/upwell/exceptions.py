@@ -221,7 +221,7 @@ class OwnerDiedError(ObjectLostError):
 
 
 class NondeterminismError(RayError):
-    """Code that was declared `deterministic=True` did something different when it was run again."""
+    """Code that was run again did something different, or would have had to make a change twice."""
 
 
 class RaySystemError(RayError):

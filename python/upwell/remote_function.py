@@ -9,7 +9,7 @@ from upwell._core import environments
 from upwell._core.code import Code, name_of
 from upwell._core.process import Attachment, process
 from upwell._core.sources import storing
-from upwell._core.submission import Remote, has_handles, match_key_of, needs_handles, pack, submit_many
+from upwell._core.submission import Remote, has_handles, needs_handles, pack, submit_many
 from upwell._native import Recipe
 from upwell._remote import extras, option_parsing, placement
 from upwell._remote.signature import Signature, parameters_of
@@ -49,8 +49,7 @@ class RemoteFunction(Remote):
         is_like_a_call = process.is_worker and (
             self._code.reaches_actors or has_handles(payload) or needs_handles(needs)
         )
-        match_key = match_key_of((*args, *kwargs.values())) if is_like_a_call else None
-        return attachment.session.submit(prepared[2], payload, needs, match_key)
+        return attachment.session.submit(prepared[2], payload, needs, is_like_a_call)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
         """Like `map(f.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""

@@ -2,9 +2,11 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import ctypes
 import gc
 import multiprocessing.pool
+import os
 import subprocess
 import sys
 import threading
@@ -104,15 +106,27 @@ def test_an_actor_whose_replay_differs_fails_naming_the_call_and_the_cure(testbe
     assert len(divergences(testbed)) == 1
 
 
-def test_an_open_call_that_differs_goes_on_and_repeats_no_call(testbed, tmp_path):
+def test_an_open_call_that_differs_raises_and_its_actor_lives(testbed, tmp_path):
+    fickle = Fickle.remote(sink := Sink.remote())
+    with pytest.raises(NondeterminismError, match=r"Fickle.die_after_a_call was run again.*call number 1, to add"):
+        upwell.get(fickle.die_after_a_call.remote(tmp_path / "ran"))
+    assert upwell.get(fickle.all_places.remote()) == []
+    upwell.kill(fickle, no_restart=False)
+    assert upwell.get(fickle.all_places.remote()) == []
+    assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
+
+
+@pytest.mark.parametrize("options", [{"on_divergence": "warn"}, {"num_gpus": 1}])
+def test_an_open_call_that_goes_on_repeats_no_call(idle_testbed, tmp_path, options):
+    (testbed := idle_testbed).start(flags=["--gpus", 1])
     sink = Sink.remote()
-    upwell.get(Fickle.remote(sink).die_after_a_call.remote(tmp_path / "ran"))
+    upwell.get(Fickle.options(**options).remote(sink).die_after_a_call.remote(tmp_path / "ran"))
     assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
 
 
 @pytest.mark.parametrize("after_crash", [1, 3])
 def test_an_open_call_that_has_differed_is_never_replayed(testbed, tmp_path, after_crash):
-    @upwell.remote
+    @upwell.remote(on_divergence="warn")
     class Feeder:
         def feed(self, sink):
             return feed._function(sink, tmp_path / "ran", after_crash)
@@ -189,9 +203,9 @@ def feed(sink, path, after_crash=3):
 @pytest.mark.parametrize(
     ("after_crash", "difference"), [(3, "its call number 2, to add, was different"), (1, "left out 2")]
 )
-def test_a_task_that_differs_repeats_no_call_and_its_driver_is_told(testbed, tmp_path, capfd, after_crash, difference):
+def test_a_task_that_goes_on_repeats_no_call_and_its_driver_is_told(testbed, tmp_path, capfd, after_crash, difference):
     sink = Sink.remote()
-    assert upwell.get(feed.remote(sink, tmp_path / "ran", after_crash)) == "done"
+    assert upwell.get(feed.options(on_divergence="warn").remote(sink, tmp_path / "ran", after_crash)) == "done"
     (warning,) = divergences(testbed)
     assert len(upwell.get(sink.all.remote())) == 3
     upwell.shutdown()  # A thread does the printing.
@@ -199,7 +213,7 @@ def test_a_task_that_differs_repeats_no_call_and_its_driver_is_told(testbed, tmp
 
 
 def test_calls_in_another_order_each_get_their_own_reply(testbed, tmp_path):
-    @upwell.remote
+    @upwell.remote(on_divergence="warn")
     def pay(sink, path):
         is_first = is_first_run(path)
         receipts = {item: upwell.get(sink.add.remote(item)) for item in ("abc" if is_first else "cdaeb")}
@@ -212,7 +226,7 @@ def test_calls_in_another_order_each_get_their_own_reply(testbed, tmp_path):
 
 
 @pytest.mark.parametrize("keys", [[0, 1, 2, 3], ["north", "south", "east", "west"]])
-def test_a_cold_cache_that_asks_for_more_from_the_same_line_gets_its_own_replies(testbed, tmp_path, keys):
+def test_a_replay_that_asks_for_more_from_the_same_line_is_given_no_other_reply(testbed, tmp_path, keys):
     @upwell.remote
     def fill(sink, path):
         is_first = is_first_run(path)
@@ -220,9 +234,49 @@ def test_a_cold_cache_that_asks_for_more_from_the_same_line_gets_its_own_replies
         return crash() if is_first else places
 
     sink = Sink.remote()
-    places = upwell.get(fill.remote(sink, tmp_path / "ran"))
-    assert places == {key: place for place, key in enumerate(upwell.get(sink.all.remote()), 1)}
-    assert sorted(places) == sorted(keys) and divergences(testbed) == []
+    with pytest.raises(NondeterminismError, match="its call number 1, to add, was different"):
+        upwell.get(fill.remote(sink, tmp_path / "ran"))
+    assert upwell.get(sink.all.remote()) == keys[2:] and len(divergences(testbed)) == 1
+
+
+def test_a_replay_may_make_its_calls_in_another_order(testbed, tmp_path):
+    @upwell.remote
+    def pay(sink, path):
+        is_first = is_first_run(path)
+        receipts = {item: upwell.get(sink.add.remote(item)) for item in ("abc" if is_first else "cabd")}
+        return crash() if is_first else receipts
+
+    assert upwell.get(pay.remote(Sink.remote(), tmp_path / "ran")) == {"a": 1, "b": 2, "c": 3, "d": 4}
+
+
+def test_code_that_resumes_from_its_own_marker_makes_its_later_calls(testbed, tmp_path):
+    @upwell.remote
+    def train(sink, progress):
+        first = int(progress.read_text()) if progress.exists() else 0
+        for step in range(first, 6):
+            upwell.get(sink.add.remote(step))
+            if step == 2:
+                progress.write_text("3")
+                os._exit(1)
+
+    upwell.get(train.remote(sink := Sink.remote(), tmp_path / "progress"))
+    assert upwell.get(sink.all.remote()) == list(range(6)) and len(divergences(testbed)) == 1
+
+
+def test_code_that_finds_its_marker_does_not_make_a_call_again_with_another_draw(testbed, tmp_path):
+    @upwell.remote
+    def enter(sink, marker):
+        if is_first := not marker.exists():
+            marker.touch()
+        concurrent.futures.ThreadPoolExecutor().submit(int).result()  # So it has no savepoint to hide its marker.
+        ctypes.CDLL(None).getentropy(key := ctypes.create_string_buffer(8), 8)
+        upwell.get(sink.add.remote(key.raw))
+        return os._exit(1) if is_first else key.raw
+
+    sink = Sink.remote()
+    with pytest.raises(NondeterminismError):
+        upwell.get(enter.remote(sink, tmp_path / "marker"))
+    assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
 
 
 @pytest.mark.skipif(sys.version_info < (3, 11), reason="asyncio has no timeout_at")
@@ -287,10 +341,12 @@ def test_a_set_of_objects_is_walked_in_the_same_order(testbed, tmp_path, kind):
     assert [upwell.get(walk.remote(sink, tmp_path / "ran"))] == upwell.get(sink.all.remote())
 
 
-def test_an_option_makes_that_an_error_before_anything_is_repeated(testbed, tmp_path):
+@pytest.mark.parametrize("options", [{}, {"on_divergence": "fail"}])
+@pytest.mark.parametrize(("after_crash", "difference"), [(3, "call number 2, to add"), (1, "left out 2")])
+def test_a_task_that_differs_raises_before_anything_is_repeated(testbed, tmp_path, options, after_crash, difference):
     sink = Sink.remote()
-    with pytest.raises(NondeterminismError, match=r"feed was run again.*call number 2, to add"):
-        upwell.get(feed.options(on_divergence="fail").remote(sink, tmp_path / "ran"))
+    with pytest.raises(NondeterminismError, match=rf'feed was run again.*{difference}.*on_divergence="warn"'):
+        upwell.get(feed.options(**options).remote(sink, tmp_path / "ran", after_crash))
     assert len(upwell.get(sink.all.remote())) == 3
     assert len(divergences(testbed)) == 1
 
@@ -321,7 +377,7 @@ class Learner:
 
 @pytest.mark.parametrize("kill", ["kill_node_of", "kill_worker_of"])
 def test_a_rerun_that_differs_is_given_the_actors_and_the_group_that_the_first_run_made(idle_testbed, tmp_path, kill):
-    @upwell.remote
+    @upwell.remote(on_divergence="warn")
     def experiment(path):
         run = unreplayable()
         named = Learner.options(name="learner", lifetime="detached").remote(run)
@@ -342,7 +398,9 @@ def test_a_rerun_that_differs_is_given_the_actors_and_the_group_that_the_first_r
     assert len(divergences(idle_testbed)) == 1
 
 
-def test_a_submitted_script_goes_on_and_its_warning_reaches_whoever_waits(testbed, tmp_path):
+@pytest.mark.parametrize("on_divergence", ["", "warn"])
+def test_a_submitted_script_fails_or_goes_on_and_whoever_waits_is_told(testbed, tmp_path, monkeypatch, on_divergence):
+    monkeypatch.setenv("UPWELL_ON_DIVERGENCE", on_divergence)
     script = tmp_path / "script.py"
     script.write_text(f"""
 import ctypes, os, ray, time
@@ -353,12 +411,15 @@ if libc.mkdir({bytes(tmp_path / "ran")!r}, 0o700) == 0:
 print("done")
 """)
     job = testbed.cluster.command("submit", script).strip()
-    waited = subprocess.run(testbed.cluster.command_line("wait", job), capture_output=True, text=True, check=True)
-    assert waited.stdout == "done\n"
-    assert waited.stderr.count("upwell: warning: ") == 1 and "the first of them to abs" in waited.stderr
+    waited = subprocess.run(testbed.cluster.command_line("wait", job), capture_output=True, text=True, check=False)
+    if on_divergence:
+        assert (waited.returncode, waited.stdout) == (0, "done\n")
+        assert waited.stderr.count("upwell: warning: ") == 1 and "the first of them to abs" in waited.stderr
+    else:
+        assert (waited.returncode, waited.stdout) == (1, "") and "number 1, to abs, was different" in waited.stderr
 
 
-def test_a_wrong_reply_that_raises_before_the_logged_call_comes_is_taken_back(testbed, tmp_path):
+def test_a_call_with_a_long_key_is_not_given_the_reply_to_another(testbed, tmp_path):
     @upwell.remote
     def load(path):
         is_first = is_first_run(path)
@@ -367,12 +428,13 @@ def test_a_wrong_reply_that_raises_before_the_logged_call_comes_is_taken_back(te
         return crash() if is_first else "loaded"
 
     mirror = upwell.remote(type("Mirror", (), {"echo": lambda _, key: key})).remote()
-    assert upwell.get(load.remote(tmp_path / "ran")) == "loaded"
+    with pytest.raises(NondeterminismError, match="its call number 1, to echo, was different"):
+        upwell.get(load.remote(tmp_path / "ran"))
     assert len(divergences(testbed)) == 1
 
 
 def test_an_error_of_a_noisy_tasks_own_repeats_no_call(testbed, tmp_path):
-    @upwell.remote
+    @upwell.remote(on_divergence="warn")
     def report(sink, path):
         upwell.get(sink.add.remote(unreplayable()))
         return crash() if is_first_run(path) else 1 / 0
@@ -384,7 +446,8 @@ def test_an_error_of_a_noisy_tasks_own_repeats_no_call(testbed, tmp_path):
 
 @pytest.mark.parametrize("caller", ["task", "method"])
 @pytest.mark.parametrize("way", ["call", "argument", "capture", "name"])
-def test_a_short_code_that_is_noise_makes_no_call_new_even_by_way_of_a_child(testbed, tmp_path, caller, way):
+@pytest.mark.parametrize("policy", [None, "warn"])
+def test_a_short_code_that_is_noise_makes_no_call_new_even_by_way_of_a_child(testbed, tmp_path, caller, way, policy):
     sink = Sink.options(name="sink").remote()
     given = upwell.remote(lambda sink, code: upwell.get(sink.add.remote(code)))
     send = {
@@ -399,9 +462,12 @@ def test_a_short_code_that_is_noise_makes_no_call_new_even_by_way_of_a_child(tes
         places = [upwell.get(send(unreplayable().hex()[:12])) for _ in range(3 if is_first else 6)]
         return crash() if is_first else places
 
-    issuer = upwell.remote(type("Issuer", (), {"issue": issue})).remote()
-    assert upwell.get((upwell.remote(issue) if caller == "task" else issuer.issue).remote()) == [1, 2, 3, 4, 5, 6]
-    assert len(upwell.get(sink.all.remote())) == 6 and len(divergences(testbed)) == 1
+    remote = upwell.remote(on_divergence=policy)
+    issuer = remote(type("Issuer", (), {"issue": issue})).remote()
+    issued = (remote(issue) if caller == "task" else issuer.issue).remote()
+    with contextlib.nullcontext() if policy else pytest.raises(NondeterminismError):
+        assert upwell.get(issued) == [1, 2, 3, 4, 5, 6]
+    assert len(upwell.get(sink.all.remote())) == (6 if policy else 3) and len(divergences(testbed)) == 1
 
 
 @pytest.mark.parametrize(
@@ -411,7 +477,7 @@ def test_a_short_code_that_is_noise_makes_no_call_new_even_by_way_of_a_child(tes
 )
 @pytest.mark.parametrize("size", [1, 100_000])
 def test_a_stream_has_each_item_once_in_whatever_order_a_rerun_yields(testbed, tmp_path, before, after, read, size):
-    @upwell.remote
+    @upwell.remote(on_divergence="warn")
     def deal():
         is_first = is_first_run(tmp_path / "ran")
         yield from (card * size for card in (before if is_first else after))

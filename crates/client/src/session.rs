@@ -124,18 +124,17 @@ impl Session {
         args: &Outgoing,
         needs: &[ObjectId],
     ) -> Result<Vec<Ref>, Error> {
-        self.submit_about(host, recipe, args, needs, None)
+        self.submit_as(host, recipe, args, needs, false)
     }
 
-    /// With the `match_key` of its [call site](upwell_protocol::session::CallSite). A task is given one if it may call
-    /// actors.
-    pub fn submit_about(
+    /// A task that `reaches_actors` is given a [call site](upwell_protocol::session::CallSite), as a call is.
+    pub fn submit_as(
         &self,
         host: &impl Host,
         recipe: &Recipe,
         args: &Outgoing,
         needs: &[ObjectId],
-        match_key: Option<u16>,
+        reaches_actors: bool,
     ) -> Result<Vec<Ref>, Error> {
         if let Some(target) = &recipe.target {
             self.id_of(target)?;
@@ -158,7 +157,8 @@ impl Session {
             None => (args.to_bytes(), args.distinct_refs()),
         };
         let digest = recipe.digest(digest, needs);
-        let site = (self.submitter.role == Role::Worker).then(|| recipe.site(|it| host.stack(it), match_key)).flatten();
+        let site =
+            (self.submitter.role == Role::Worker).then(|| recipe.site(|it| host.stack(it), reaches_actors)).flatten();
         let making = self.lease.begin_making();
         let made = self.submitter.make(host, Purpose::Shown, Vec::new(), |id, program| {
             let mut spec = Spec { args, refs, ..recipe.spec(id, program, needs) };

@@ -37,21 +37,14 @@ impl InputStream {
     pub const MAIN: InputStream = InputStream { id: 0, shares_work: false };
 }
 
-/// A re-run's call that matches nothing may take the place of a logged one from the same site.
+/// In a re-run that goes on after it has differed, a call that matches nothing takes the place of a logged one from the same site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallSite {
     /// Stands for an actor's method, or a class, and for the stack from which it was called.
     pub stack: u32,
-    /// Stands for the argument that says what the call is about, such as a step's number or a row's name.
+    /// Nothing reads it. It is 0 since format 38.
     #[serde(rename = "subject")]
     pub match_key: u16,
-}
-
-impl CallSite {
-    /// Its match key is an integer, and it has other arguments. The highest bit says so.
-    pub fn is_numbered(self) -> bool {
-        self.match_key >> 15 == 1
-    }
 }
 
 /// A worker starts no task of a [`Reply::DispatchBatch`] later than this, and keeps no result back for longer.
@@ -245,7 +238,7 @@ pub enum Op {
         kind: Digest,
         proposed: TaskId,
     },
-    /// A task's replay has read something afresh, so a call that differs is not to be guessed at.
+    /// The step's replay has read something afresh, so nothing excuses a call that differs.
     ReadAfresh,
     /// As [`Op::Describe`], but nobody is asked what is free. That takes a message to an eighth of all nodes.
     ListMembers,
@@ -266,6 +259,11 @@ pub enum Op {
     Append(Box<Append>),
     /// The worker has synced the file since it was given this.
     Synced(Receipt),
+    /// The step `within` is about to make a change again, or to make up what has been lost. If it is open it fails, and
+    /// its worker is heard no more, unless it has [asked to go on](crate::OnDivergence::GoOn).
+    Repeat {
+        reason: String,
+    },
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -427,6 +425,7 @@ impl Op {
             | Op::Exit { .. }
             | Op::Warn { .. }
             | Op::Diverge { .. }
+            | Op::Repeat { .. }
             | Op::Notify { .. } => {}
         }
     }

@@ -68,7 +68,10 @@ pub enum Failure {
     Cancelled { function: String },
     #[error("{function} was cancelled by force, and its worker was killed")]
     Aborted { function: String },
-    #[error("{function} yielded something different when it was run again, so its stream ends here")]
+    #[error(
+        "{function} yielded something different when it was run again, so its stream ends here. Unless it is \
+         deterministic, on_divergence=\"warn\" has it go on regardless, with the two runs mixed"
+    )]
     StreamDiverged { function: String },
     #[error("the actor {class} lost its process, and starts again from its constructor; {function} may have run")]
     ActorRestarted { class: String, function: String },

@@ -108,20 +108,20 @@ impl Session {
         this.py().detach(|| client.close());
     }
 
-    #[pyo3(signature = (recipe, args, needs, match_key=None))]
+    #[pyo3(signature = (recipe, args, needs, reaches_actors=false))]
     fn submit<'py>(
         &self,
         recipe: &Recipe,
         args: &Bound<'py, PyAny>,
         needs: &Bound<'py, PyAny>,
-        match_key: Option<u16>,
+        reaches_actors: bool,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
         nondeterminism::note_request();
         nondeterminism::save_ahead_of(args)?;
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
         let (host, args) = (self.host(py), self.source(args)?);
-        let submit = || self.client.submit_about(&host, &recipe.0, &args.outgoing(), &needs.ids, match_key);
+        let submit = || self.client.submit_as(&host, &recipe.0, &args.outgoing(), &needs.ids, reaches_actors);
         let made = batch::request(py, &self.client, submit);
         inputs::reclaim_generators(py)?;
         let mut made = made.or_raise()?.into_iter().map(ObjectRef);

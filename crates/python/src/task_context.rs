@@ -165,6 +165,10 @@ impl TaskContext {
         self.client().report_divergence(reason).or_raise()
     }
 
+    fn report_repeat(&self, reason: String) -> PyResult<()> {
+        self.client().report_repeat(reason).or_raise()
+    }
+
     fn report_error(&self, function: String, cause: String, traceback: String) -> PyResult<()> {
         self.client().remark(Remark::Raised { function, cause, traceback }).or_raise()
     }

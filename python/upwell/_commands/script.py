@@ -70,9 +70,7 @@ class _Arguments(list[str]):
 
 
 def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
-    # One that differs when it is run again goes on, as a task would.
-    on_divergence = attached().program.on_divergence or "warn"
-    host: Any = remote(num_cpus=0, on_divergence=on_divergence)(SubmittedScript)
+    host: Any = remote(num_cpus=0)(SubmittedScript)
     call: ObjectRef[Any] = host.remote().run_submitted_script.remote(path, source, _Arguments(argv), brief_lives)
     return call
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import zlib
 from collections.abc import Callable, Iterable
 from types import FunctionType
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -17,27 +16,9 @@ from upwell.exceptions import RaySystemError
 if TYPE_CHECKING:
     from upwell._native import Incoming, Outgoing
 
-_MATCH_KEYS = range(-1 << 15, 1 << 15)
-_LONGEST_NAME = 15
-_IS_NUMBERED = 1 << 15
-"""Marks an integer that goes with other arguments, and so may be only their serial number."""
 _MAX_PUTS = 1024
 
 _puts_with_handles: dict[bytes, None] = {}
-
-
-def match_key_of(arguments: tuple[Any, ...]) -> int:
-    """The first small integer, or else the short names. These count or choose, where other values may measure.
-
-    A re-run that asks about another row is making another call, and must not be given the reply to a logged one.
-    """
-    names = 0
-    for value in arguments:
-        if type(value) is int and value in _MATCH_KEYS:
-            return value % _IS_NUMBERED | (_IS_NUMBERED if len(arguments) > 1 else 0)
-        if type(value) is str and len(value) <= _LONGEST_NAME:
-            names = zlib.crc32(value.encode(errors="replace"), names)
-    return names % _IS_NUMBERED
 
 
 def has_handles(payload: Outgoing) -> bool:

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 from upwell._core.generators import ObjectRefGenerator
 from upwell._core.process import attached, process
 from upwell._core.sources import storing, writes
-from upwell._core.submission import Remote, match_key_of, pack, submit_many
+from upwell._core.submission import Remote, pack, submit_many
 from upwell._core.weak import WeakRef, strong
 from upwell._native import ObjectRef, Recipe
 from upwell._remote import extras, option_parsing
@@ -55,10 +55,9 @@ class ActorMethod(Remote):
         """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
         self._method.signature.check(args, kwargs)
         payload, needs = pack(self._name, args, kwargs)
-        match_key = match_key_of((*args, *kwargs.values())) if process.is_worker else None
         if writes.named:
             storing.note_writes_of_commands()
-        return attached().session.submit(self._recipe or self._make_recipe(), payload, needs, match_key)
+        return attached().session.submit(self._recipe or self._make_recipe(), payload, needs)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
         """Like `map(method.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""

@@ -148,8 +148,8 @@ _PLACED: dict[str, _Check] = _EVERYWHERE | {
     "memory": check_amount,
     "num_cpus": check_amount,
     "num_gpus": _check_gpus,
-    # "warn" gains an actor that lives on when its replay differs; there is nothing to measure. Off because its state
-    # may then not be what it acknowledged. Choose it where nearly the same state will do. See journal/divergence.md.
+    # "warn" gains work that goes on when its replay differs; there is nothing to measure. Off because its result or
+    # state then mixes two runs. Choose it where nearly the same will do. See journal/divergence.md.
     "on_divergence": _one_of("fail", "warn"),
     "resources": check_resources,
     "scheduling_strategy": placement.check_strategy,

@@ -1,7 +1,7 @@
 # Bug G2008: open.
-# Symptom: "got 2, expected"
-"""A generator draws a name for its episode, and raises half way. Its reader is given the first items under that name,
-and the rest under the one that its retry draws. They should all have one."""
+# Symptom: "got 'an error', expected"
+"""A generator draws a name for its episode, and raises half way. Its retry draws another, so the stream ends with an
+error. All the items should have one name."""
 
 import uuid
 
@@ -20,7 +20,11 @@ def episode(folder):
 
 def main():
     ray.init(num_cpus=2)
-    return differs(len({get(item)[0] for item in episode.remote(DIR)}), 1)
+    try:
+        names = len({get(item)[0] for item in episode.remote(DIR)})
+    except ray.exceptions.NondeterminismError:
+        names = "an error"
+    return differs(names, 1)
 
 
 run(main)

@@ -1,6 +1,6 @@
-# Bug F13: open, now and then.
-# Symptom: "got 2,"
-"""A task with a GPU adds a row by LMDB, and its worker dies. Its replay adds the row again. It should be there once."""
+# Bug F13: open.
+# Symptom: "got 'NondeterminismError: add was run again after a failure, and it came to changes to"
+"""A task with a GPU adds a row by LMDB, and its worker dies. Its replay raises ahead of the row. It should go on."""
 
 from harness import *
 from _tools import *

@@ -1,5 +1,5 @@
 # Bug F12: open.
-# Symptom: ", expected ['"
+# Symptom: "got ['NondeterminismError'], expected ['"
 """A task with a GPU posts a key that native code has drawn. Its node dies, and the replay draws another. It should
 return the one key that the server has. The GPU here is only counted."""
 
@@ -37,7 +37,9 @@ def main():
     until(lambda: get(ledger.read.remote()))
     kill(doomed)
     Path(gate).touch()
-    return differs([answer(done)], KEYS)
+    got = answer(done)
+    assert len(KEYS) == 1, KEYS
+    return differs([got], KEYS)
 
 
 run(main)

@@ -1,5 +1,5 @@
-# Bug R1403: open, now and then.
-# Symptom: ", expected ['data/episode']"
+# Bug R1403: open.
+# Symptom: "got ['NondeterminismError'], expected ['data/episode']"
 """A task adds to a table of the standard library's, and a later one on that worker tells an actor what it finds there.
 Its node dies. It should return what the actor has."""
 

@@ -1,5 +1,5 @@
 # Bug R540: open, now and then.
-# Symptom: "], expected ["
+# Symptom: "got ['NondeterminismError'], expected ["
 """A task with a thread looks for its marker, tells an actor a key that native code has drawn, and exits if there was no
 marker. Every process that goes on from that call's snapshot exits too, and a replay draws another key. Right: it
 returns the key that the actor has."""
@@ -37,8 +37,12 @@ def main():
     start()
     if CONTROL:
         Path(DIR, "marker").touch()
-    key = get(enter.remote(ledger := Ledger.remote(), f"{DIR}/marker"), 90)
-    return differs([key], get(ledger.add.remote()))
+    try:
+        key = get(enter.remote(ledger := Ledger.remote(), f"{DIR}/marker"), 90)
+    except ray.exceptions.NondeterminismError:
+        key = "NondeterminismError"
+    assert len(keys := get(ledger.add.remote())) == 1, keys
+    return differs([key], keys)
 
 
 run(main)

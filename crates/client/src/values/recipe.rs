@@ -105,13 +105,13 @@ impl Recipe {
 
     /// A name stands for one actor, wherever that is made. A task has a site only if it may call actors: any other can
     /// just as well be run anew.
-    pub(crate) fn site(&self, stack: impl FnOnce(&str) -> u64, match_key: Option<u16>) -> Option<CallSite> {
-        let of_task = (match_key.is_some() && matches!(self.kind, Kind::Task(_))).then_some(self.digest);
+    pub(crate) fn site(&self, stack: impl FnOnce(&str) -> u64, reaches_actors: bool) -> Option<CallSite> {
+        let of_task = (reaches_actors && matches!(self.kind, Kind::Task(_))).then_some(self.digest);
         let is_named = matches!(&self.kind, Kind::Actor(_, options) if options.name.is_some());
         let hash = Hash::from(self.likeness.or(of_task)?)
             .then_bytes(&if is_named { 0 } else { stack(&self.label) }.to_le_bytes());
         let Digest([a, b, c, d, ..]) = hash.into();
-        Some(CallSite { stack: u32::from_le_bytes([a, b, c, d]), match_key: match_key.unwrap_or(0) })
+        Some(CallSite { stack: u32::from_le_bytes([a, b, c, d]), match_key: 0 })
     }
 
     /// A spec with no arguments yet. A named actor needs its own claim, so that it starts only once that is settled.

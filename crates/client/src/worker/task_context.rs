@@ -176,6 +176,11 @@ impl TaskContext<'_> {
         self.say_within_step(Op::Diverge { reason })
     }
 
+    /// See [`Op::Repeat`]. A flush that follows it returns only if the step goes on.
+    pub fn report_repeat(self, reason: String) -> Result<(), Error> {
+        self.say_within_step(Op::Repeat { reason })
+    }
+
     /// Has the results of the thread's task copied, however cheap they would be to recompute.
     pub fn report_unrepeatable(self) -> Result<(), Error> {
         let step = self.0.submitter.contexts.get().step.ok_or(Error::NoStep)?;

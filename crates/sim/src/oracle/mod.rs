@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
-use upwell_protocol::OnDivergence::{Fail, GoOn};
+use upwell_protocol::OnDivergence::GoOn;
 use upwell_protocol::session::Run;
 use upwell_protocol::{
     ActorId, CallerId, Cancel, Digest, DiskSpace, Failure, Flow, Kind, Map, NodeId, ObjectId, Placement, Set, ShardId,
@@ -330,7 +330,7 @@ impl Oracle {
 
     /// Whether the task is to fail rather than differ from an earlier run, and may well differ.
     fn may_fail_for_differing(&self, task: TaskId) -> bool {
-        self.function_of(task).is_some_and(|it| it.is_unseeded() && it.on_divergence == Some(Fail))
+        self.function_of(task).is_some_and(|it| it.is_unseeded() && it.on_divergence != Some(GoOn))
     }
 
     pub(crate) fn warned(&mut self, driver: CallerId, key: &str) {
@@ -410,7 +410,7 @@ impl Oracle {
 
     /// Whether the generator's stream is to end, rather than go on with the items of another run.
     fn is_one_run(&self, task: TaskId) -> bool {
-        self.function_of(task).is_some_and(|it| it.deterministic || it.on_divergence == Some(Fail))
+        self.function_of(task).is_some_and(|it| it.deterministic || it.on_divergence != Some(GoOn))
     }
 
     fn may_diverge(&self, task: TaskId) -> bool {

@@ -13,7 +13,7 @@ const WAVES: usize = 16;
 pub fn draw(library: &mut Library, rng: &mut Rng, placement: Placement) -> Scene {
     let pause = rng.span_ms(50..=600);
     match rng.below(3) {
-        0 => experiment(library, rng.percent(25).then_some(OnDivergence::Fail), pause, placement),
+        0 => experiment(library, (!rng.percent(25)).then_some(OnDivergence::GoOn), pause, placement),
         1 => fickle_actor(library, rng.pick(&[Checkpoints::OnRequest, Checkpoints::Never]), pause, placement),
         _ => restarting_actor(library, rng.pick(&[None, Some(0), Some(2)]), rng.pick(&[0, 0, 1]), pause, placement),
     }

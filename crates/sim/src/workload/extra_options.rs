@@ -57,7 +57,7 @@ fn stream(library: &mut Library, rng: &mut Rng, flow: Flow, is_seeded: bool, pla
         body.push(Yield { large: rng.percent(20), export });
     }
     let extra_options = ExtraOptions { stream: Some(flow), ..ExtraOptions::default() };
-    let on_divergence = (!is_seeded && length % 2 == 0).then_some(OnDivergence::Fail);
+    let on_divergence = (!is_seeded && length % 2 != 0).then_some(OnDivergence::GoOn);
     let star = library.add(Function { extra_options, on_divergence, may_be_cancelled: true, ..Function::of(body) });
     let make =
         is_method.then(|| Actor(library.add(class(rng, ExtraOptions::default())).with(&[], &[]), placement, None));

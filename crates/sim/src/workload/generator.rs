@@ -338,7 +338,9 @@ impl Generator {
         let (refs, pair) = (self.some(&draft.filled(), 3), self.rng.percent(15));
         let depth = draft.depth + if count > 1 { 2 } else { 1 };
         let child = Draft::new(Role::Task, depth, !deterministic, draft.contents(&refs));
-        let (function, result) = self.finish(child, Function { deterministic, pair, ..Function::default() });
+        let on_divergence = (!deterministic).then_some(OnDivergence::GoOn);
+        let (function, result) =
+            self.finish(child, Function { deterministic, pair, on_divergence, ..Function::default() });
         for _ in 0..count {
             let invocation = Invocation { function, needs: self.some(&draft.values(), 2), refs: refs.clone() };
             let placement = if self.rng.percent(4) { self.affinity(false) } else { self.soft_placement() };

@@ -32,7 +32,8 @@ pub fn rollout(library: &mut Library, rollout: Rollout) -> Scene {
         let explore = (!seeded && reply > 1).then_some(Unseeded);
         explore.into_iter().chain([Call(0, step.with(&[], &[])), Get(vec![reply])])
     });
-    let task = library.add(Function { deterministic: deterministic && seeded, ..Function::of(body) });
+    let on_divergence = (!seeded).then_some(upwell_protocol::OnDivergence::GoOn);
+    let task = library.add(Function { deterministic: deterministic && seeded, on_divergence, ..Function::of(body) });
     let script = library.add(Function::of([
         Actor(simulator.with(&[], &[]), placement, None),
         Task(task.with(&[], &[0]), Placement::Anywhere),

@@ -17,13 +17,14 @@ fn kill_once_under_way(sim: &mut Simulation, star: FunctionId) -> Outcome {
 
 #[test]
 fn a_task_that_differs_gets_its_actor_back_or_fails_and_its_driver_is_warned() {
-    for on_divergence in [None, Some(OnDivergence::Fail)] {
+    for on_divergence in [Some(OnDivergence::GoOn), None, Some(OnDivergence::Fail)] {
         stage(
             |library| divergence::experiment(library, on_divergence, STEP, GO_AWAY),
             |sim, task| {
                 kill_once_under_way(sim, task)?;
                 let has_failed = matches!(sim.oracle().failures_shown(), [Failure::ReplayDiffered { .. }]);
-                assert!(if on_divergence.is_some() { has_failed } else { sim.oracle().failures_shown().is_empty() });
+                let goes_on = on_divergence == Some(OnDivergence::GoOn);
+                assert!(if goes_on { sim.oracle().failures_shown().is_empty() } else { has_failed });
                 assert!(sim.trace().story().contains("its call number 1"));
                 Ok(())
             },

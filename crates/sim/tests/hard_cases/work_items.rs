@@ -76,11 +76,11 @@ fn work_waits_for_a_shard_that_is_out_of_reach_and_resumes_when_its_copies_retur
 }
 
 #[test]
-fn a_half_read_stream_goes_on_where_it_was_unless_it_differs_and_was_to_fail() {
-    let fail = Some(OnDivergence::Fail);
+fn a_half_read_stream_goes_on_where_it_was_unless_it_differs_and_has_not_asked_to() {
+    let (fail, go_on) = (Some(OnDivergence::Fail), Some(OnDivergence::GoOn));
     let (free, paced) = (Flow::Free, Flow::Paced);
     for (flow, is_seeded, on_divergence) in
-        [(free, true, fail), (paced, true, None), (paced, false, None), (paced, false, fail)]
+        [(free, true, fail), (paced, true, None), (paced, false, go_on), (paced, false, None), (paced, false, fail)]
     {
         let write =
             |library: &mut Library| extra_options::long_stream(library, flow, is_seeded, on_divergence, GO_AWAY);
@@ -90,7 +90,7 @@ fn a_half_read_stream_goes_on_where_it_was_unless_it_differs_and_was_to_fail() {
             finish_work(sim)?;
             assert_eq!(sim.oracle().starts_of(generator).len(), 2);
             let failures = sim.oracle().failures_shown();
-            let must_end = !is_seeded && on_divergence.is_some();
+            let must_end = !is_seeded && on_divergence != go_on;
             assert_eq!(matches!(failures.first(), Some(Failure::StreamDiverged { .. })), must_end, "{failures:?}");
             Ok(())
         });

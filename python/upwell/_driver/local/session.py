@@ -51,7 +51,7 @@ class LocalSession:
             actor.die("its driver has shut down")
         self._real.close()
 
-    def submit(self, recipe: Any, args: Any, needs: list[ObjectRef[Any]], _match_key: int = 0) -> Any:
+    def submit(self, recipe: Any, args: Any, needs: list[ObjectRef[Any]], _reaches_actors: bool = False) -> Any:
         if not isinstance(recipe, Recipe):
             return self._real.submit(recipe, args, needs)
         if recipe.name and recipe.name[0] in self._living_names():

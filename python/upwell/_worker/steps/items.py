@@ -1,12 +1,10 @@
-"""Gives a stream's reader each item once, though a re-run of its generator yields them in another order.
-
-The node takes a re-run's first items for the saved ones, place by place. One of them that was never saved is held
-back here. If a saved item then comes late, it was only the order that differed, and a held one goes out in its place.
-"""
+"""Gives a stream's reader each item once, though its generator is run again and yields them in another order."""
 
 from __future__ import annotations
 
 import collections
+import time
+from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.serialization import detached
@@ -17,24 +15,72 @@ if TYPE_CHECKING:
 
 _FINGERPRINT_BYTES = 8
 _MAX_HELD_BYTES = 256 << 20
+_PATIENCE_S = 30
+"""A retry that repeats no earlier item for so long has other values. It may have no end that would show that."""
 
 
 class Streamed:
-    """What the attempts of a generator have yielded, for the one that follows an exception."""
+    """What the tries of a generator have given its reader."""
 
-    def __init__(self) -> None:
-        self._prints = bytearray()
+    def __init__(self, *, may_retry: bool) -> None:
+        self.count = 0
+        self.digest: bytes | None = None
+        self._prints = bytearray() if may_retry else None
 
-    def note(self, item: Outgoing, index: int) -> None:
-        if index * _FINGERPRINT_BYTES == len(self._prints):
-            self._prints += digest(item)[:_FINGERPRINT_BYTES]
+    def note(self, item: Outgoing, so_far: bytes) -> None:
+        self.count, self.digest = self.count + 1, so_far
+        if self._prints is not None:
+            self._prints += _fingerprint_of(item)
 
-    def fingerprints(self) -> list[tuple[int, bytes]]:
-        starts = range(0, len(self._prints), _FINGERPRINT_BYTES)
-        return list(enumerate(bytes(self._prints[start : start + _FINGERPRINT_BYTES]) for start in starts))
+    async def catch_up(self, take: Callable[[], Awaitable[Any]]) -> tuple[list[Outgoing], bool]:
+        """Runs a retry until it has yielded all that the reader has, in any order.
+
+        Returns the other items that it has yielded by then, and whether it got so far. If not, as many of those are
+        dropped as it has failed to repeat.
+        """
+        prints = bytes(self._prints or b"")
+        earlier = [prints[start : start + _FINGERPRINT_BYTES] for start in range(0, len(prints), _FINGERPRINT_BYTES)]
+        for place, fingerprint in enumerate(earlier):
+            if not (item := await take()):
+                return [], False
+            if _fingerprint_of(item) != fingerprint:
+                return await _find_out_of_order(item, take, earlier, place)
+        return [], True
+
+
+async def _find_out_of_order(
+    item: Any, take: Callable[[], Awaitable[Any]], earlier: list[bytes], place: int
+) -> tuple[list[Outgoing], bool]:
+    """Values that recur are not things in some order but readings, which only their places tell apart."""
+    owed, seen, held = set(earlier[place:]), set(earlier[:place]), list[Any]()
+    missing, held_bytes, found_at = len(earlier) - place, 0, time.monotonic()
+    may_be_order = len(set(earlier)) == len(earlier)
+    while item:
+        fingerprint = _fingerprint_of(item)
+        if may_be_order and fingerprint in owed:
+            owed.remove(fingerprint)
+            missing, found_at = missing - 1, time.monotonic()
+            if not missing:
+                return held, True
+        else:
+            held.append(detached(item))
+            held_bytes += _size_of(held[-1])
+            may_be_order &= fingerprint not in seen and held_bytes <= _MAX_HELD_BYTES
+            may_be_order &= time.monotonic() - found_at < _PATIENCE_S
+        if not may_be_order and len(held) >= missing:
+            break
+        seen.add(fingerprint)
+        item = await take()
+    return held[missing:], False
 
 
 class SavedItems:
+    """For a replay that goes on after it has differed. The node takes its first items for the saved ones.
+
+    One of them that was never saved is held back here. If a saved item then comes late, it was only the order that
+    differed, and a held one goes out in its place.
+    """
+
     def __init__(self) -> None:
         self._end = 0
         self._forget()
@@ -58,7 +104,7 @@ class SavedItems:
         """What to yield in this place."""
         if not self._owed:
             return item
-        fingerprint, is_saved_place = digest(item)[:_FINGERPRINT_BYTES], index < self._end
+        fingerprint, is_saved_place = _fingerprint_of(item), index < self._end
         if fingerprint in self._seen or self._held_bytes > _MAX_HELD_BYTES:
             self._forget()
         elif fingerprint in self._owed:
@@ -71,6 +117,10 @@ class SavedItems:
             self._held.append(held := detached(item))
             self._held_bytes += _size_of(held)
         return item
+
+
+def _fingerprint_of(item: Outgoing) -> bytes:
+    return digest(item)[:_FINGERPRINT_BYTES]
 
 
 def _size_of(payload: Any) -> int:

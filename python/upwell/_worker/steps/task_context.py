@@ -63,7 +63,7 @@ class TaskRun:
         self._task_context = process.engine.TaskContext(session)
         self._is_async = is_async
         self._yielded: list[Any] = []
-        self._streamed = Streamed() if self.manner.retries else None
+        self._streamed = Streamed(may_retry=self.manner.retries != 0)
 
     async def perform(self, find_function: Callable[[], Callable[..., Any]]) -> Outcome:
         """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
@@ -139,24 +139,22 @@ class TaskRun:
         return self._yielded + [error] * (self._returns - len(self._yielded))
 
     async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
-        count, so_far, backpressure = 0, None, self.manner.backpressure
-        saved = SavedItems()
-        if self._streamed is not None:
-            saved.expect(self._streamed.fingerprints(), 0)
-        while item := await items.take():
+        streamed, saved, backpressure = self._streamed, SavedItems(), self.manner.backpressure
+        held, has_caught_up = await streamed.catch_up(items.take)
+        if not has_caught_up:  # An end that comes too soon has the node judge it as a replay that differs.
+            self._task_context.yield_item(streamed.count - 1, None, streamed.digest)
+        held.reverse()
+        while item := held.pop() if held else await items.take():
             # At any item, since this may be a savepoint that has just been restored.
             if news := self._task_context.take_saved_items(self._id):
-                saved.expect(news, count)
-            item = saved.exchange(item, count)
-            if self._streamed is not None:
-                self._streamed.note(item, count)
-            so_far = self._task_context.yield_item(count, item, so_far)
-            count += 1
+                saved.expect(news, streamed.count)
+            item = saved.exchange(item, streamed.count)
+            streamed.note(item, self._task_context.yield_item(streamed.count, item, streamed.digest))
             if self._stops_here(items):
                 return [dumps(None)]
-            if backpressure and count >= backpressure:
-                await self._await_reader(count - backpressure)
-        self._task_context.yield_item(count, None, so_far)
+            if backpressure and streamed.count >= backpressure:
+                await self._await_reader(streamed.count - backpressure)
+        self._task_context.yield_item(streamed.count, None, streamed.digest)
         return [dumps(None)]
 
     def _stops_here(self, items: _Items) -> bool:

@@ -9,7 +9,7 @@ use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId,
 
 use super::divergence::{Asks, Question};
 use super::lines::Lines;
-use super::matcher::{Findings, Matcher};
+use super::matcher::Matcher;
 use crate::shard::log::ShardLog;
 
 pub(crate) struct Attempt {
@@ -64,7 +64,7 @@ pub(crate) struct Attempt {
     has_threads: bool,
     /// Its process has run other tasks, whose caches may change what it asks.
     pub is_warm: bool,
-    /// It has read what no log has, so that its differences are not those of a cache.
+    /// It has read what no log has.
     pub has_read_afresh: bool,
     /// It has made a traceback whose text, in an earlier release, it cannot repeat.
     pub has_other_lines: bool,
@@ -177,36 +177,6 @@ impl Attempt {
         self.has_threads |= input_stream != InputStream::MAIN;
         let claim = if self.must_keep_order(step) { Matcher::claim_next } else { Matcher::claim };
         Some(claim(&mut self.matcher, &step.history, input_stream, question)?.answer.clone())
-    }
-
-    /// The same for a step that can be begun again, should a guess turn out wrong.
-    pub fn recall_warily(
-        &mut self,
-        step: &Step,
-        Question { input_stream, digest, site, .. }: Question,
-    ) -> Option<Answer> {
-        let Some(site) = site else { return self.recall(step, input_stream, digest) };
-        let event = self.matcher.claim_at(&step.history, input_stream, digest, site);
-        self.must_end = self.matcher.refutes(digest, site);
-        Some(event.filter(|_| !self.must_end)?.answer.clone())
-    }
-
-    /// Whether the step must be begun again in a cold process before a guess is made at this call, which matches
-    /// nothing.
-    pub fn doubts(&mut self, step: &Step, Question { input_stream, digest, site, .. }: Question) -> bool {
-        self.must_end =
-            site.is_some_and(|site| self.matcher.doubts(&step.history, input_stream, (digest, site), self.is_warm));
-        self.must_end
-    }
-
-    /// The same once it has raised an error, unless it had got further than before.
-    pub fn doubts_its_error(&mut self, step: &Step) -> bool {
-        self.must_end = (self.owes_calls(step) || self.calls <= self.logged_calls) && self.matcher.suspect_guesses();
-        self.must_end
-    }
-
-    pub fn findings(&mut self) -> &mut Findings {
-        &mut self.matcher.findings
     }
 
     /// The answer of the logged call that this one is taken for, though it has other values in it.

@@ -1,12 +1,12 @@
-//! Notices that a replay is not doing what its history says, tells the program, and ends the work item or lets it go
-//! on.
+//! Notices that a replay is not doing what its history says, tells the program, and fails the step, ends its actor
+//! or lets it go on.
 //!
 //! Deterministic code has promised to repeat itself, so it has no such choice: see `outcome`.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
-use upwell_protocol::session::{CallSite, InputStream, Reply, Warning};
+use upwell_protocol::session::{CallSite, Finish, InputStream, Reply, Warning};
 use upwell_protocol::{Digest, Failure, Kind, OnDivergence, Spec};
 use upwell_store::tables::{Answer, Progress, Record, Step, StepId, WorkItem};
 
@@ -18,6 +18,9 @@ use crate::shard::log::ShardLog;
 
 const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cannot be replayed. \
     Have them share state only under a lock or through a queue, or give the class on_divergence=\"warn\" to go on regardless.";
+
+const CURE_FOR_OPEN_STEP: &str = "What it had done before stays done, once. Give on_divergence=\"warn\" to `remote` or \
+    `init` to go on regardless, with the two runs mixed.";
 
 /// Formats 35 and 36 did not record tracebacks, which had the engine's own lines. A worker that reports this has not
 /// differed yet, but is expected to. It is no request of its own, since the engine in an old image must send it.
@@ -64,6 +67,17 @@ enum Difference {
         callee: String,
     },
     Reported(String),
+    /// It is about to make a change again, or to make up what has been lost.
+    Repeat(String),
+}
+
+/// What becomes of a step that has differed.
+#[derive(Clone, Copy, PartialEq)]
+enum Response {
+    GoOn,
+    /// Its actor goes on as if it had not been called.
+    FailCall,
+    FailWorkItem,
 }
 
 enum Now {
@@ -85,10 +99,7 @@ impl Replay<'_> {
         let id = self.attempt.step;
         let (work_item, step) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))?;
         self.attempt.calls += usize::from(question.asks.is_call());
-        let answer = match can_begin_again(work_item, step) {
-            true => self.attempt.recall_warily(step, question),
-            false => self.attempt.recall(step, question.input_stream, question.digest),
-        };
+        let answer = self.attempt.recall(step, question.input_stream, question.digest);
         if answer.is_some() || self.attempt.must_end {
             return answer.map(Verdict::Known);
         }
@@ -116,26 +127,26 @@ impl Replay<'_> {
             self.fail_as_crashed(cx, shard_log);
             return None;
         }
-        let may_go_on = self.policy(work_item, step, true) == OnDivergence::GoOn;
-        if may_go_on && can_begin_again(work_item, step) && self.attempt.doubts(step, question) {
-            return None;
+        let difference = self.difference_at(step, question);
+        if self.response(shard_log, &difference) != Response::GoOn {
+            // A thread may get further than before while another has yet to catch up.
+            let is_exact = work_item.demand().on_divergence == Some(OnDivergence::Fail) || self.would_mix(step);
+            let is_for_another = matches!(question.asks, Asks::Submission(it) if self.attempt.owes_call_like(step, it));
+            let owes_own =
+                self.attempt.unrepeated(step).any(|it| it.input_stream == question.input_stream && it.is_call());
+            if owes_own || (is_exact && is_for_another) {
+                self.judge(cx, shard_log, &difference);
+                return None;
+            }
+            return Some(self.attempt.admit(step, question));
         }
-        let alike = self.attempt.recall_alike(step, question);
-        // One more call is no harm in itself. A logged one that is never repeated is reported at the end.
-        let is_strict = (work_item.demand().on_divergence == Some(OnDivergence::Fail) || self.crosses_inexact(step))
-            && self
-                .attempt
-                .unrepeated(step)
-                .any(|event| event.input_stream == question.input_stream && event.is_call());
-        let is_strict = is_strict
-            || (!may_go_on && matches!(question.asks, Asks::Submission(it) if self.attempt.owes_call_like(step, it)));
+        // Code that has found its marker means to make other calls. Any that it leaves out are reported at its end.
+        let alike = if step.has_seen_marker() { None } else { self.attempt.recall_alike(step, question) };
         if let (Some(_), Asks::Submission(spec)) = (&alike, question.asks) {
             if !self.attempt.has_warned {
                 cx.reply(self.attempt.session, Reply::Differed);
             }
             self.judge(cx, shard_log, &Difference::Values { number: self.attempt.calls, callee: spec.label.clone() });
-        } else if is_strict {
-            self.judge(cx, shard_log, &self.difference_at(step, question));
         }
         let step = shard_log.tables().step(id)?;
         Some(alike.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
@@ -157,19 +168,33 @@ impl Replay<'_> {
         Some(answer.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
 
-    /// The attempt has raised an error. Returns whether it is to be begun again, since a guess may have led to that.
-    pub fn doubts_error(&mut self, shard_log: &ShardLog) -> bool {
-        let (id, tables) = (self.attempt.step, shard_log.tables());
-        let Some((work_item, step)) = tables.work_item(id.work_item).zip(tables.step(id)) else { return false };
-        can_begin_again(work_item, step) && tables.cancellation(id).is_none() && self.attempt.doubts_its_error(step)
+    /// The attempt is about to finish. Returns whether it may, or else must be heard no more.
+    pub fn may_finish(&mut self, cx: &mut Context, shard_log: &mut ShardLog, finish: &Finish) -> bool {
+        if !self.ends_otherwise(shard_log, finish.digest) {
+            return true;
+        }
+        if self.turns_to_reserve(cx, shard_log) {
+            return false;
+        }
+        let step = shard_log.tables().step(self.attempt.step);
+        let step = step.filter(|step| step.progress == Progress::Open && !step.spec.deterministic);
+        if let Some(omission) = step.and_then(|step| self.omission(step)) {
+            // An error of its own says more about the cause.
+            let has_raised = finish.results.iter().any(|result| result.is_error);
+            let response = if has_raised { Response::GoOn } else { self.response(shard_log, &omission) };
+            if !self.tries_cold_worker() {
+                self.respond(cx, shard_log, &omission, response);
+            }
+        }
+        !self.attempt.must_end
     }
 
-    /// The attempt is over, and this is the digest of its results.
+    /// The replay of a call that has been answered is over, and this is the digest of its results.
     pub fn finish(&mut self, cx: &mut Context, shard_log: &mut ShardLog, digest: Digest) {
         let Some(step) = shard_log.tables().step(self.attempt.step) else { return };
         // The calls that it made before it forgot its inputs were not repeated by the attempt that finished, either.
-        let is_excused = (step.has_redrawn() || step.has_seen_marker()) && step.progress != Progress::Open;
-        match (step.progress, self.omission(step).filter(|_| !is_excused)) {
+        match (step.progress, self.omission(step).filter(|_| !is_meant_to_differ(step))) {
+            (Progress::Open, _) => {}
             (_, Some(omission)) => self.judge(cx, shard_log, &omission),
             (Progress::Finished(sealed), None) if sealed != digest => self.judge(cx, shard_log, &Difference::Reply),
             _ => {}
@@ -188,6 +213,16 @@ impl Replay<'_> {
         }
     }
 
+    /// Its worker is about to make a change again, or to make up what has been lost. If the step goes on, it is for the
+    /// worker to tell the driver.
+    pub fn refuse_repeat(&mut self, cx: &mut Context, shard_log: &mut ShardLog, reason: String) {
+        let repeat = Difference::Repeat(reason);
+        let response = self.response(shard_log, &repeat);
+        if !self.turns_to_reserve(cx, shard_log) && response != Response::GoOn {
+            self.respond(cx, shard_log, &repeat, response);
+        }
+    }
+
     /// Its worker may be about to change the outside otherwise than before, and there is no cut to turn to.
     pub fn doubt(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
         if shard_log.tables().step(self.attempt.step).is_some_and(|step| self.crosses_inexact(step)) {
@@ -195,24 +230,30 @@ impl Replay<'_> {
         }
     }
 
-    /// One that kept crashing has been made to differ.
     fn crosses_inexact(&self, step: &Step) -> bool {
-        self.attempt.is_after_inexact && !step.has_redrawn() && !step.has_seen_marker()
+        self.attempt.is_after_inexact && !is_meant_to_differ(step)
     }
 
-    /// A generator has not repeated its saved items. They are like calls to its reader, all from one site, so the new
-    /// ones are taken for them. Returns false if the stream must end instead.
+    /// Whether it is known to rest on something that the first run did not.
+    fn would_mix(&self, step: &Step) -> bool {
+        (self.attempt.has_read_afresh && !is_meant_to_differ(step)) || self.crosses_inexact(step)
+    }
+
+    /// A generator has not repeated its saved items. Returns false if its stream is to end there.
     pub fn pass_over_items(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> bool {
-        let id = self.attempt.step;
-        let may_differ = |(work_item, step): (&WorkItem, &Step)| {
-            self.policy(work_item, step, true) == OnDivergence::GoOn && !must_be_exact(step)
-        };
-        let goes_on =
-            shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id)).is_some_and(may_differ);
+        let is_exact = shard_log.tables().step(self.attempt.step).is_none_or(must_be_exact);
+        let goes_on = !is_exact && self.response(shard_log, &Difference::Items) == Response::GoOn;
         if goes_on {
             self.judge(cx, shard_log, &Difference::Items);
         }
         goes_on
+    }
+
+    /// The replay has differed. Returns whether it ends here, since the cause may be what other tasks left in its worker.
+    pub fn tries_cold_worker(&mut self) -> bool {
+        let tries = self.attempt.is_warm && self.attempt.replaying;
+        self.attempt.must_end |= tries;
+        tries
     }
 
     /// The replay has differed. Returns whether it ends here, and the work item goes on from its last cut.
@@ -223,7 +264,7 @@ impl Replay<'_> {
     }
 
     /// Whether the attempt, whose results have this digest, has left anything out or changed its reply.
-    pub fn ends_otherwise(&self, shard_log: &ShardLog, digest: Digest) -> bool {
+    fn ends_otherwise(&self, shard_log: &ShardLog, digest: Digest) -> bool {
         let (id, tables) = (self.attempt.step, shard_log.tables());
         let differs = |step: &Step| match step.progress {
             Progress::Finished(sealed) => sealed != digest || self.attempt.owes_calls(step),
@@ -232,11 +273,35 @@ impl Replay<'_> {
         self.attempt.replaying && tables.cancellation(id).is_none() && tables.step(id).is_some_and(differs)
     }
 
-    /// To go on would mix two runs of a task that has read afresh. One that kept crashing has been made to differ.
-    fn policy(&self, work_item: &WorkItem, step: &Step, is_unseen: bool) -> OnDivergence {
-        let would_mix = self.attempt.has_read_afresh && !step.has_redrawn() && !step.has_seen_marker();
-        let lacks_inputs = self.instance.as_ref().is_some_and(|instance| instance.lacks_inputs);
-        policy(work_item, step, (is_unseen || lacks_inputs) && !would_mix && !self.crosses_inexact(step))
+    fn response(&self, shard_log: &ShardLog, difference: &Difference) -> Response {
+        let (id, tables) = (self.attempt.step, shard_log.tables());
+        let Some((work_item, step)) = tables.work_item(id.work_item).zip(tables.step(id)) else {
+            return Response::GoOn;
+        };
+        let (is_open, chosen) = (step.progress == Progress::Open, work_item.demand().on_divergence);
+        let failure = if id.index > 0 && is_open { Response::FailCall } else { Response::FailWorkItem };
+        if step.spec.deterministic {
+            return Response::FailWorkItem;
+        } else if let Difference::Repeat(_) = difference {
+            return if is_open && chosen != Some(OnDivergence::GoOn) { failure } else { Response::GoOn };
+        } else if let Some(chosen) = chosen {
+            return if chosen == OnDivergence::Fail { Response::FailWorkItem } else { Response::GoOn };
+        }
+        let lacks_inputs = self.attempt.has_other_lines || self.instance.as_ref().is_some_and(|it| it.lacks_inputs);
+        let is_reported = matches!(difference, Difference::Reported(_));
+        let can_fail_alone = work_item.actor.is_none() || (id.index > 0 && work_item.has_one_thread());
+        if is_open && can_fail_alone {
+            let is_interrupted = tables.cancellation(id).is_some();
+            let is_excused = lacks_inputs || is_interrupted || is_excused_actor(work_item);
+            let goes_on = (is_excused && !self.would_mix(step)) || (is_meant_to_differ(step) && !is_reported);
+            return if goes_on { Response::GoOn } else { failure };
+        }
+        // Nobody has seen the state that an open step leaves. But a report may be about the turns of finished calls.
+        let is_unseen = (is_open && !is_reported) || lacks_inputs;
+        match (is_unseen && !self.would_mix(step)) || is_excused_actor(work_item) {
+            true => Response::GoOn,
+            false => Response::FailWorkItem,
+        }
     }
 
     fn has_warned(&self, step: &Step) -> bool {
@@ -287,35 +352,33 @@ impl Replay<'_> {
     }
 
     fn judge(&mut self, cx: &mut Context, shard_log: &mut ShardLog, difference: &Difference) {
-        if self.turns_to_reserve(cx, shard_log) {
-            return;
+        if !self.turns_to_reserve(cx, shard_log) && !self.tries_cold_worker() {
+            self.respond(cx, shard_log, difference, self.response(shard_log, difference));
         }
+    }
+
+    fn respond(&mut self, cx: &mut Context, shard_log: &mut ShardLog, difference: &Difference, response: Response) {
         let id = self.attempt.step;
         let Some((work_item, step)) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))
         else {
             return;
         };
         let is_unsure = self.instance.as_ref().is_some_and(|instance| instance.is_unsure);
-        // What a worker reports may be about the turns of calls that have been answered.
-        let is_reported = work_item.actor.is_some() && matches!(difference, Difference::Reported(_));
-        let is_unseen = step.progress == Progress::Open && !is_reported;
-        let (text, failure) = match (self.policy(work_item, step, is_unseen), &work_item.actor) {
-            (OnDivergence::GoOn, _) if self.has_warned(step) => return,
-            (OnDivergence::GoOn, _) => (going_on(work_item, step, difference), None),
-            (OnDivergence::Fail, Some(actor)) => {
-                let failure = actor.died(format!(
-                    "{} {}",
-                    what_happened(work_item, step, difference),
-                    cure(work_item, step, is_unsure)
-                ));
-                (failure.to_string(), Some(failure))
+        let failure = match (response, &work_item.actor) {
+            (Response::GoOn, _) if self.has_warned(step) => return,
+            (Response::GoOn, _) => None,
+            (Response::FailWorkItem, Some(actor)) => {
+                let (what, cure) = (what_happened(work_item, step, difference), cure(work_item, step, is_unsure));
+                Some(actor.died(format!("{what} {cure}")))
             }
-            (OnDivergence::Fail, None) => {
-                let failure =
-                    Failure::ReplayDiffered { function: step.spec.label.clone(), difference: difference.to_string() };
-                (failure.to_string(), Some(failure))
+            _ => {
+                let cause = work_item.why_inexact().map(|it| format!(" It had no output snapshot, since {it}."));
+                let difference = format!("{difference}.{} {CURE_FOR_OPEN_STEP}", cause.unwrap_or_default());
+                Some(Failure::ReplayDiffered { function: name_of(work_item, step), difference })
             }
         };
+        let text = failure.as_ref().map_or_else(|| going_on(work_item, step, difference), Failure::to_string);
+        self.attempt.must_end |= failure.is_some() && step.progress == Progress::Open;
         self.attempt.has_warned = true;
         if let Some(instance) = &mut self.instance {
             instance.warned |= failure.is_none() && step.progress != Progress::Open;
@@ -329,24 +392,29 @@ impl Replay<'_> {
         for driver in drivers.collect::<BTreeSet<_>>() {
             shard_log.commit(cx, Record::Warn(driver, warning.clone()));
         }
-        if let Some(failure) = failure {
-            shard_log.commit(cx, Record::Fail { work_item: id.work_item, failure });
+        match failure {
+            Some(failure) if response == Response::FailCall => shard_log.commit(cx, Record::Skip { step: id, failure }),
+            Some(failure) => shard_log.commit(cx, Record::Fail { work_item: id.work_item, failure }),
+            None => {}
         }
     }
+}
+
+/// It kept crashing, and has been shown its marker or given other inputs.
+fn is_meant_to_differ(step: &Step) -> bool {
+    step.has_redrawn() || step.has_seen_marker()
+}
+
+/// The last bits of a GPU's arithmetic are expected to differ. So is a replay that lacks a call, whose caller has been
+/// told that the actor goes on without it.
+fn is_excused_actor(work_item: &WorkItem) -> bool {
+    work_item.actor.is_some() && (work_item.demand().resources.gpus() > 0 || work_item.lacks_a_call())
 }
 
 /// A step that kept crashing has been made to forget inputs on which its logged calls may rest. It cannot take those
 /// back, so it may not make them with other values. It may leave them out, as one does that finds its own marker.
 fn must_be_exact(step: &Step) -> bool {
     step.has_redrawn() && step.progress == Progress::Open
-}
-
-/// Whether nobody has seen anything of an attempt but its requests, so that its process may be ended for another.
-fn can_begin_again(work_item: &WorkItem, step: &Step) -> bool {
-    !step.spec.deterministic
-        && step.progress == Progress::Open
-        && work_item.has_one_thread()
-        && !work_item.has_state_to_lose()
 }
 
 /// The difference is in what an actor does outside its steps. Returns whether it goes on.
@@ -369,9 +437,10 @@ pub(crate) fn judge_background(
     };
     let (class, driver) = (work_item.spec().label.clone(), work_item.spec().driver);
     let what = format!("{class} was run again after a failure, and {difference}.");
-    let fails = work_item
-        .step(StepId::background(instance.work_item).index)
-        .is_none_or(|step| policy(work_item, step, false) == OnDivergence::Fail);
+    let fails = work_item.step(StepId::background(instance.work_item).index).is_none_or(|step| {
+        let chosen = work_item.demand().on_divergence;
+        step.spec.deterministic || chosen.map_or(!is_excused_actor(work_item), |it| it == OnDivergence::Fail)
+    });
     let failure = fails.then(|| actor.died(format!("{what} {CURE_FOR_TURNS}")));
     let going_on = || format!("{what} It goes on, but its state may differ, and so may its threads' calls.");
     let text = failure.as_ref().map_or_else(going_on, Failure::to_string);
@@ -382,27 +451,17 @@ pub(crate) fn judge_background(
     !fails
 }
 
-fn policy(work_item: &WorkItem, step: &Step, is_unseen: bool) -> OnDivergence {
-    let demand = work_item.demand();
-    // Nobody has seen the state that an open call leaves. And the last bits of a GPU's arithmetic are expected to
-    // differ. So is a replay that lacks a call, whose caller has been told that the actor goes on without it.
-    let is_excused = is_unseen || demand.resources.gpus() > 0 || work_item.lacks_a_call();
-    match demand.on_divergence {
-        _ if step.spec.deterministic => OnDivergence::Fail,
-        Some(chosen) => chosen,
-        None if is_excused => OnDivergence::GoOn,
-        None => OnDivergence::Fail,
+fn name_of(work_item: &WorkItem, step: &Step) -> String {
+    let (class, label) = (&work_item.spec().label, &step.spec.label);
+    match step.spec.callee() {
+        Some(_) => format!("{class}.{label}"),
+        None if work_item.actor.is_some() => format!("{class}.__init__"),
+        None => label.clone(),
     }
 }
 
 fn what_happened(work_item: &WorkItem, step: &Step, difference: &Difference) -> String {
-    let (match_key, label) = (&work_item.spec().label, &step.spec.label);
-    let name = match step.spec.callee() {
-        Some(_) => format!("{match_key}.{label}"),
-        None if work_item.actor.is_some() => format!("{match_key}.__init__"),
-        None => label.clone(),
-    };
-    format!("{name} was run again after a failure, and {difference}.")
+    format!("{} was run again after a failure, and {difference}.", name_of(work_item, step))
 }
 
 fn cure(work_item: &WorkItem, step: &Step, is_unsure: bool) -> &'static str {
@@ -432,10 +491,7 @@ fn going_on(work_item: &WorkItem, step: &Step, difference: &Difference) -> Strin
         _ => "The actor goes on, and its state may differ from before. No call that it made is repeated.",
     };
     let what = what_happened(work_item, step, difference);
-    format!(
-        "{what} {consequence} With on_divergence=\"fail\" this is an error. It is said once for {}.",
-        work_item.spec().label
-    )
+    format!("{what} {consequence} This is said once for {}.", work_item.spec().label)
 }
 
 impl fmt::Display for Difference {
@@ -444,7 +500,7 @@ impl fmt::Display for Difference {
             Difference::Items => write!(f, "it did not yield the same values"),
             Difference::Reply => write!(f, "its reply was different"),
             Difference::Values { number, callee } => write!(f, "its call number {number}, to {callee}, was different"),
-            Difference::Reported(reason) => write!(f, "{reason}"),
+            Difference::Reported(reason) | Difference::Repeat(reason) => write!(f, "{reason}"),
             Difference::Omission { count, first } => {
                 write!(f, "it left out {count} call(s), the first of them to {first}")
             }

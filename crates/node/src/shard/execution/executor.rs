@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{DISPATCH_BATCH_LIFETIME, Finish, Reply};
-use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, TaskId, Time, Value, earliest};
+use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTime, RunTimes};
 use upwell_store::tables::{Crash, During, MoveReason, Progress, Reach, Record, StepId, WorkItem};
 
@@ -15,7 +15,7 @@ use super::divergence::Replay;
 use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
 use super::lines::Lines;
-use super::matcher::{Findings, Matcher};
+use super::matcher::Matcher;
 use super::memory_kills::{self, MemoryKills};
 use super::pooling::Pooling;
 use super::recording::record_crash;
@@ -53,8 +53,8 @@ pub(crate) struct Executor {
     pub restoring: Map<SessionId, TaskId>,
     pub testimony: Testimony,
     pub memory_kills: MemoryKills,
-    /// Of the steps that have been begun again for the sake of a guess, by the IDs of their specs.
-    findings: Map<TaskId, (StepId, Findings)>,
+    /// The tasks whose replays have differed, and that get no worker which has run others.
+    cold_tasks: Set<TaskId>,
     /// Actors whose workers keep dying get no other before this.
     backoffs: Map<TaskId, Time>,
     /// For an actor whose worker was aborted, the first call that no worker has been sent.
@@ -90,7 +90,7 @@ impl Executor {
             restoring: Map::default(),
             testimony: Testimony::default(),
             memory_kills: MemoryKills::default(),
-            findings: Map::default(),
+            cold_tasks: Set::default(),
             backoffs: Map::default(),
             never_sent: Map::default(),
             lateness: Lateness::default(),
@@ -324,7 +324,7 @@ impl Executor {
         let Ok(values) = shard_log.gather(cx, Waiter::WorkItem(id), &needs, 0, visibility) else {
             return self.worker_pool.put_off(shard_log, id);
         };
-        let must_be_cold = self.findings.contains_key(&id) || self.evicted.contains_key(&id);
+        let must_be_cold = self.cold_tasks.contains(&id) || self.evicted.contains_key(&id);
         let Some((session, is_warm)) = self.worker_pool.claim_for_task(id, tenant, must_be_cold) else { return false };
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
             cx.outbox.push(Output::Favour(session));
@@ -363,7 +363,6 @@ impl Executor {
         if let Some(lines) = self.evicted.remove(&id) {
             (attempt.waking, attempt.lines) = (Waking::Woken, lines);
         }
-        *attempt.findings() = self.findings_of(id);
         if let Some(work_item) = shard_log.tables().work_item(id) {
             attempt.depth = work_item.depth;
             self.most_moves = self.most_moves.max(work_item.moves);
@@ -373,18 +372,10 @@ impl Executor {
         self.running.insert(session, id);
     }
 
-    /// The attempt's process is about to be ended. The next has a cold one, and begins with what this has found out.
-    pub fn keep_findings(&mut self, shard_log: &ShardLog, task: TaskId) {
-        self.findings.retain(|_, (step, _)| {
-            shard_log.tables().work_item(step.work_item).is_some_and(|work_item| work_item.is_open(step.index))
-        });
-        if let Some(attempt) = self.attempts.get_mut(&task) {
-            self.findings.insert(task, (attempt.step, attempt.findings().clone()));
-        }
-    }
-
-    fn findings_of(&self, task: TaskId) -> Findings {
-        self.findings.get(&task).map(|(_, findings)| findings.clone()).unwrap_or_default()
+    /// The attempt's process is about to be ended, and the next is to have a cold one.
+    pub fn require_cold_worker(&mut self, shard_log: &ShardLog, task: TaskId) {
+        self.cold_tasks.insert(task);
+        self.cold_tasks.retain(|task| shard_log.tables().work_item(*task).is_some());
     }
 
     /// Queues the rest of a running task's dispatch batch again, since the task has turned out not to be brief.
@@ -471,7 +462,6 @@ impl Executor {
             let mut attempt = Attempt::new(shard_log, step, session, cx.now);
             attempt.is_timed =
                 self.instances[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
-            *attempt.findings() = self.findings_of(run.spec.id);
             attempt.is_pending = run.is_announced() && !attempt.is_resumed;
             attempt.outputs_before = self.instances[&actor].outputs;
             self.attempts.insert(run.spec.id, attempt);

@@ -265,12 +265,8 @@ impl RequestHandler<'_> {
                 }
             }
             Op::Finish(finish) => {
-                let has_failed = finish.results.iter().any(|result| result.is_error);
-                let must_end = self.executor.replay(id.session, reader.task).is_some_and(|mut replay| {
-                    (replay.ends_otherwise(self.shard_log, finish.digest)
-                        && replay.turns_to_reserve(cx, self.shard_log))
-                        || (has_failed && replay.doubts_error(self.shard_log))
-                });
+                let replay = self.executor.replay(id.session, reader.task);
+                let must_end = replay.is_some_and(|mut replay| !replay.may_finish(cx, self.shard_log, &finish));
                 let is_open = |step: &StepId| {
                     self.shard_log.tables().work_item(step.work_item).is_some_and(|it| it.is_open(step.index))
                 };
@@ -297,7 +293,8 @@ impl RequestHandler<'_> {
                         .filter(|work_item| is_news(work_item, step.index, &yielded))
                 {
                     let differs = yielded.index < work_item.yielded(step.index);
-                    if (differs && cuts::turn_to_reserve(cx, self.shard_log, step.work_item))
+                    let replay = self.executor.replay(id.session, reader.task).filter(|_| differs);
+                    if replay.is_some_and(|mut it| it.turns_to_reserve(cx, self.shard_log) || it.tries_cold_worker())
                         || cuts::outruns_replay(cx, self.shard_log, self.executor, step)
                     {
                         return self.end_process(asker);
@@ -347,6 +344,9 @@ impl RequestHandler<'_> {
                     self.end_process(asker);
                 } else if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
                     replay.doubt(cx, self.shard_log);
+                    if replay.attempt.must_end {
+                        self.end_process(asker);
+                    }
                 }
             }
             Op::Unsure => {
@@ -450,6 +450,14 @@ impl RequestHandler<'_> {
                     }
                 } else if let Some(instance) = self.executor.host_on(id.session) {
                     judge_background(cx, self.shard_log, instance, &reason);
+                }
+            }
+            Op::Repeat { reason } => {
+                if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
+                    replay.refuse_repeat(cx, self.shard_log, reason);
+                    if replay.attempt.must_end {
+                        self.end_process(asker);
+                    }
                 }
             }
             Op::KeepRecording { name } => {
@@ -574,9 +582,9 @@ impl RequestHandler<'_> {
             && unwinding::fails_trial(cx, self.shard_log, self.executor, step.work_item)
     }
 
-    /// Not only the attempt goes, since its process may have cached a wrong reply.
+    /// Not only the attempt goes, since its process may hold what the replay did otherwise.
     fn end_process(&mut self, Asker { id, reader, .. }: Asker) {
-        reader.task.into_iter().for_each(|task| self.executor.keep_findings(self.shard_log, task));
+        reader.task.into_iter().for_each(|task| self.executor.require_cold_worker(self.shard_log, task));
         self.interruptions.silence(id.session);
     }
 
