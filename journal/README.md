@@ -292,7 +292,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [G1612](bugs/G1612-working-dir-forgets-changes.md): a `working_dir` forgot what tasks had changed in it.
 - [G1702](bugs/G1702-scripts-tasks-run-other-code.md): a submitted script's tasks ran other code than it did.
 - [G1705](bugs/G1705-spawned-child-names-its-script.md): a spawned child's task could not call the script's functions.
-- [G2455](bugs/G2455-spawned-childs-enum-differs.md): a spawned child's enum was unequal to its parent's in an actor. **Still open, in whole or in part.**
+- [G2455](bugs/G2455-spawned-childs-enum-differs.md): a spawned child's enum was unequal to its parent's in an actor.
 - [G1711](bugs/G1711-imap-waits-for-its-input.md): `imap` hangs on an input that follows its results. **Still open, in whole or in part.**
 - [G2458](bugs/G2458-half-read-imap-hangs-a-script.md): a submitted script with a half-read `imap` never ended.
 - [G1714](bugs/G1714-stand-ins-differ.md): five stand-ins differed from their originals.
@@ -544,7 +544,6 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1414](bugs/F1414-segfault-repeats-changes.md): a task that always segfaulted made its changes four times. **Still open, in whole or in part.**
 - [F1535](bugs/F1535-contended-hdf5-task-fails.md): a task that contends for an HDF5 file may fail after several deaths.
 - [C1415](bugs/C1415-replay-misses-its-interrupt.md): a task that was cancelled while it was evicted got no `KeyboardInterrupt`.
-- [C1611](bugs/C1611-class-has-another-versions-attributes.md): an instance showed the class attributes of another version.
 - [C2457](bugs/C2457-classes-merge-by-guesses.md): the merging of a class's versions gave stale attributes, and broke upgrades. **Still open, in whole or in part.**
 - [C2459](bugs/C2459-tasks-ignore-chdir.md): tasks did not follow their driver's `chdir`.
 - [O2750](bugs/O2750-stop-saved-each-task.md): `upwell stop` took minutes for a long queue.
@@ -559,7 +558,6 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1704](bugs/C1704-fork-of-a-busy-executor.md): the forked child of a busy executor hung.
 - [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
 - [C1611](bugs/C1611-class-has-another-versions-attributes.md): an instance can show the class attributes of another version. **Still open, in whole or in part.**
-- [C1613](bugs/C1613-child-after-shutdown-starts-a-node.md): a child that is started after `shutdown()` submits to a private node. **Still open, in whole or in part.**
 - [C1708](bugs/C1708-forked-child-cannot-use-refs.md): a driver's forked child could not use the refs that it inherited. **Still open, in whole or in part.**
 - [C2456](bugs/C2456-removed-working-dir.md): first use after `shutdown` raised if the `working_dir` had been removed.
 - [C1716](bugs/C1716-daemon-keeps-script-alive.md): a daemon thread's executor kept its script from ending.

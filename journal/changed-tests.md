@@ -220,3 +220,15 @@ Three long programs, U2's, U7's stuck backlog and `scratch_folder_loop`, now run
 ## A threaded actor at its marker
 
 `test_waypoints.py`'s threaded actor died in 10 runs of 24 at a load of about 100, as often at `12cf5092` as after it, and in none of six once that had fallen. That is [R1908](README.md#bugs). That one death, with its warning, is now an expected failure there. Wrong keys still fail it.
+
+## One rule for classes
+
+[The rule](bugs/C1611-class-has-another-versions-attributes.md#one-rule) changes the right answer of these. None was right in 0.2.0.
+
+| Test | Now |
+|---|---|
+| `stored_configs_all_take_the_last_rate.py` | Demands plain Python's answer with a hint, and its former one without |
+| "a class that came with a constructor's argument" in `test_callers_code.py` | The same answers, for an actor that names the class. `test_class_versions.py` has one that does not |
+| `used_attribute_is_never_updated.py`, `used_global_is_never_updated.py` | Unchanged, and strictly expected to fail, with the warning |
+| `alike_class_replaces_the_one_in_use.py` | Unchanged, and strictly expected to fail in its second half only |
+| `upgrade_replays_a_class_by_new_rules.py` | Unchanged, and strictly expected to fail. A new program does the same for 0.2.0 |

@@ -260,7 +260,7 @@ PROGRAMS = {
                 return self.rate, self.uses
         @upwell.remote
         class Learner:
-            def __init__(self, config):
+            def __init__(self, config: Config):
                 pass
             def step(self, config):
                 return config.use()

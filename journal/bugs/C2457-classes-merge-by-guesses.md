@@ -35,3 +35,18 @@ At first an old ref also set back a hinted class that a call had brought since, 
 **Still open.** An attribute that the script sets to its former value passes for unchanged. Its pickles are just those of a script that leaves the attribute alone, whose actor must keep its count (`tests/test_callers_code.py`), and Python reports no assignment to a class.
 
 An actor whose code uses the class still ignores an older stored value, and one that another actor has changed. Only a script overrides an attribute whose lazy cache the actor has filled.
+
+## The guesses are gone
+
+The "last release" above is 0.1. Against 0.2.0 these rules had made right programs wrong:
+
+| Program | 0.2.0 | The guesses |
+|---|---|---|
+| A class came with a constructor's argument, the actor decays its rate, and the script sends the first rate again | The first rate | The decayed one |
+| The same class has a sentinel, and a new instance is compared with it | Equal | Unequal |
+| A type hint names the class, and an old value comes | The script's settings | The old ones |
+| An actor of 0.2.0 is replayed | | Its pickles have no stamp, so it took each |
+
+[C1611's rule](C1611-class-has-another-versions-attributes.md#one-rule) replaces them all. `tests/test_class_versions.py` has the first two, `stored_configs_all_take_the_last_rate.py` the third, and `operator/upgrade_replays_0_2_0s_class_by_new_rules.py` the last.
+
+**Given up:** `operator/upgrade_replays_a_class_by_new_rules.py`, which fails in 0.2.0 too. 0.1 let each pickle overwrite an actor's class, and 0.2.0 let none. Their stored code, arguments and programs have the same fields and names (compared file by file), so a replay cannot tell which rule had run. It takes the later release's. Code now carries its format.

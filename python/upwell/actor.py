@@ -19,7 +19,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell._core import environments, names
+from upwell._core import class_changes, environments, names
 from upwell._core.code import Code
 from upwell._core.ids import ActorID
 from upwell._core.process import Engine, attached, process, thread
@@ -141,6 +141,8 @@ class ActorClass(Remote, Generic[_Instance]):
         if name and not is_detached and process.is_script and thread.run and not is_library_calling():
             namespace = options.get("namespace") or attachment.program.namespace
             process.leftovers.append(functools.partial(_end_if_named, name, namespace, actor._id))
+        if process.is_worker and not (process.actor or process.is_script):
+            class_changes.created_actors.append(actor._id)
         return ActorHandle(actor, interface, deterministic)
 
     @property

@@ -3,314 +3,288 @@
 A class of a script travels by value, and cloudpickle sets all its attributes again whenever a pickle has it. A process
 has one class for all those versions, so some must give way:
 
-- A driver's classes never change, nor do those that running code has defined.
-- A task begins with a class as it came with its arguments, or else with its code.
-- Running code takes the attributes, and the methods' globals, in which a version differs from the last that it took.
-  What it has changed itself stays, except that its script may set anew what belongs to that class alone.
-- A stored value may be of any age. So it changes a class that running code was given only if its script sent it later,
-  or it is an argument that a task has changed since. A constructor's arguments always count.
-- A type hint does not give an actor a class.
-- Any copy of a class that a worker has defined, or a script of format 35 or 36, follows each pickle, as it did then.
+1. A task or a constructor has a class as its arguments have it, or else as its code has it, whatever ran before. A
+   class that an actor's code does not name is as each call's first value has it.
+2. A later value sets only a part that the defining process has changed since, or for an actor the task that created
+   it. If the reader has changed that part too, it keeps its own, with a warning.
+3. A driver's classes never change, nor do those that running code has defined.
+
+`class_marks` says what the parts are, and `class_changes` how a sender tells of its changes.
 """
 
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import enum
 import functools
 import threading
-import time
 import weakref
 from collections.abc import Callable
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 from cloudpickle import cloudpickle
 
-from upwell._core import method_globals, script_classes, upcalls
-from upwell._core.canonical.forms import incidental
-from upwell._core.process import process, thread
-from upwell._core.recording import unrecorded
+from upwell._core import class_changes, script_classes, upcalls
+from upwell._core.class_changes import Marks, Stamp, Survey, Times, received
+from upwell._core.process import attached, process, thread
 
 T = TypeVar("T")
-Digests = dict[str, bytes | None]
-"""Of a class's attributes, by their names."""
-_State = tuple[dict[str, Any], Any]
-
-_STAMP = "upwell"
-"""A key in the half of a class's state that cloudpickle ignores: when its script first sent this version. It is
-negative if a task has changed that version."""
-_EARLIEST_NS = 1
-_GLOBAL = "global "
-"""Ahead of its name, among the digests."""
+_Attributes = dict[str, Any]
 
 _real_fill = cloudpickle._class_setstate
 
 
-class Source(enum.IntEnum):
-    """Of a pickle. Within a step, each of these overrides the ones before it."""
+class Source(enum.Enum):
+    """Of a pickle."""
 
-    GET = enum.auto()
     CODE = enum.auto()
-    REF_ARGUMENT = enum.auto()
     ARGUMENT = enum.auto()
+    REF_ARGUMENT = enum.auto()
+    GET = enum.auto()
+
+
+@dataclasses.dataclass
+class _Given:
+    """A worker's class, as others have last set it. It keeps nothing alive, which would pass for a leak."""
+
+    marks: Marks
+    times: Times
+    tasks_times: Times = dataclasses.field(default_factory=dict)
+    step: object = None
+    """The one that a value has filled it for."""
+    code: object = None
+    """The token of the code whose version it is, until a value changes that."""
+    marks_code: bool = False
+    """Whether its methods and their globals have marks, which would slow every value."""
 
 
 class CodeClasses:
     """Those that came with one remote function or class."""
 
-    def __init__(self) -> None:
-        self.displaced: dict[type, tuple[dict[str, Any], _Version] | None] = {}
-        """Each with this code's attributes and version, while another is in its place."""
+    def __init__(self, *, heeds_arguments: bool) -> None:
+        self.heeds_arguments = heeds_arguments
+        """False for an earlier release's code, whose constructor must be replayed as it ran."""
+        self.classes: list[type] = []
+        self.versions: list[tuple[type, _Attributes, set[str], _Given]] = []
+        """A function's, each with its bearers."""
+        self.token = object()
+        self.undo: list[tuple[dict[str, Any], str, tuple[Any, ...]]] = []
+        """The globals that values have set, each with what it was, if anything."""
+        self._function: _Attributes = {}
+        self._first_marks: Marks = {}
+
+    def load(self, unpack: Callable[[], tuple[Any, list[Any]]]) -> tuple[Any, list[Any], CodeClasses]:
+        self.enter()
+        target, definitions = load_from(Source.CODE, lambda it: it(), unpack)
+        if isinstance(target, type):
+            self.versions.clear()
+        elif self.classes:
+            self._function = {"function": target}
+            self._first_marks = upcalls.survey_class(self._function).marks
+            _functions.add(self)
+        return target, definitions, self
 
     def enter(self) -> None:
-        """Ahead of each task, and of the loading of the code."""
+        """Ahead of each task. It undoes what values and other code have done, and leaves what tasks have."""
         global _code, _task
         _code, _task = weakref.ref(self), object()
-        for cls, own in self.displaced.items():
-            if own:
-                _replace(cls, own[0], own[1]._replace(step=_step()))
+        if class_changes.created_actors:
+            class_changes.begin_task()
+        while self.undo:
+            namespace, name, before = self.undo.pop()
+            namespace.update({name: before[0]}) if before else namespace.pop(name, None)
+        for cls, attributes, bearers, own in self.versions:
+            if (given := _given[cls]).code is not self.token:
+                names = (it for it in given.marks.keys() | own.marks.keys() if ":" not in it)
+                for name in bearers.union(it for it in names if given.marks.get(it) != own.marks.get(it)):
+                    _set(cls, name, attributes)
+                _note(cls, _Given(own.marks.copy(), own.times.copy(), code=self.token, marks_code=True))
 
-
-class _Version(NamedTuple):
-    """The last that a class has taken here, or that a script has sent. A task's keeps nothing alive, which would pass
-    for a leak."""
-
-    stamp_ns: int = 0
-    digests: Digests | None = None
-    """As the attributes came. A task's arguments have none, which would slow every task."""
-    names: frozenset[str] = frozenset()
-    source: Source = Source.GET
-    step: object = None
-    code: Callable[[], CodeClasses | None] | None = None
-    addresses: dict[str, int] | None = None
-    """Of all the attributes that it had once it was in place."""
-
-    def assigned(self, cls: type) -> set[str]:
-        """The attributes that the reader has set since."""
-        return {name for name, it in vars(cls).copy().items() if id(it) != (self.addresses or {}).get(name)}
+    def has_set_globals(self) -> bool:
+        return bool(upcalls.survey_class(self._function).marks != self._first_marks)
 
 
 class _Reader(threading.local):
     source: Source | None = None
     """None for a checkpoint, or for a pickle that the user's own code loads."""
-    arrivals: tuple[tuple[type, _State | None], ...] = ()
-    """What can be compared only once the pickle is whole. A class without a state has been given it already."""
+    later: tuple[Callable[[], None], ...] = ()
+    """What can be done only once the pickle is whole."""
 
 
 _reader = _Reader()
-_code: Callable[[], CodeClasses | None] = weakref.ref(CodeClasses())
+_code: Callable[[], CodeClasses | None] = lambda: None  # noqa: E731
 _task = object()
+_functions: weakref.WeakSet[CodeClasses] = weakref.WeakSet()
 _blank: weakref.WeakSet[type] = weakref.WeakSet()
-_copies: weakref.WeakSet[type] = weakref.WeakSet()
-"""The classes that were defined in another process."""
-_versions: weakref.WeakKeyDictionary[type, _Version] = weakref.WeakKeyDictionary()
-_actors_own: set[type] = set()
-_only_hinted: set[type] = set()
-"""Of those, the ones that its code does not use, and that have come in no direct argument, nor in its constructor's."""
+_bare_names: weakref.WeakKeyDictionary[type, frozenset[str]] = weakref.WeakKeyDictionary()
+"""What each copy had while it was blank."""
+_given: weakref.WeakKeyDictionary[type, _Given] = weakref.WeakKeyDictionary()
 
 
 def load_from(source: Source, load: Callable[[Any], T], payload: Any) -> T:
     reader = _reader
-    outer, earlier = reader.source, reader.arrivals
+    outer, earlier = reader.source, reader.later
     reader.source = source
     try:
         value = load(payload)
-        if reader.arrivals is not earlier:
-            for cls, state in reader.arrivals[len(earlier) :]:
-                _merge(cls, state, source) if state else _note_digests(cls)
+        if reader.later is not earlier:
+            for finish in reader.later[len(earlier) :]:
+                finish()
         return value
     finally:
-        reader.source, reader.arrivals = outer, earlier
+        reader.source, reader.later = outer, earlier
 
 
-def stamp(cls: type, state: _State) -> None:
-    """As the class is pickled. No replay of format 35 or 36 may add one, since its pickles' digests would differ."""
-    if cls not in _copies and (not process.is_worker or (process.script and process.script.family)):
-        version, digests = _versions.get(cls, _Version()), _digests_of(state[0])
-        if digests != version.digests:
-            with unrecorded():
-                version = _versions[cls] = _Version(max(time.time_ns(), version.stamp_ns + 1), digests)
-        state[1][_STAMP] = incidental(version.stamp_ns)
-    elif (version := _versions.get(cls, _Version())).stamp_ns:
-        is_as_it_came = all(name[:2] == "__" for name in version.assigned(cls))
-        changed_ns = _EARLIEST_NS if process.actor else -abs(version.stamp_ns)
-        state[1][_STAMP] = incidental(version.stamp_ns if is_as_it_came else changed_ns)
-
-
-def save() -> dict[str, tuple[Any, ...]]:
-    """For an actor's pickle."""
+def save() -> dict[str, tuple[Marks, Times, Times]]:
+    """For an actor's pickle, or after a recovery it would take its callers' changes for its own."""
     ids = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
-    return {ids[cls]: (*_versions[cls][:2], cls in _only_hinted) for cls in sorted(_actors_own, key=ids.get)}
+    given = {ids[cls]: _given[cls] for cls in _classes_of_code()}
+    return {its_id: (it.marks, it.times, it.tasks_times) for its_id, it in given.items() if it.times or it.code is None}
 
 
-def restore(saved: dict[str, tuple[Any, ...]]) -> None:
-    for tracker_id, (stamp_ns, digests, is_only_hinted) in saved.items():
-        if (cls := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker_id)) is not None:
-            _actors_own.add(cls)
-            (_only_hinted.add if is_only_hinted else _only_hinted.discard)(cls)
-            _versions[cls] = _Version(stamp_ns, digests, frozenset(vars(cls)), addresses=_addresses(vars(cls).copy()))
+def restore(saved: dict[str, tuple[Marks, Times, Times]]) -> None:
+    for its_id, given in saved.items():
+        _note(cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[its_id], _Given(*given, marks_code=True))
 
 
-def _addresses(attributes: dict[str, Any]) -> dict[str, int]:
-    return {name: id(it) for name, it in attributes.items()}
+def _classes_of_code() -> list[type]:
+    return code.classes if (code := _code()) else []
 
 
-def _step() -> object:
-    return thread.run.id if process.actor and thread.run else _task
-
-
-def _version_of(state: _State, source: Source) -> _Version:
-    code = _code if source is Source.CODE else None
-    return _Version(state[1].get(_STAMP, 0), None, frozenset(state[0]), source, _step(), code)
-
-
-def _is_of_code(cls: type) -> bool:
-    code = _code()
-    return code is not None and cls in code.displaced
+def _note(cls: type, given: _Given) -> None:
+    _given[cls] = given
+    if cls in received:
+        received[cls] = given.times
 
 
 @functools.wraps(_real_fill)
-def _fill(cls: type, state: _State) -> type:
-    source, is_blank = _reader.source, cls in _blank
-    if source is None or (is_blank and not process.is_worker):
+def _fill(cls: type, state: tuple[_Attributes, dict[str, Any]]) -> type:
+    source, is_blank, attributes, stamp = _reader.source, cls in _blank, state[0], Stamp(**state[1])
+    if source is not None and process.is_worker and not process.is_script:
+        step = thread.run and (thread.run.id if process.actor else _task)
+        given = _given.get(cls)
+        is_of_step = step is not None and given is not None and given.step == step
+        if is_blank or source is Source.CODE:
+            _take(cls, attributes, stamp, None if source is Source.CODE else step)
+        elif source is not Source.GET and not process.actor:
+            if not (given and is_of_step and _later(given.times, stamp.times)):
+                _take(cls, attributes, stamp, step)
+        elif cls in received and not (is_of_step or cls in _classes_of_code()):
+            _take(cls, attributes, stamp, step)
+        elif cls in received and ((is_first := _is_constructors(source)) or state[1]):
+            _reader.later += (functools.partial(_merge, cls, attributes, stamp, is_first=is_first),)
+    elif source is None or is_blank:
         _real_fill(cls, state)
-    elif is_blank or source is Source.CODE:
-        _take(cls, state, source)
-    elif process.is_worker and not process.is_script:
-        _update(cls, state, source)
+        if is_blank:
+            received[cls] = stamp.times
     _blank.discard(cls)
     return cls
 
 
-def _update(cls: type, state: _State, source: Source) -> None:
-    version = _versions.get(cls, _Version())
-    is_of_step = version.step == _step()
-    if source is not Source.GET and not process.actor:
-        if not (is_of_step and source < version.source):
-            _take(cls, state, source)
-    elif cls in _copies:
-        was_given = cls in _actors_own or _is_of_code(cls) or (is_of_step and source < version.source)
-        is_present = source is Source.ARGUMENT or (source >= max(version.source, Source.CODE) and _is_in_constructor())
-        if source is Source.ARGUMENT or _is_in_constructor():
-            _only_hinted.discard(cls)
-        if source is Source.REF_ARGUMENT and (stamp_ns := state[1].get(_STAMP, 0)) != _EARLIEST_NS:
-            is_present |= cls in _only_hinted or -stamp_ns >= abs(version.stamp_ns)
-        if _STAMP not in state[1] or not (was_given or is_of_step):
-            _take(cls, state, source)
-        elif not was_given or is_present or state[1].get(_STAMP, 0) > version.stamp_ns:
-            _reader.arrivals += ((cls, state),)
+def _is_constructors(source: Source) -> bool:
+    is_constructing = source is Source.ARGUMENT and thread.run and thread.run.kind == "constructor"
+    return bool(is_constructing and (code := _code()) and code.heeds_arguments)
 
 
-def _is_in_constructor() -> bool:
-    return bool(process.actor and thread.run and thread.run.kind == "constructor")
+def _later(times: Times, than: Times) -> set[str]:
+    return {part for part, time in times.items() if time > than.get(part, 0)}
 
 
-def _take(cls: type, state: _State, source: Source) -> None:
-    _replace(cls, state[0], _version_of(state, source))
-    if source is not Source.GET and _is_in_constructor():
-        _actors_own.add(cls)
-    if source <= Source.CODE or process.actor:
-        _reader.arrivals += ((cls, None),)
-
-
-def _replace(cls: type, attributes: dict[str, Any], version: _Version) -> None:
-    if earlier := _versions.get(cls):
-        present, addresses = _set_aside(cls), earlier.addresses or {}
-        # If a task's assignments are undone, its additions go too. One may be a flag that stands for the others.
-        if not process.actor and earlier.assigned(cls) & attributes.keys():
-            _remove(cls, present.keys() - addresses.keys())
-        if version.source is not Source.CODE and (_is_of_code(cls) or earlier.step == _step()):
-            version = version._replace(names=version.names | earlier.names)  # The step may need what it lacks.
-        _remove(cls, set(earlier.names - version.names))
+def _take(cls: type, attributes: _Attributes, stamp: Stamp, step: object) -> None:
+    """Puts this version in the place of the present one."""
+    is_code, kept = _reader.source is Source.CODE, {}
+    if (earlier := _given.get(cls)) and (bare := _bare_names.get(cls)):
+        lacking = {it for it in vars(cls).copy().keys() - attributes.keys() - bare if it[:2] != "__"}
+        if lacking:
+            added = lacking - earlier.marks.keys()
+            if not is_code and (cls in _classes_of_code() or (step and earlier.step == step)):  # It may need them.
+                kept = {name: earlier.marks[name] for name in lacking - added}
+            if added and not _undoes_half(cls, attributes, earlier):
+                lacking -= added
+            for name in lacking - kept.keys():
+                _set(cls, name, {})
     _real_fill(cls, (attributes, {}))
-    added = attributes.keys() - version.names
-    addresses = _addresses({name: it for name, it in vars(cls).copy().items() if name not in added})
-    _versions[cls] = version._replace(addresses=addresses)
-    if version.code and (code := version.code()):
-        code.displaced[cls] = None
+    _note(cls, given := _Given(kept, dict(stamp.times), step=step, marks_code=is_code))
+
+    def mark() -> None:
+        survey = upcalls.survey_class(attributes, has_code=is_code)
+        given.marks |= survey.marks
+        if is_code and (code := _code()):
+            given.code = code.token
+            code.classes.append(cls)
+            code.versions.append((cls, attributes, survey.bearers, _Given(survey.marks, stamp.times)))
+
+    _reader.later += (mark,)
 
 
-def _set_aside(cls: type) -> dict[str, Any]:
-    """Returns its attributes. If they are some code's, that has them again for its next task."""
-    version = _versions[cls]
-    names = version.names | {name for name in vars(cls).copy().keys() - (version.addresses or {}) if name[:2] != "__"}
-    present = {name: it for name, it in vars(cls).copy().items() if name in names and name != "_abc_impl"}
-    if version.code and (code := version.code()) and not process.actor:
-        code.displaced[cls] = present, version
-    return present
+def _undoes_half(cls: type, attributes: _Attributes, given: _Given) -> bool:
+    """Whether what earlier steps have added to the class must go, since what they have changed in it is about to. One
+    may be a flag that stands for the other. But so may a global of their code, which stays."""
+    now = upcalls.survey_class({name: it for name, it in vars(cls).items() if name in attributes}, has_code=False)
+    is_changed = any(mark != given.marks.get(name, mark) for name, mark in now.marks.items())
+    return is_changed and not any(cls in code.classes and code.has_set_globals() for code in _functions)
 
 
-def give_to_actor(code: CodeClasses, its_class: type) -> None:
-    _actors_own.update(code.displaced)
-    _only_hinted.update(method_globals.unused_by(its_class, set(code.displaced)))
-
-
-def _note_digests(cls: type) -> None:
-    version = _versions[cls]
-    attributes = {name: it for name, it in vars(cls).copy().items() if name in version.names}
-    _versions[cls] = version._replace(digests=_digests_of(attributes))
-
-
-def _merge(cls: type, state: _State, source: Source) -> None:
-    """What has come alike stays, since it may be in use."""
-    earlier, version = _versions.setdefault(cls, _Version()), _version_of(state, source)
-    before, sent, own = earlier.digests or {}, _parts_of(state[0]), _parts_of(_set_aside(cls))
-    digests, is_later = {name: _digest_of(it) for name, it in sent.items()}, version.stamp_ns > earlier.stamp_ns
-    has_other_globals = any(name.startswith(_GLOBAL) and it != before.get(name) for name, it in digests.items())
-    if has_other_globals and not process.actor and _is_of_code(cls):  # The code's next task must keep its own.
-        _replace(cls, state[0], version._replace(digests=digests))
+def _merge(cls: type, attributes: _Attributes, stamp: Stamp, *, is_first: bool) -> None:
+    """Takes the parts that have changed since, or for a constructor all that differ."""
+    given = _given[cls]
+    due = _later(stamp.times, given.times)
+    given.times.update({part: stamp.times[part] for part in due})
+    if process.actor and thread.run and thread.run.actor_id in stamp.actors:
+        due |= (of_task := _later(stamp.tasks_times, given.tasks_times))
+        given.tasks_times.update({part: stamp.tasks_times[part] for part in of_task})
+    if not (due or is_first):
         return
-    may_be_older = version.stamp_ns < earlier.stamp_ns and not _is_in_constructor()
-
-    def gives_way(name: str) -> bool:
-        if name.startswith(_GLOBAL) and _is_of_code(cls) and (may_be_older or not process.actor):
-            return False
-        is_overruled = is_later and not (name.startswith(_GLOBAL) and _is_shared(cls, name))
-        return is_overruled or name not in before or name not in own or _digest_of(own[name]) == before[name]
-
-    taken = {name: sent[name] for name, it in digests.items() if (not it or it != before.get(name)) and gives_way(name)}
-    removed = {name for name in before.keys() - sent.keys() if is_later}
-    _remove(cls, removed)
-    for name, namespaces in method_globals.namespaces_of(vars(cls).copy().values()).items():
-        for namespace in namespaces if _GLOBAL + name in taken else ():
-            namespace[name] = taken[_GLOBAL + name]
-    _real_fill(cls, (attributes := {name: it for name, it in taken.items() if name in state[0]}, {}))
-    _versions[cls] = version._replace(
-        stamp_ns=max(version.stamp_ns, earlier.stamp_ns),
-        digests={name: before[name] for name in before if name not in removed} | {it: digests[it] for it in taken},
-        names=version.names | earlier.names,
-        source=max(source, earlier.source) if earlier.step == version.step else source,
-        addresses=(earlier.addresses or {}) | _addresses(attributes),
-    )
+    given.code = None
+    sent, own = upcalls.survey_class(attributes), upcalls.survey_class(vars(cls).copy())
+    for part in sorted(due | (sent.marks.keys() - sent.bearers) if is_first else due):
+        new, present, is_global = sent.marks.get(part), own.marks.get(part), ":" in part
+        is_unmarked = not given.marks_code and (is_global or part in own.bearers)
+        before = given.marks.get(part, present if is_unmarked else None)
+        if new == before:
+            continue
+        if present not in (before, new):
+            _warn(cls, part)
+            continue
+        given.marks[part] = new
+        if is_global:
+            _set_global(part, own, sent, given)
+        elif present != new:
+            _set(cls, part, attributes)
 
 
-def _is_shared(cls: type, name: str) -> bool:
-    """Whether this global may be the state of other code than the class's."""
-    return any(name in _parts_of(vars(it).copy()) for it in _actors_own - {cls})
-
-
-def _parts_of(attributes: dict[str, Any]) -> dict[str, Any]:
-    """Those but for Python's own bookkeeping, and the globals of the methods."""
-    parts = {name: it for name, it in attributes.items() if name[:2] != "__" or method_globals.is_method(it)}
-    parts.pop("_abc_impl", None)
-    used = method_globals.namespaces_of(parts.values()).items()
-    return parts | {_GLOBAL + name: it[name] for name, namespaces in used for it in namespaces if name in it}
-
-
-def _digests_of(attributes: dict[str, Any]) -> Digests:
-    return {name: _digest_of(it) for name, it in _parts_of(attributes).items()}
-
-
-def _digest_of(value: Any) -> bytes | None:
-    with contextlib.suppress(Exception):  # It cannot be pickled.
-        return upcalls.digest_of_attribute(value)
-    return None
-
-
-def _remove(cls: type, names: set[str]) -> None:
-    for name in names:
-        with contextlib.suppress(AttributeError, TypeError):  # It is a member of an enum, or every class has it.
+def _set(cls: type, name: str, attributes: _Attributes) -> None:
+    if name not in attributes:
+        with contextlib.suppress(AttributeError):
             delattr(cls, name)
+    elif vars(cls).get(name, cls) is not attributes[name]:
+        setattr(cls, name, attributes[name])
+
+
+def _set_global(part: str, own: Survey, sent: Survey, given: _Given) -> None:
+    if part not in sent.values or own.marks.get(part) == sent.marks[part] or not (code := _code()):
+        return
+    name = part.rpartition(":")[2]
+    for namespace in own.namespaces.get(part, ()):
+        if not process.actor:
+            code.undo.append((namespace, name, (namespace[name],) if name in namespace else ()))
+        namespace[name] = sent.values[part]
+    for other in map(_given.__getitem__, code.classes if given.marks_code else ()):  # They share their globals.
+        if part in other.marks and other.marks_code:
+            other.marks[part], other.code = sent.marks[part], None
+            other.times[part] = max(other.times.get(part, 0), given.times.get(part, 0))
+
+
+def _warn(cls: type, part: str) -> None:
+    if run := thread.run:
+        what = f"the global {part.rpartition(':')[2]}" if ":" in part else f"{cls.__qualname__}.{part}"
+        attached().session.warn_once(
+            run.driver,
+            f"class:{thread.label}:{what}",
+            f"{thread.label} has been sent a {cls.__qualname__} for which {what} has changed, and keeps its own, since "
+            "it has changed that too. Keep such a value in the instance.",
+        )
 
 
 def _made_once(make: Callable[..., type]) -> Callable[..., type]:
@@ -324,7 +298,7 @@ def _made_once(make: Callable[..., type]) -> Callable[..., type]:
         if cls is None:
             cls = make(*arguments[:-2], None, arguments[-1])
             _blank.add(cls)  # Before another thread can find it.
-            _copies.add(cls)
+            received[cls], _bare_names[cls] = {}, frozenset(vars(cls))
         return cloudpickle._lookup_class_or_track(arguments[-2], cls)  # type: ignore[no-any-return]
 
     return find_or_make

@@ -10,7 +10,7 @@ import sys
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core import attribute_digests, environments, ray_libraries, upcalls
+from upwell._core import class_marks, environments, ray_libraries, upcalls
 from upwell._core.canonical.forms import Reduced, compared_as
 from upwell._core.directories import planters
 from upwell._core.errors import value_of
@@ -26,9 +26,10 @@ if TYPE_CHECKING:
 
 _REMEMBERED_PROGRAMS = 16
 _FINGERPRINT_BYTES = 16
+_FORMAT = 38
 
 _numbers = itertools.count()
-upcalls.digest_of_attribute = attribute_digests.digest_of
+upcalls.survey_class = class_marks.survey
 
 
 class Code:
@@ -152,6 +153,8 @@ class _FingerprintPickler(Pickler):
 
 
 class _ListingPickler(Pickler):
+    is_for_code = True
+
     def __init__(self) -> None:
         super().__init__()
         self.definitions: list[Any] = []
@@ -182,15 +185,17 @@ class Parcel(NamedTuple):
     program: Program
     path: list[str]
     contents: Any
+    format: int
+    """That of the release that stored it, or 0 for those up to 37."""
 
     @staticmethod
     def of(payload: Incoming) -> Parcel:
-        program, path, owners, *_ = loads(payload)
+        program, path, owners, *rest = loads(payload)
         # This machine may have lacked a folder under /tmp, and anybody may have made it since.
         path = [entry for entry in path if planters(entry) <= {os.geteuid(), *owners}]
         assert isinstance(payload, tuple)
         stream, *buffers = payload[2]
-        return Parcel(program, ray_libraries.localised(path), (VALUE_TAG, stream, buffers))
+        return Parcel(program, ray_libraries.localised(path), (VALUE_TAG, stream, buffers), rest[1] if rest[1:] else 0)
 
     def unpack(self) -> tuple[Any, list[Any]]:
         """The function or class, and every class and function that came with it by value."""
@@ -209,7 +214,8 @@ def _contents_of(parcel: Any) -> Any:
 def _parcel(contents: Any, program: Program, origin: object) -> Any:
     _, pieces, buffers, refs = contents
     path = environments.search_path(program)
-    _, header, _, packages = Pickler().payload((program, path, sorted(set().union(*map(planters, path))), origin))
+    owners = sorted(set().union(*map(planters, path)))
+    _, header, _, packages = Pickler().payload((program, path, owners, origin, _FORMAT))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
 import sys
 from typing import Any
@@ -10,8 +11,10 @@ from upwell._core.process import Environment, Package, Program, address_for_chil
 from upwell._native import ObjectRef, Session
 
 _KEY, _FAMILY_KEY = "upwell", "upwell-family"
+_TREE_DIGITS = 16
 
 _spawned_with: dict[str, Any] = {}
+_is_fork_of_family = False
 last_init: dict[str, Any] = {}
 """The arguments that repeat this process's last `init()`, if that named its cluster."""
 
@@ -35,7 +38,15 @@ def pass_on(module: Any) -> None:
     _spawned_with.update(inherited())
     module.current_process()._config[_KEY] = _AtSpawn()
     if not process.is_worker:
-        name_family(module, os.urandom(16).hex())
+        _found_family(module.current_process())
+
+
+def _found_family(current: Any) -> None:
+    """Unless it was spawned into one. `multiprocessing` gives a whole tree one key."""
+    global _is_fork_of_family
+    if _is_fork_of_family or not family():
+        tree = tree_of(family() or hashlib.sha256(current.authkey).hexdigest())
+        current._config[_FAMILY_KEY], _is_fork_of_family = tree + os.urandom(8).hex(), False
 
 
 def name_family(module: Any, name: str) -> None:
@@ -43,9 +54,23 @@ def name_family(module: Any, name: str) -> None:
 
 
 def family() -> str | None:
-    """The same in a submitted script or a driver that has connected, and in all its later children."""
+    """The same in a submitted script or a driver that has connected, and in the children that it then spawns."""
     module = sys.modules.get("multiprocessing.process")
-    return module.current_process()._config.get(_FAMILY_KEY) if module else None
+    named = module and module.current_process()._config.get(_FAMILY_KEY)
+    return named or (process.script.family if process.script else None)
+
+
+def tree_of(family: str) -> str:
+    """What all the families of one tree of processes share."""
+    return family[:_TREE_DIGITS]
+
+
+def _note_fork() -> None:
+    global _is_fork_of_family
+    _is_fork_of_family = family() is not None
+
+
+os.register_at_fork(after_in_child=_note_fork)
 
 
 def way_back() -> dict[str, Any]:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from cloudpickle import cloudpickle
 
-from upwell._core import canonical, classes, script_classes
+from upwell._core import canonical, class_changes, classes, script_classes
 from upwell._native import ObjectRef, adopt, pickle_simple, stand_in, unpickle_simple
 
 if TYPE_CHECKING:
@@ -41,6 +41,8 @@ def _reduce_code(code: types.CodeType) -> tuple[Any, ...]:
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Collects refs and out-of-band buffers. Built-in types never leave C, and so cost what plain pickle does."""
 
+    is_for_code = False
+
     def __init__(self, pieces: list[Any] | None = None) -> None:
         self.pieces = [] if pieces is None else pieces
         self.buffers: list[pickle.PickleBuffer] = []
@@ -53,26 +55,27 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.refs.append(obj)
             return adopt, (obj._id,)
         if kind is types.FunctionType or issubclass(kind, type):
-            if kind is not types.FunctionType and getattr(obj, "__module__", None) in (
-                "__main__",
-                script_classes.IN_SPAWNED_CHILD,
-            ):
-                script_classes.give_id(obj)
-            reduced = _reduce_by_value(self, obj)
-            if reduced is NotImplemented:
-                if getattr(obj, "__module__", None) != script_classes.IN_SPAWNED_CHILD:
-                    return reduced
-                is_function = kind is types.FunctionType
-                reduced = self._dynamic_function_reduce(obj) if is_function else cloudpickle._dynamic_class_reduce(obj)
-            if kind is not types.FunctionType and len(reduced) > 2:
-                classes.stamp(obj, reduced[2])
-            return canonical.definition(reduced)
+            is_scripts = getattr(obj, "__module__", None) in script_classes.MODULES
+            reduced = self._reduce_scripts(obj) if is_scripts else _reduce_by_value(self, obj)
+            return reduced if reduced is NotImplemented else self._stamped(obj, canonical.definition(reduced))
         if kind is types.CodeType:
             return _reduce_code(obj)
         if custom_reducers and kind in custom_reducers:
             return custom_reducers[kind](obj)
         reduce = canonical.reducer_for(kind)  # type: ignore[arg-type]
         return reduce(obj, _stand_in_for) if reduce and kind not in copyreg.dispatch_table else NotImplemented
+
+    def _reduce_scripts(self, obj: Any) -> Any:
+        """By value, though a spawned child could import it."""
+        if type(obj) is types.FunctionType:
+            return self._dynamic_function_reduce(obj)
+        script_classes.give_id(obj)
+        return cloudpickle._dynamic_class_reduce(obj)
+
+    def _stamped(self, obj: Any, reduced: Any) -> Any:
+        if type(obj) is types.FunctionType or len(reduced) <= 2 or not (self.is_for_code or type(self) is Pickler):
+            return reduced  # Other picklers send nothing.
+        return *reduced[:2], class_changes.stamped(obj, reduced[2], is_code=self.is_for_code), *reduced[3:]
 
     def add(self, value: Any) -> None:
         """Writes a whole pickle. Those that follow share its memo, so one unpickler must load them in turn."""

@@ -7,8 +7,8 @@ init_at_first_use: Callable[[], None]
 """From `_driver/connection.py`."""
 remote: Callable[..., Any]
 """From `_decorator.py`."""
-digest_of_attribute: Callable[[Any], bytes]
-"""Of a class. From `code.py`."""
+survey_class: Callable[..., Any]
+"""`class_marks.survey`. From `code.py`."""
 keep_file: Callable[[bytes], object]
 """What to record in place of a file's bytes. From `_worker/replay/outside.py`, which whoever records has imported."""
 fetch_file: Callable[[Any], bytes | None]

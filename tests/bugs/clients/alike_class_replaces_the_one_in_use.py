@@ -1,4 +1,5 @@
-# Bug C1611: fixed.
+# Bug C1611: open.
+# Symptom: "got [[0, 1, 2], False],"
 """A value brings a class that is just like the one in use. That swapped its methods, with their globals, and its
 sentinels. They should stay."""
 

@@ -1,5 +1,4 @@
-# Bug G2455: open.
-# Symptom: "got (False, True),"
+# Bug G2455: fixed.
 """A child that began before its parent's `init` sends its script's enum to that parent's actor. It is unequal there to
 the same member."""
 

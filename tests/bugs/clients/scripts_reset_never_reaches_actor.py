@@ -1,4 +1,4 @@
-# Bug C2457: open.
+# Bug C1611: open.
 # Symptom: "got [64, 16, 1],"
 """Before each trial the script sets `Config.lr` and `Config.decay`, and passes a `Config()` to an actor, which decays
 the rate. The second trial begins with the first one's decayed rate. The control gives each trial another first rate."""

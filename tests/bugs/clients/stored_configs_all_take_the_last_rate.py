@@ -1,6 +1,7 @@
 # Bug C2457: fixed.
-"""A script stores one `Config()` for each rate, and then has an actor train on each. All use the last rate, if the
-actor's method has a type hint. The control has none."""
+"""A script stores one `Config()` for each rate, and then has an actor train on each. Its code has the class by a
+type hint, so no older value may set that back: all use the last rate, as in plain Python. With no hint, each has its
+own."""
 
 from harness import *
 
@@ -11,15 +12,21 @@ class Config:
 
 @ray.remote
 class Trainer:
-    def train(self, config: object if CONTROL else Config):
+    def train(self, config: Config):
+        return config.lr
+
+
+@ray.remote
+class Unhinted:
+    def train(self, config):
         return config.lr
 
 
 def main():
     start(1)
     configs = [ray.put(Config()) for Config.lr in (1, 2, 3)]
-    trainer = Trainer.remote()
-    return differs(get([trainer.train.remote(it) for it in configs]), [1, 2, 3])
+    got = [get([trainer.train.remote(it) for it in configs]) for trainer in (Trainer.remote(), Unhinted.remote())]
+    return differs(got, [[3, 3, 3], [1, 2, 3]])
 
 
 run(main)

@@ -1,4 +1,5 @@
-# Bug C2457: fixed.
+# Bug C1611: open.
+# Symptom: "has changed, and keeps its own"
 """An actor only reads a class's sparse matrix, and samples from its Gymnasium space. The script then sets new ones, and
 passes an instance. The actor keeps the old ones for good. The control omits the read."""
 

@@ -1,4 +1,5 @@
-# Bug C2457: fixed.
+# Bug C1611: open.
+# Symptom: "has changed, and keeps its own"
 """An `Env` draws from a global generator. For each seed the script makes a new one, and passes an `Env()` to an actor,
 which keeps the first generator for good. The control has a new actor for each seed."""
 

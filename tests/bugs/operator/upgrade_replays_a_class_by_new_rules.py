@@ -1,4 +1,5 @@
-# Bug C2457: fixed.
+# Bug C2457: open.
+# Symptom: "got ['[3, 3, 3]',"
 """In the second release a script stores three `Config()`, each with another class-level rate, and gives them to an
 actor, the newest first. After the upgrade the replay ignores the older ones' rates, so the actor's acknowledged state
 changes. The control stays with the second release."""

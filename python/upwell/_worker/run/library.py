@@ -91,9 +91,7 @@ class Library:
             self._enter(attachment, parcel.path)
             self._surroundings.check_files()
             likeness = self._make_room(parcel)
-            (own_classes := classes.CodeClasses()).enter()
-            code = *classes.load_from(classes.Source.CODE, Parcel.unpack, parcel), own_classes
-            del own_classes  # It would pass for a leak.
+            code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(parcel.unpack)
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
             inheritance = None if isinstance(code[0], type) else Inheritance(code[1], has_refs=has_refs)

@@ -10,7 +10,7 @@ import sys
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell._core import classes, errors, recording
+from upwell._core import errors, recording
 from upwell._core.process import process, thread
 from upwell._core.recording import Excuse, told
 from upwell._core.submission import unpack
@@ -391,7 +391,6 @@ class Worker:
     def _become_actor(self, order: Run | Restore, code: ObjectRef[Any], payload: Incoming) -> ActorInstance:
         self._output.driver = order.driver  # A module may print as it is imported.
         loaded = self._library.load(payload)
-        classes.give_to_actor(loaded.own_classes, loaded.target)
         self._output.owner = loaded.target.__name__
         checkpointer = actor_state.Checkpointer(loaded.target, code, loaded.definitions, frozenset())
         process.actor = ActorInstance(order, checkpointer, loaded, self, self._past_turns)

@@ -25,7 +25,7 @@ def state_of(instance: Any) -> Any:
 
 def revive(cls: Any, state: Any) -> Any:
     """The instance whose `state_of` this is."""
-    reducers, instance, generators, saved_inputs, *of_classes = state  # Formats 35 and 36 lack the last.
+    reducers, instance, generators, saved_inputs, *of_classes = state  # Formats up to 37 lack the last.
     classes.restore(dict(*of_classes))
     custom_reducers.update(reducers)
     if hasattr(cls, "__upwell_restore__"):
