@@ -6,7 +6,10 @@ import contextlib
 import functools
 import os
 import re
+import sys
 from typing import Any
+
+from upwell._core.recording import unrecorded
 
 STANDARD_FOLDER = os.path.dirname(os.__file__) + os.sep
 ENGINE_FOLDER = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
@@ -20,6 +23,13 @@ def is_own(path: str, root: str | None) -> bool:
     if inside.startswith((STANDARD_FOLDER, ENGINE_FOLDER)) or is_among_packages(inside) or is_unpacked(inside):
         return False
     return root is None or path.removeprefix(root).lstrip(os.sep).partition(os.sep)[0] not in _installed_in(root)
+
+
+def is_installed(path: str) -> bool:
+    """Among the packages of any Python, or in a folder of the search path whose receipts list this very file."""
+    roots = (it.rstrip(os.sep) + os.sep for it in sys.path if type(it) is str and it.startswith(os.sep))
+    listed = (path.removeprefix(root) in _files_installed_in(root) for root in roots if path.startswith(root))
+    return is_among_packages(path) or (not path.startswith(STANDARD_FOLDER) and any(listed))
 
 
 def is_among_packages(path: str) -> bool:
@@ -48,10 +58,15 @@ def file_of(module: Any) -> str:
 
 @functools.lru_cache(1024)
 def _installed_in(root: str) -> frozenset[str]:
+    return frozenset(file.partition("/")[0] for file in _files_installed_in(root))
+
+
+@functools.lru_cache(1024)
+def _files_installed_in(root: str) -> frozenset[str]:
     """As by `pip install --target`."""
     names: set[str] = set()
-    with contextlib.suppress(OSError):
+    with unrecorded(), contextlib.suppress(OSError):
         for receipt in (name for name in os.listdir(root) if name.endswith(".dist-info")):
             with contextlib.suppress(OSError), open(os.path.join(root, receipt, "RECORD"), errors="replace") as record:
-                names.update(line.partition(",")[0].partition("/")[0] for line in record)
+                names.update(line.partition(",")[0] for line in record)
     return frozenset(names)

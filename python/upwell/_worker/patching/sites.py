@@ -11,6 +11,7 @@ from types import CodeType, FrameType, FunctionType
 from typing import Any
 
 from upwell._core.recording import site_of
+from upwell._core.sources.ownership import is_installed
 from upwell._native import Recorder, Shim
 
 _ENGINE = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
@@ -35,7 +36,7 @@ class Author(enum.Enum):
 def author_of(filename: str) -> Author:
     if filename.startswith(_ENGINE):
         return Author.ENGINE
-    if "/site-packages/" in filename or "/dist-packages/" in filename or filename.startswith(tuple(_packages)):
+    if is_installed(filename) or filename.startswith(tuple(_packages)):
         return Author.PACKAGE
     return Author.STANDARD_LIBRARY if filename.startswith((_STANDARD, "<frozen ")) else Author.USER
 

@@ -8,6 +8,8 @@ import sys
 import threading
 from types import FrameType
 
+from upwell._core.sources.ownership import is_installed
+
 
 class Origin(enum.Enum):
     USER = enum.auto()
@@ -36,7 +38,6 @@ _SHIMS = tuple(
         "replay/wakeups.py",
     )
 )
-_INSTALLED = "/site-packages/", "/dist-packages/"
 
 
 class _Origins(dict[str, Origin]):
@@ -45,7 +46,7 @@ class _Origins(dict[str, Origin]):
     own_package: tuple[str, ...] = ()
 
     def __missing__(self, file: str) -> Origin:
-        is_library = file.startswith((_STANDARD, _OURS, "<frozen ")) or any(each in file for each in _INSTALLED)
+        is_library = file.startswith((_STANDARD, _OURS, "<frozen ")) or is_installed(file)
         if file.startswith(_WAITING + _SHIMS):
             self[file] = Origin.WAITING
         elif file == _OURS + "_worker/concurrency/eventloop.py":

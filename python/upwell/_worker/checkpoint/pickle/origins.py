@@ -11,6 +11,7 @@ import sys
 from typing import Any
 
 from upwell._core.sources.ownership import file_of as file_of
+from upwell._core.sources.ownership import is_installed
 
 _WITHOUT_HIDDEN_STATE = """
     upwell ray cloudpickle
@@ -28,7 +29,7 @@ KNOWN = frozenset(_WITHOUT_HIDDEN_STATE.split()) | sys.stdlib_module_names
 """Packages that keep what matters in their objects, and whose objects either pickle whole or refuse to."""
 
 _INSTALLED = os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages()
-_CACHED_PACKAGES = 1024
+_CACHED_MODULES = 8192
 _adopted: set[str] = set()
 
 
@@ -52,17 +53,17 @@ def is_users_module(name: str) -> bool:
         return False
     if package in _adopted and package not in KNOWN:
         return True
-    return not file.startswith(_INSTALLED) and not _is_installed_elsewhere(package, file_of(sys.modules.get(package)))
+    return not (file.startswith(_INSTALLED) or _is_library(package, file))
 
 
-@functools.lru_cache(_CACHED_PACKAGES)
-def _is_installed_elsewhere(package: str, file: str) -> bool:
-    """As by `pip install --target`, or from a checkout. But a user may well have a `datasets.py`."""
-    if "/site-packages/" in file or "/dist-packages/" in file:
+@functools.lru_cache(_CACHED_MODULES)
+def _is_library(package: str, file: str) -> bool:
+    """It may come from a checkout, with no record of its files. But a user may well have a `datasets.py`."""
+    if is_installed(file):
         return True
     if package in KNOWN and "__version__" in getattr(sys.modules.get(package), "__dict__", ()):
         return True
-    folder = os.path.dirname(file.removesuffix("/__init__.py"))
+    folder = os.path.dirname(file_of(sys.modules.get(package)).removesuffix("/__init__.py"))
     with contextlib.suppress(OSError):
         receipts = [name.lower() for name in os.listdir(folder) if name.endswith(".dist-info")]
         return any(name.startswith(f"{package.lower()}-") or package in KNOWN for name in receipts)
