@@ -39,4 +39,9 @@ To put the attributes back afterwards was rejected: a hook that flushes a buffer
 That costs such an actor a fork for each reply (not measured). Hooks that fail in the fork, as those that use the GPU will, are run as before.
 
 **Sixth fix.** Those are now passed over too, unless the attributes cannot be pickled (`checkpoints/hook_that_writes_a_file_harms_its_actor.py`). So a GPU's pickle may hold what such a hook had left out, and be larger.
-`checkpoints/hook_beside_a_socket_harms_its_actor.py` shows what is still open.
+
+**Seventh fix.** Where the attributes cannot be pickled, and the fork sees the actor's own hooks change it or try to change a file, the pickle is refused, with a warning (`checkpoints/hook_beside_a_socket_harms_its_actor.py`).
+Hooks that only fail there are still run: to refuse those would take the checkpoints from every actor whose `__getstate__` copies weights off its GPU.
+Simply to pass over an actor's own hooks whenever its attributes can be pickled does not help here, since they cannot.
+
+**Still open.** The needed hooks of other classes: `checkpoints/hook_of_a_part_harms_its_actor.py`. Each instance would need a fork at each reply.

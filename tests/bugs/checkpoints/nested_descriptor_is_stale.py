@@ -1,5 +1,4 @@
-# Bug K2354: open.
-# Symptom: "got first , expected"
+# Bug K2354: fixed.
 """An actor that asks for pickles keeps a descriptor in a list in a dict. After a recovery it gives EBADF, or stands for
 another file. The actor should write on."""
 

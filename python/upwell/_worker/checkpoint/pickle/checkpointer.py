@@ -15,6 +15,7 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core import environments, ref_futures
+from upwell._core.process import process
 from upwell._native import LastingIds, ObjectRef, adopt, digest
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.pickle import (
@@ -23,6 +24,7 @@ from upwell._worker.checkpoint.pickle import (
     instances,
     library_settings,
     origins,
+    raw_descriptors,
     replies,
     scopes,
     sets,
@@ -165,6 +167,9 @@ class Checkpointer:
         if not self._saves_itself and (change := self._library_globals.first_change(self._dependencies.patches)):
             pickler.release()
             raise HiddenStateError(*change)
+        numbers = raw_descriptors.left_out(pickler.outside) if self._dependencies.opens_descriptors else []
+        if numbers and not self._may_do_without(pickler):
+            raw_descriptors.refuse_own(numbers)
         for kind in pickler.hooked.keys() - self._tried:
             trust.try_round_trip(pickler.hooked[kind], self._copy, ())
             self._tried.add(kind)
@@ -178,10 +183,15 @@ class Checkpointer:
         self._met = met_sets, pickler.outside
         groundwork, hashing = tuple(self._groundwork(variables, spotted)), self._hashing_classes(pickler)
         files = own_files.save()  # Not until now, since pickling an open file flushes it.
-        preface = pickle.dumps((groundwork, hashing, self._dependencies.findings(), files))
+        preface = pickle.dumps((groundwork, hashing, self._dependencies.findings(), files, numbers))
         archives = [package.archive for package in environments.uploaded.copy().values()]
         refs = [self._code, *refs, *archives, *own_files.refs()]
         return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], refs
+
+    def _may_do_without(self, pickler: StatePickler) -> bool:
+        """Hooks may open its descriptors again. And one with a GPU has no snapshots to turn to."""
+        has_hooks = self._saves_itself or self._knowledge.rebuilt or pickler.hooked
+        return bool(has_hooks or (process.actor and process.actor.uses_gpu))
 
     def watch(self, instance: Any) -> replies.Watch | None:
         """Follows each `save` or `load`."""
@@ -258,7 +268,7 @@ class Checkpointer:
     def _leave_to_hooks(self, obj: Any) -> bool:
         """Whether some of its attributes are what cannot be pickled, and its class's hooks can do without them."""
         kind, rebuilt = type(obj), self._knowledge.rebuilt
-        reduced, before = instances.ask_hooks(obj), rebuilt.get(kind, set())
+        reduced, before = trust.ask_needed_hooks(obj, self._knowledge.actor_class), rebuilt.get(kind, set())
         left_out = instances.left_out(obj, reduced).items()
         names = {name for name, value in left_out if name not in before and self._measure(value, True).error}
         if not names or type(reduced) is not tuple:
@@ -301,6 +311,7 @@ class Checkpointer:
             own_files.go_on(own_files.put_back(files))
         self._dependencies.remember(findings)
         ambient.Groundwork(*groundwork).lay([stream, *buffers])
+        raw_descriptors.reserve(rest[1] if rest[1:] else [])  # Formats before 38 have none.
         self._survey(is_early=True)
         self._variables.measure_new()
         unpickler = StateUnpickler(stream, buffers, self._definitions)

@@ -28,7 +28,7 @@ _USES_OF_DESCRIPTORS = frozenset({"os", "fcntl", "close"})
 _finalize: Any = weakref.finalize
 _exit_hooks: list[tuple[Any, tuple[Any, ...], dict[str, Any]]] = []
 _audit_hooks: list[Any] = []
-_engines_descriptors: set[int] = set()
+engines_descriptors: set[int] = set()
 """Those that were open before the actor began."""
 
 
@@ -39,7 +39,7 @@ class _OwnEntry(_finalize._Info):  # type: ignore[misc]
 @functools.cache
 def watch() -> None:
     """None can be asked who gave it what."""
-    _engines_descriptors.update(filter(_is_open, map(int, posix.listdir("/proc/self/fd"))))
+    engines_descriptors.update(filter(_is_open, map(int, posix.listdir("/proc/self/fd"))))
     real_add = sys.addaudithook
     real_register, real_unregister, real_begin = atexit.register, atexit.unregister, _finalize.__init__
 
@@ -103,8 +103,8 @@ def _has_descriptor(value: Any, may_use: bool, depth: int = _MAX_DEPTH) -> bool:
     """A small number is often an open one's by chance. One that a file object owns is closed by that."""
     if type(value) is int:
         if handle := handles.find(value):
-            return not handle.has_object and value not in _engines_descriptors
-        return may_use and value > 2 and value not in _engines_descriptors and _is_open(value)
+            return not handle.has_object and value not in engines_descriptors
+        return may_use and value > 2 and value not in engines_descriptors and _is_open(value)
     parts: Iterable[Any] = ()
     if type(value) in (tuple, list, set, dict) and len(value) <= _MAX_ITEMS:
         parts = list(value.values() if type(value) is dict else value)

@@ -223,12 +223,11 @@ class StatePickler(Pickler):
                 known.passed_over.add(kind)
         if may_pass_over and (not has_hooks or kind in known.passed_over):
             return instances.reduce_by_attributes(obj)
-        is_unasked = (
-            process.actor and process.actor.uses_gpu and kind is known.actor_class and kind not in known.rebuilt
-        )
-        if is_unasked and instances.way_for(kind) is Way.ATTRIBUTES and trust.may_hooks_change(obj):
+        is_unasked = process.actor and process.actor.uses_gpu and kind is known.actor_class
+        has_choice = is_unasked and kind not in known.rebuilt and instances.way_for(kind) is Way.ATTRIBUTES
+        if has_choice and trust.may_hooks_change(obj):
             return instances.reduce_by_attributes(obj)
-        reduced = instances.ask_hooks(obj)
+        reduced = instances.ask_hooks(obj) if has_choice else trust.ask_needed_hooks(obj, known.actor_class)
         if instances.makes_a_new_instance(obj, reduced):
             if handles := [name for name, it in instances.left_out(obj, reduced).items() if trust.is_handle(name, it)]:
                 known.rebuilt.setdefault(kind, set()).update(handles)

@@ -116,17 +116,24 @@ def are_hooks_needless(obj: Any) -> bool:
     return _in_fork(ask, _QUESTION_LIMIT_S) == _ALL_IS_WELL
 
 
-def may_hooks_change(obj: Any) -> bool:
-    """Unless they are seen to leave the object as it is now, or to refuse it. A fork can use no GPU and no file."""
+def may_hooks_change(obj: Any, failures: Any = (TypeError, pickle.PicklingError)) -> bool:
+    """Unless they are seen to leave the object as it is now, or to fail so. A fork can use no GPU and no file."""
 
     def ask(pipe: int) -> str:
         _isolate(pipe)
         before = fingerprint(obj)
-        with contextlib.suppress(TypeError, pickle.PicklingError):
+        with contextlib.suppress(failures):
             instances.ask_hooks(obj)
         return _ALL_IS_WELL if fingerprint(obj) == before else ""
 
     return _in_fork(ask, _QUESTION_LIMIT_S) != _ALL_IS_WELL
+
+
+def ask_needed_hooks(obj: Any, actor_class: type) -> Any:
+    """An actor that has pickles only for its GPU's sake does without them, rather than be changed by its own hooks."""
+    if type(obj) is actor_class and process.actor and process.actor.uses_gpu and may_hooks_change(obj, Exception):
+        raise pickle.PicklingError("only its own hooks can pickle it, and they change it or a file")
+    return instances.ask_hooks(obj)
 
 
 def _isolate(pipe: int) -> None:
