@@ -243,7 +243,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R2351](bugs/R2351-machines-error-is-not-replayed.md): a question about the machine raised in a replay.
 - [R2352](bugs/R2352-log-filter-drops-its-own-lines.md): a log filter on `record.process` dropped every line after a recovery.
 - [R2353](bugs/R2353-upgrade-reruns-child-given-a-traceback.md): an upgrade ran a finished child again, if that had been given a traceback.
-- [K2354](bugs/K2354-descriptors-in-a-list.md): descriptors in a list gave `EBADF` after a recovery from a pickle. **Still open, in whole or in part.**
+- [K2354](bugs/K2354-descriptors-in-a-list.md): descriptors in a list gave `EBADF` after a recovery from a pickle.
+- [K3505](bugs/K3505-library-elsewhere.md): a library outside the interpreter's folder passed for the user's code.
 - [R2355](bugs/R2355-sleeps-lose-their-turns.md): a young async actor died in its replay, after its thread had mapped a file.
 - [F1306](bugs/F1306-native-send-showed-a-draw.md): a native send showed a draw that was then lost.
 - [F1307](bugs/F1307-change-beside-the-gil.md): a thread's change had no cut while an extension computed with the GIL.
@@ -496,8 +497,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F2551](bugs/F2551-ended-actor-loses-its-buffers.md): an actor that ended in good order lost what its files had buffered.
 - [U2651](bugs/U2651-snapshot-takes-a-wrong-wall-clock.md): a snapshot took its new machine's wrong wall clock for monotonic time.
 - [U2552](bugs/U2552-corrected-clock-moves-monotonic-time.md): a wall clock that was set later moved monotonic time.
-- [U2653](bugs/U2653-founders-wrong-clock-is-kept.md): a founder's clock that was corrected sets monotonic time back at the next power cut. **Still open, in whole or in part.**
-- [U2654](bugs/U2654-suspended-founder-lags.md): a suspended founder's monotonic time stays behind. **Still open, in whole or in part.**
+- [U2653](bugs/U2653-founders-wrong-clock-is-kept.md): a founder's clock that was corrected sets monotonic time back at the next power cut.
+- [U2654](bugs/U2654-suspended-founder-lags.md): a suspended founder's monotonic time stays behind.
 - [U2553](bugs/U2553-slow-clock-wins-after-a-power-cut.md): one slow clock set monotonic time back after a power cut.
 - [M2554](bugs/M2554-rank-catches-a-lost-peers-error.md): a rank that caught a lost peer's error parted from its group.
 - [F2555](bugs/F2555-two-create-one-lock-file.md): two tasks were both told that they had created one file.

@@ -6,7 +6,7 @@
 
 **Cause.** Machines are tied to [the founder's clock](U3-monotonic-clocks-disagree.md) by their wall clocks alone (`crates/client/src/inputs/timeline.rs`).
 
-**Fix.** Two nodes exchange readings as they connect (`crates/runtime/src/net/shared_clock.rs`). If their wall clocks differ by more than the round trip and 100 ms, the one whose clock has been kept for less time takes the other's. A node on the founder's boot never gives way.
+**Fix.** Two nodes exchange readings as they connect (`crates/runtime/src/net/shared_clock.rs`). If their wall clocks differ by more than the round trip and 100 ms, the one whose clock has been kept for less time takes the other's. The founder's has been kept since its boot, [unless it has stood still](U2654-suspended-founder-lags.md).
 The node corrects the founder's boot in each welcome, so a worker of any release gets the right time with no change of its own.
 
 **Rejected.** A reading with no answer: one that has lain in the socket of a paused node would pass for a wrong clock.

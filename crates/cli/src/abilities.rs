@@ -10,8 +10,9 @@ const GET_RSEQ: libc::c_uint = 0x420f;
 pub fn warn_of_lacks() {
     if let Some(obstacle) = upwell_interpose::obstacle() {
         eprintln!(
-            "upwell: this machine's workers run without interception, since {obstacle}. After a failure, what their \
-             native code or their commands have read, sent or written may be lost or repeated"
+            "upwell: this machine's workers run without interception, since {obstacle}. So each reply of an actor waits \
+             for a snapshot. After a failure, what a native server has exchanged may be lost, and so may the files \
+             that a child process has not named. A script that a departed process ends by a signal is run again"
         );
     }
     // A sandbox may answer a forbidden call by killing its caller.

@@ -10,6 +10,7 @@ use std::{io, mem, thread};
 use mio::{Events, Poll};
 use tracing::{error, info, warn};
 use upwell_link::Spinner;
+use upwell_link::boot::{monotonic_ns, this_boot};
 use upwell_link::memory;
 use upwell_node::{Config, Input, Limits, Node, Output};
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
@@ -20,16 +21,19 @@ use upwell_protocol::{
 
 use crate::blobs::{Blobs, Partials, WriteMode};
 use crate::debugging::Debugging;
+use crate::disk::clock_note;
 use crate::disk::{LogScrubber, SetAsideReview, VolumeWriter, WatermarkFile};
 use crate::host::Host;
 use crate::log::EventLog;
 use crate::mailbox::{Event, Inbox, Mailbox, Meeting, News};
 use crate::memory::{Gauge, HeapTrimmer};
+use crate::net::SharedClock;
 use crate::net::{ContactLookup, InBand, IoThreads, Parcel, PeerAcceptor, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, signals};
 use crate::sessions::write_lease::WriteLease;
 use crate::sessions::{Acceptor, ForkServer, Sessions, crowding};
+use crate::timekeeper::{self, Timekeeper};
 use crate::{Error, tokens};
 
 const EVENTS_PER_TURN: usize = 1_024;
@@ -110,6 +114,7 @@ pub struct EventLoop<C> {
     watermarks: Option<WatermarkFile>,
     voucher: Option<Voucher>,
     write_lease: WriteLease,
+    timekeeper: Timekeeper,
     poll: Poll,
     alarm: Alarm,
     heap: HeapTrimmer,
@@ -194,6 +199,7 @@ impl<C: Core> EventLoop<C> {
                 peer.address,
                 peer_acceptor,
                 host.root_keys.clone(),
+                SharedClock::new(monotonic_ns(), this_boot(), options.dir.as_deref().and_then(clock_note::read)),
                 registry,
                 tokens::PEERS,
                 io_threads.queue.clone(),
@@ -206,6 +212,7 @@ impl<C: Core> EventLoop<C> {
             partials,
             alarm: Alarm::new(registry, tokens::ALARM)?,
             heap: HeapTrimmer::default(),
+            timekeeper: Timekeeper::new(options.dir.clone()),
             set_aside: options.dir.clone().map(SetAsideReview::new),
             memory: gauge,
             event_log: EventLog::default(),
@@ -422,6 +429,9 @@ impl<C: Core> EventLoop<C> {
             News::StatusWanted { session, view_after } => {
                 let mut status = Box::new(self.status());
                 status.view.take_if(|view| view.version <= view_after);
+                if let Some(founder) = status.view.as_mut().and_then(|view| view.cluster_config.boot.as_mut()) {
+                    *founder = timekeeper::by_wall_clock(&self.peers.clock, *founder);
+                }
                 let frame = NodeFrame::Status { status, socket: self.socket.clone() };
                 self.sessions.send(session, frame, &self.blobs);
                 self.sessions.close(session);
@@ -521,7 +531,7 @@ impl<C: Core> EventLoop<C> {
             Output::StartWorker(variables) => self.sessions.fork_server.fork(now, variables),
             Output::Reply { session, mut reply } => {
                 if let upwell_protocol::session::Reply::Welcome { boot: Some(founder), .. } = &mut reply {
-                    *founder = self.peers.clock.translate(upwell_link::boot::monotonic_ns(), *founder);
+                    *founder = self.peers.clock.tell(monotonic_ns(), *founder);
                 }
                 self.sessions.reply(now, session, reply, &self.blobs, inbox);
             }
@@ -557,6 +567,7 @@ impl<C: Core> EventLoop<C> {
             self.contact_lookup = None;
         }
         self.contact_lookup.iter_mut().for_each(|lookup| lookup.poll(now));
+        self.timekeeper.poll(now, &mut self.peers.clock, &self.blobs);
         self.sessions.flush(now, &self.blobs, &mut self.inbox);
         self.peers.flush(now, &mut self.inbox);
         self.in_band.poll(now, &mut self.inbox);

@@ -21,6 +21,7 @@ mod os;
 mod sessions;
 #[cfg(test)]
 mod tests;
+mod timekeeper;
 mod tokens;
 
 pub use debugging::{Playback, PlaybackError, Recordings};

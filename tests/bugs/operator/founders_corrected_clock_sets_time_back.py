@@ -1,5 +1,4 @@
-# Bug U2653: open.
-# Symptom: "got 0 of 10 kept"
+# Bug U2653: fixed.
 """The founder starts with a wall clock that is an hour fast, which NTP then corrects. Later power fails, and every
 machine comes back with a right clock. Tasks' time.monotonic() goes back an hour, while a recovered actor's does not, so
 it drops every fresh report as over a minute old. It should keep them."""

@@ -1,5 +1,4 @@
-# Bug U2654: open.
-# Symptom: "got apart, expected together"
+# Bug U2654: fixed.
 """The founder's machine is suspended for six seconds, as a virtual machine is. Its monotonic clock stands still
 meanwhile, and its wall clock is right afterwards. From then on its tasks' time.monotonic() is behind that of the other
 machines' tasks. They should agree."""

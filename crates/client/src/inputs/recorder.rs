@@ -443,7 +443,6 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn restore_timeline(saved: &[u8]) {
-        Clock::note_boot();
         codec::decode(saved).into_iter().for_each(|anchor: Anchor| Clock::Monotonic.pass(anchor.monotonic_ns));
     }
 }

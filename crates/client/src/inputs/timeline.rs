@@ -1,15 +1,14 @@
 //! The clocks of a worker, which go on from where they were though its work item has moved.
 //!
-//! Each machine's monotonic clock counts from its own boot. So all workers go by that of the cluster's founder: exactly
-//! where they share it, and elsewhere as nearly as the wall clocks agree.
+//! Each machine's monotonic clock counts from its own boot. So all workers go by the cluster's, which began as its
+//! founder's, and add what their node tells them to.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use upwell_link::boot::this_boot;
+use upwell_link::boot::published_offset_ns;
 use upwell_protocol::Boot;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,8 +19,10 @@ pub enum Clock {
     ThreadTime,
 }
 
-/// This process's, and the founder's.
-static BOOTS: Mutex<[Option<Boot>; 2]> = Mutex::new([None; 2]);
+/// A node moves its offset on once it finds that its machine has been suspended.
+const OFFSET_TRUSTED_NS: u64 = 100_000_000;
+
+static OFFSET_READ_AT_NS: AtomicI64 = AtomicI64::new(0);
 static MONOTONIC_OFFSET_NS: AtomicI64 = AtomicI64::new(0);
 
 /// The kernel's clocks of processor time start from zero in a new process. So each goes on from its image, if it has
@@ -49,7 +50,11 @@ impl Clock {
     /// For the code that is recorded.
     pub(super) fn now_ns(self) -> i64 {
         match self {
-            Clock::Wall | Clock::Monotonic => self.real_ns(),
+            Clock::Wall => self.real_ns(),
+            Clock::Monotonic => match self.real_ns() {
+                now_ns if now_ns.abs_diff(OFFSET_READ_AT_NS.load(Relaxed)) < OFFSET_TRUSTED_NS => now_ns,
+                _ => Clock::catch_up(),
+            },
             Clock::ProcessTime => self.real_ns() + PROCESS_REPLAYED_NS.load(Relaxed),
             Clock::ThreadTime => self.real_ns() + THREAD_REPLAYED_NS.get(),
         }
@@ -70,29 +75,19 @@ impl Clock {
         THREAD_RESTORED_NS.set(THREAD_RESTORED_NS.get() + thread_ns - Clock::ThreadTime.real_ns());
     }
 
-    /// A template does this, so that its workers agree however the wall clock is set later. So does a restored image.
-    pub fn note_boot() {
-        let (boot, mut boots) = (this_boot(), BOOTS.lock());
-        if boots[0].is_none_or(|known| known.id != boot.id) {
-            boots[0] = Some(boot);
-            MONOTONIC_OFFSET_NS.store(offset_ns(*boots), Relaxed);
-        }
+    /// The node counts the cluster's clock's start from this machine's boot.
+    pub(crate) fn follow(start: Option<Boot>) {
+        MONOTONIC_OFFSET_NS.store(start.map_or(0, |it| -it.wall_ns), Relaxed);
     }
 
-    /// The node counts the founder's boot from this machine's.
-    pub(crate) fn follow(founder: Option<Boot>) {
-        Clock::note_boot();
-        let mut boots = BOOTS.lock();
-        boots[1] =
-            founder.zip(boots[0]).map(|(founder, own)| Boot { wall_ns: own.wall_ns + founder.wall_ns, ..founder });
-        MONOTONIC_OFFSET_NS.store(offset_ns(*boots), Relaxed);
-    }
-}
-
-fn offset_ns(boots: [Option<Boot>; 2]) -> i64 {
-    match boots {
-        [Some(own), Some(founder)] if own.id != founder.id => own.wall_ns.saturating_sub(founder.wall_ns),
-        _ => 0,
+    /// Returns the monotonic time.
+    #[cold]
+    fn catch_up() -> i64 {
+        let [_, memory] = crate::write_lease::descriptors();
+        published_offset_ns(memory).inspect(|offset_ns| _ = MONOTONIC_OFFSET_NS.fetch_max(*offset_ns, Relaxed));
+        let now_ns = Clock::Monotonic.real_ns();
+        OFFSET_READ_AT_NS.store(now_ns, Relaxed);
+        now_ns
     }
 }
 
@@ -106,19 +101,5 @@ pub struct Anchor {
 impl Anchor {
     pub fn now() -> Self {
         Anchor { wall_ns: Clock::Wall.real_ns(), monotonic_ns: Clock::Monotonic.real_ns() }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const DAY_NS: i64 = 86_400_000_000_000;
-
-    #[test]
-    fn a_machine_that_booted_later_adds_the_difference_and_the_founders_own_adds_nothing() {
-        let founder = Boot { id: 1, wall_ns: DAY_NS };
-        let offset_of = |id| offset_ns([Some(Boot { id, wall_ns: 3 * DAY_NS }), Some(founder)]);
-        assert_eq!([offset_of(2), offset_of(1)], [2 * DAY_NS, 0]);
     }
 }

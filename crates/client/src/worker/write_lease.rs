@@ -17,7 +17,7 @@ pub(crate) fn follow(descriptors: [RawFd; 2]) {
     DESCRIPTORS.iter().zip(descriptors).for_each(|(kept, descriptor)| kept.store(descriptor, SeqCst));
 }
 
-fn descriptors() -> [BorrowedFd<'static>; 2] {
+pub(crate) fn descriptors() -> [BorrowedFd<'static>; 2] {
     // SAFETY: they are only asked about. In a process that is being restored they may be closed, and so have no lease.
     DESCRIPTORS.each_ref().map(|it| unsafe { BorrowedFd::borrow_raw(it.load(SeqCst)) })
 }

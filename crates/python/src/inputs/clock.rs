@@ -71,7 +71,6 @@ impl ClockReader {
             libc::CLOCK_THREAD_CPUTIME_ID => Clock::ThreadTime,
             _ => return Err(PyValueError::new_err("this clock cannot be recorded")),
         };
-        Clock::note_boot();
         Ok(ClockReader { clock, is_in_ns, classify, callers: Mutex::default() })
     }
 

@@ -36,7 +36,7 @@ impl Arena {
     pub fn new(size_bytes: u64) -> io::Result<Arc<Self>> {
         let units = (size_bytes / UNIT_BYTES).clamp(1, UNITS_LIMIT);
         let memory = memfd_create("upwell-store", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        ftruncate(&memory, units * UNIT_BYTES + upwell_link::write_lease::SIZE_BYTES)?;
+        ftruncate(&memory, units * UNIT_BYTES + upwell_link::boot::TRAILER_BYTES)?;
         fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         let map = MmapOptions::new().len((units * UNIT_BYTES) as usize).map_raw(&memory)?;
         let blobs = (2 * (size_bytes / INLINE_LIMIT_BYTES as u64)).clamp(BLOBS_FLOOR, BLOBS_LIMIT);

@@ -1,4 +1,4 @@
-//! The layout of a node's folder: `id`, `fingerprint`, `python`, `log/`, `coordinator/` and `blobs/`.
+//! The layout of a node's folder: `id`, `fingerprint`, `python`, `clock`, `log/`, `coordinator/` and `blobs/`.
 
 use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
@@ -162,7 +162,7 @@ impl Drop for Folder {
 }
 
 /// So that damage is not taken for another value.
-fn twice(value: impl Display) -> String {
+pub fn twice(value: impl Display) -> String {
     format!("{value} {value}")
 }
 
@@ -192,7 +192,7 @@ pub fn check_folder(dir: &Path) -> Result<(), Error> {
         "id" | FINGERPRINT_FILE | PYTHON_FILE => has_id,
         "failures" => has_id || is_empty(path),
         name if PARTS.contains(&name) => is_empty(path),
-        name if name.starts_with(ABANDONED_PREFIX) => has_id,
+        name if name.starts_with(ABANDONED_PREFIX) || name.starts_with(super::clock_note::FILE) => has_id,
         // What the node prints may be sent here, and its key may have any name.
         name => name.ends_with(".log") || (path.metadata().is_ok_and(is_small_file) && Key::load(path).is_ok()),
     };

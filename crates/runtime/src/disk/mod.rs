@@ -1,5 +1,6 @@
 //! The node's folder, and the writing of its two volumes.
 
+pub mod clock_note;
 pub mod direct;
 pub mod pulse;
 

@@ -23,4 +23,5 @@ pub use peer_acceptor::PeerAcceptor;
 pub use peers::Peers;
 pub use receivers::Receivers;
 pub use senders::{Parcel, Senders, Source};
+pub use shared_clock::{ClockNote, SharedClock};
 pub use switchboard::{Line, Switchboard};

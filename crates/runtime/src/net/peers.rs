@@ -5,7 +5,7 @@ use std::{io, mem, sync::Arc};
 
 use mio::{Registry, Token, event::Event};
 use tracing::warn;
-use upwell_link::boot::{monotonic_ns, this_boot};
+use upwell_link::boot::monotonic_ns;
 use upwell_link::{Error, frame, sealing::RootKeys};
 use upwell_node::Input;
 use upwell_protocol::{Duration, Map, Message, Peer, Time, Traffic};
@@ -92,13 +92,13 @@ impl Peers {
         me: SocketAddr,
         peer_acceptor: PeerAcceptor,
         root_keys: Arc<RootKeys>,
+        clock: SharedClock,
         registry: &Registry,
         base: Token,
         io_queue: Arc<IoQueue>,
     ) -> io::Result<Self> {
         let links = Switchboard::new(registry, base)?.with_io_queue(io_queue);
         let (routes, attempts, sweep_at, traffic) = Default::default();
-        let clock = SharedClock::new(this_boot());
         Ok(Peers {
             me,
             peer_acceptor,
