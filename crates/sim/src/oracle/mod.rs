@@ -330,7 +330,7 @@ impl Oracle {
 
     /// Whether the task is to fail rather than differ from an earlier run, and may well differ.
     fn may_fail_for_differing(&self, task: TaskId) -> bool {
-        self.function_of(task).is_some_and(|it| it.is_unseeded() && it.on_divergence != Some(GoOn))
+        self.function_of(task).is_some_and(|it| it.may_call_otherwise() && it.on_divergence != Some(GoOn))
     }
 
     pub(crate) fn warned(&mut self, driver: CallerId, key: &str) {

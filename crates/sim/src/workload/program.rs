@@ -172,6 +172,13 @@ impl Function {
         self.first_unseeded().is_some()
     }
 
+    /// Whether it submits anything after it has learnt what no other attempt will.
+    pub fn may_call_otherwise(&self) -> bool {
+        use Instruction::{Actor, Call, Task};
+        let rest = &self.body[self.first_unseeded().unwrap_or(self.body.len())..];
+        rest.iter().any(|instruction| matches!(instruction, Task(..) | Actor(..) | Call(..)))
+    }
+
     pub fn first_unseeded(&self) -> Option<usize> {
         self.body.iter().position(|instruction| matches!(instruction, Instruction::Unseeded))
     }
