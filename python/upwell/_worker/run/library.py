@@ -94,13 +94,21 @@ class Library:
             code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(parcel.unpack)
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
-            inheritance = None if isinstance(code[0], type) else Inheritance(code[1], has_refs=has_refs)
+            inheritance = None if isinstance(code[0], type) else self._inheritance_of(*code[:2], has_refs)
             loaded = Loaded(code, attachment, parcel.path, captures, likeness, inheritance)
             _remember(self._by_content, content, loaded)
         else:
             self._enter(loaded.attachment, loaded.path)
             loaded.own_classes.enter()
         return loaded
+
+    def _inheritance_of(self, function: Any, definitions: list[Any], has_refs: bool) -> Inheritance:
+        """One that came by name is the same for every submitter, and finding what it reaches takes milliseconds."""
+        if not (definitions or has_refs):
+            for known in list(self._by_content.values()):
+                if known.target is function and known.inheritance and not known.captures:
+                    return known.inheritance
+        return Inheritance(definitions, has_refs=has_refs)
 
     def _make_room(self, parcel: Parcel) -> bytes:
         """A function that is defined again and again must not fill this process with copies of what it captures."""
