@@ -1339,6 +1339,9 @@ def watch_cache_fills(listener: Callable[[Any, Any, bool], object]) -> None:
     """It is given a `functools.cache`, a new result, and whether any input was read for that."""
 
 def hash_none_by_constant() -> None: ...
+def find_objects(is_wanted: Callable[[type], bool]) -> list[Any]:
+    """All that anything leads to, and whose classes are wanted."""
+
 def number_plain_objects(older: list[Any]) -> None:
     """Has instances of the classes that are made from now on hashed by a number that a replay repeats."""
 

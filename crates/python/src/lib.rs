@@ -8,6 +8,7 @@ mod cuts;
 mod files;
 mod frames;
 mod gate;
+mod heap;
 mod host;
 mod images;
 mod inputs;
@@ -59,6 +60,7 @@ mod _native {
         files::{ChildChanges, CoveredChanges, FileEntry, OwnFiles, loans::Borrowing, mapped::ProtectedMaps},
         frames::current_frames,
         gate::Gate,
+        heap::find_objects,
         host::{SessionLost, ShardQuarantinedError, memory_file},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{

@@ -2,39 +2,22 @@
 
 from __future__ import annotations
 
-import gc
 import sys
-from collections.abc import Iterable
 from typing import Any
 
-from upwell._native import hash_none_by_constant, lay_out_set, number_plain_objects, set_layout
+from upwell._native import find_objects, hash_none_by_constant, lay_out_set, number_plain_objects, set_layout
 
 
 def install() -> None:
     if sys.version_info < (3, 12):
         _fix_hash_of_none()
     by_address = vars(object)["__hash__"]
-    number_plain_objects([it for it in _all_objects() if issubclass(type(it), type) or type(it).__hash__ is by_address])
-
-
-def _all_objects() -> Iterable[Any]:
-    """With those that the collector does not track, if anything leads to them."""
-    found: dict[int, Any] = {}
-    newest = [object, *gc.get_objects()]
-    while fresh := {id(it): it for it in newest if type(it) is not str and id(it) not in found}:
-        found |= fresh
-        classes = [it for it in fresh.values() if issubclass(type(it), type)]
-        newest = gc.get_referents(*fresh.values(), *map(vars, classes))
-        newest += [subclass for it in classes for subclass in type.__subclasses__(it)]
-    return found.values()
+    number_plain_objects(find_objects(lambda kind: issubclass(kind, type) or kind.__hash__ is by_address))
 
 
 def _fix_hash_of_none() -> None:
     """As later versions have it. The tables that hold None already, or a tuple with it, are then made again."""
-    tracked = gc.get_objects()
-    # The collector does not track a dict of plain values, but it knows whatever holds one.
-    found = [it for it in (*tracked, *gc.get_referents(*tracked)) if issubclass(type(it), dict | set | frozenset)]
-    tables: list[Any] = list({id(it): it for it in found}.values())
+    tables = find_objects(lambda kind: issubclass(kind, dict | set | frozenset))
     hashes = [_hash_of_keys(table) for table in tables]
     hash_none_by_constant()
     is_settled = False
