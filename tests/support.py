@@ -19,6 +19,8 @@ CPUS = 4
 CLUSTER_NODES = 3
 PATIENCE_S = 60
 UPWELL = [sys.executable, "-m", "upwell"]
+LEAN_UPWELL = [sys.executable, "-S", str(Path(upwell.__file__).with_name("_lean.py"))]
+"""The same command without the package, which starts in a fifth of the time. Tests look at their clusters often."""
 
 
 class LocalCluster:
@@ -27,7 +29,8 @@ class LocalCluster:
         self.address = None
 
     def command_line(self, verb, *flags):
-        return [*UPWELL, verb, "--dir", self.directory, *map(str, flags)]
+        program = LEAN_UPWELL if verb in ("status", "list") else UPWELL
+        return [*program, verb, "--dir", self.directory, *map(str, flags)]
 
     def command(self, verb, *flags):
         command = self.command_line(verb, *flags)

@@ -123,6 +123,7 @@ def run(main):
         show_cluster()
         traceback.print_exc()
         status = 2
-    time.sleep(1)  # for the engine's warnings to arrive
+    if status:
+        time.sleep(1)  # for the engine's warnings to arrive
     _kill_all(p for p in psutil.Process(1).children(recursive=True) if p.pid != os.getpid())  # only this namespace's
     os._exit(status)
