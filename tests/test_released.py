@@ -28,6 +28,10 @@ PACKAGE = Path(upwell.__file__).parent
 pytestmark = pytest.mark.timeout(1800)
 
 
+def older(release):
+    return pytest.param(release, marks=pytest.mark.older_release)
+
+
 class Installation(LocalCluster):
     """A cluster with an environment of its own, in which Upwell can be replaced."""
 
@@ -113,6 +117,7 @@ def installed(tmp_path):
     shutil.rmtree(installation.prefix)
 
 
+@pytest.mark.older_release
 def test_the_first_releases_folder_opens_and_its_work_ends_rightly(installed):
     installed.install_first_release(installed.site)
     installed.begin_work()
@@ -130,6 +135,7 @@ def test_the_first_releases_folder_opens_and_its_work_ends_rightly(installed):
     installed.check_imaged()
 
 
+@pytest.mark.older_release
 def test_its_backup_opens_and_a_node_without_that_release_says_what_to_do_and_loses_nothing(installed):
     installed.install_first_release(installed.site)
     installed.begin_work()
@@ -150,6 +156,7 @@ def test_its_backup_opens_and_a_node_without_that_release_says_what_to_do_and_lo
     installed.check_imaged()
 
 
+@pytest.mark.older_release
 def test_an_image_that_was_taken_after_pip_had_run_imports_nothing_of_the_new_release(installed):
     installed.install_first_release(installed.site)
     installed.install_first_release(installed.prefix / "upwell-35")
@@ -166,6 +173,7 @@ def test_an_image_that_was_taken_after_pip_had_run_imports_nothing_of_the_new_re
     installed.check_imaged()
 
 
+@pytest.mark.older_release
 def test_its_folder_is_refused_by_another_python(installed):
     installed.install_first_release(installed.site)
     installed.up(1, 1, "--copies", 1)
@@ -180,6 +188,7 @@ def test_its_folder_is_refused_by_another_python(installed):
     assert done.returncode == 1 and "3.99" in done.stderr
 
 
+@pytest.mark.older_release
 def test_its_tapes_turns_and_savepoints_are_replayed_as_they_were_recorded(installed):
     installed.install_first_release(installed.site)
     installed.up(3, 2)
@@ -191,6 +200,7 @@ def test_its_tapes_turns_and_savepoints_are_replayed_as_they_were_recorded(insta
     installed.run(PROGRAMS / "inputs.py", "check", installed.address, installed.folder)
 
 
+@pytest.mark.older_release
 def test_the_first_release_refuses_an_upgraded_folder_by_name_and_leaves_it_as_it_is(installed):
     installed.install_first_release(installed.site)
     for _ in range(4):  # Each start begins a segment, and it looks at whichever is listed first.
@@ -216,8 +226,9 @@ def test_the_first_release_refuses_an_upgraded_folder_by_name_and_leaves_it_as_i
     assert contents() == before
 
 
-def test_the_second_releases_folder_opens_and_its_work_ends_rightly(installed):
-    installed.install_release("second", installed.site)
+@pytest.mark.parametrize("release", [older("second"), "third"])
+def test_a_later_releases_folder_opens_and_its_work_ends_rightly(installed, release):
+    installed.install_release(release, installed.site)
     installed.begin_work()
     installed.install_this_release()
     installed.start_upgraded()
@@ -231,8 +242,9 @@ def test_the_second_releases_folder_opens_and_its_work_ends_rightly(installed):
     installed.check_imaged()
 
 
-def test_the_second_releases_inputs_are_replayed_as_they_were_recorded(installed):
-    installed.install_release("second", installed.site)
+@pytest.mark.parametrize("release", [older("second"), "third"])
+def test_a_later_releases_inputs_are_replayed_as_they_were_recorded(installed, release):
+    installed.install_release(release, installed.site)
     installed.up(3, 2)
     installed.run(PROGRAMS / "inputs.py", "begin", installed.address, installed.folder)
     installed.down()
@@ -268,7 +280,7 @@ def rearrange(package):
         file.write(os.urandom(8))
 
 
-@pytest.mark.parametrize("release", ["first", "this"])
+@pytest.mark.parametrize("release", [older("first"), "this"])
 def test_nothing_that_is_stored_depends_on_our_lines_our_modules_or_our_library(installed, release):
     if release == "first":
         installed.install_first_release(installed.site)
