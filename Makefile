@@ -1,5 +1,5 @@
 # Needs Python, Rust and a C compiler. Packages are fetched into .venv.
-# `make test` also needs Debian or Ubuntu, and root: it installs programs, and makes namespaces.
+# `make test-long` also needs Debian or Ubuntu, and root: it installs programs, and makes namespaces.
 # It needs 40 GB of free disk, and micromamba on the path, with which it fetches other Pythons.
 
 PYTHON ?= python3
@@ -15,8 +15,8 @@ PINS := tests/requirements.txt
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build check test test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
-.PHONY: first-release second-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
+.PHONY: build test test-short test-last test-long test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
+.PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
 build: .venv/built
@@ -27,24 +27,29 @@ SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=ta
 PYTEST = $(BIN)/python -m pytest -ra
 CORES := $(shell nproc)
 # Several builds run at once.
-test check: export CARGO_BUILD_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
+test test-long: export CARGO_BUILD_JOBS ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
 # With less disk free than a node keeps in reserve, tests would fail.
-test check: export CARGO_INCREMENTAL ?= 0
+test test-long: export CARGO_INCREMENTAL ?= 0
 
-# What only computes runs side by side. Each stage with real nodes has the machine to itself.
-test: micromamba
+# The short suite: see docs/testing.md. What only computes runs side by side. Each stage with real nodes has the machine to itself.
+test:
+	$(SIDE_BY_SIDE) build lint test-rust site third-release
+	$(MAKE) --no-print-directory --keep-going test-short test-last
+
+test-short: build .venv/short-tools
+	grep '^[^#]' tests/short-suite.txt | xargs --delimiter '\n' \
+		$(PYTEST) --numprocesses $(shell echo $$(( ($(CORES) * 3 + 7) / 8 ))) --durations 10 -m "not alone and not heavy"
+
+test-last: build .venv/short-tools third-release
+	$(PYTEST) tests/test_documents.py
+	$(PYTEST) --numprocesses 2 tests/test_small_chaos.py tests/test_released.py -m "not older_release"
+
+test-long: micromamba
 	$(SIDE_BY_SIDE) test-tools python-tools lint test-rust site test-wheel
 	$(MAKE) --no-print-directory --keep-going --assume-old=python-tools \
 		test-together test-heavy test-deployment test-alone chaos test-pythons
 
-# The linters and the quick tests. It needs no root.
-QUICK_TESTS := $(patsubst %,tests/test_%.py,actors cancel errors generators objects placement_groups replay retries tasks) \
-	$(patsubst %,tests/recovery/test_%.py,divergence restart state)
-check:
-	$(SIDE_BY_SIDE) build lint test-rust RUST_TESTS="--workspace $(patsubst %,--exclude upwell-%,fuzz model scale sim)"
-	$(PYTEST) --numprocesses $(CORES) --maxprocesses 12 $(QUICK_TESTS)
-
-lint: .venv/dev-tools rust-tools lint-imports
+lint: .venv/short-tools lint-imports
 	cargo fmt --all --check
 	cargo clippy --locked --target-dir target/clippy --workspace --all-targets -- -D warnings
 	$(BIN)/ruff check
@@ -57,19 +62,18 @@ lint-imports: build/import-linter/.done
 	PYTHONPATH=$(<D):python $(BIN)/python $(<D)/bin/lint-imports --no-cache
 	PYTHONPATH=$(<D):python $(BIN)/python tests/imports/circles.py
 
-build/import-linter/.done: tests/imports/requirements.txt | .venv/dev-tools
+build/import-linter/.done: tests/imports/requirements.txt | .venv/short-tools
 	rm -rf $(@D)
 	$(BIN)/pip install --quiet --no-deps --target $(@D) --requirement $<
 	touch $@
 
-RUST_TESTS ?= --workspace
 test-rust: .venv/build-tools rust-tools
-	cargo nextest run --locked --no-fail-fast --status-level slow $(RUST_TESTS)
+	cargo nextest run --locked --no-fail-fast --status-level slow --workspace
 
 # Ray stays out of .venv, so that only the tests of its libraries can find it.
 OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
-test-tools: build .venv/dev-tools system-tools first-release second-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+test-tools: build .venv/dev-tools system-tools first-release second-release third-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
 
 # The tests of recovery on the oldest and the newest Python, which micromamba fetches.
 OTHER_PYTHONS ?= 3.10 3.14
@@ -97,7 +101,7 @@ build/pythons/%/bin/python: | micromamba
 		"pytorch=*=cpu_generic*" jax "jaxlib=*=cpu*"
 
 # Their wheels, built once from this repository's history, for the tests of upgrades.
-first-release second-release: %-release: .venv/build-tools
+first-release second-release third-release: %-release: .venv/build-tools
 	tests/released/build-wheel $(PYO3_PYTHON) $*
 
 # One queue for all that may share the machine: tests/conftest.py orders it.
@@ -177,7 +181,7 @@ wheel: .venv/build-tools
 	for python in $(PYTHONS); do deploy/try-wheel $$python dist || exit; done
 
 # The documents, in build/site. A broken link fails it.
-site: .venv/dev-tools
+site: .venv/short-tools
 	rm -rf build/pages && mkdir -p build/pages
 	git ls-files --cached --others --exclude-standard | xargs cp --parents --target-directory build/pages
 	NO_MKDOCS_2_WARNING=1 $(BIN)/mkdocs build --strict
@@ -218,7 +222,7 @@ endurance: build .venv/plot-tools
 # Debian 12 has no package of it.
 micromamba:
 	@command -v micromamba > /dev/null || { echo "The tests of other Pythons need micromamba. Put it on the path," \
-		"or run 'make check', which does without it." >&2; exit 1; }
+		"or run 'make test', which does without it." >&2; exit 1; }
 
 rust-tools:
 	@cargo nextest --version > /dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143
@@ -250,7 +254,13 @@ pins: .venv/dev-tools
 	$(BIN)/pip install --quiet --constraint $(PINS) matplotlib
 	touch $@
 
-.venv/dev-tools: .venv/build-tools $(PINS)
+SHORT_PACKAGES := aiohttp "gymnasium[mujoco]" httpx joblib license-expression matplotlib mkdocs mkdocs-material \
+	mkdocstrings-python mypy pandas pytest pytest-timeout pytest-xdist requests ruff scikit-learn
+.venv/short-tools: .venv/build-tools $(PINS)
+	$(BIN)/pip install --quiet --constraint $(PINS) $(SHORT_PACKAGES)
+	touch $@
+
+.venv/dev-tools: .venv/short-tools
 	$(BIN)/pip install --quiet --no-cache-dir --no-deps --requirement $(PINS)
 	touch $@
 
