@@ -172,3 +172,17 @@ By the same methods, with bytecode compiled on both sides. Every answer was righ
 | An empty task, ms | 0.58, 0.54, 0.57 | 0.65, 0.56, 0.65 |
 | A threaded actor's call, ms | 6.0, 5.2, 5.6 | 5.8, 5.4, 6.1 |
 | A task that writes 1 kB to a new file, ms | 3.8, 4.7, 3.5 | 5.0, 4.8, 5.9 |
+
+## The cause of that, and its cure
+
+It was the search for inherited state. A worker kept one search for each copy of a function, and every process that submits a function sends its own copy. So about half of all rollouts worked out their reach again, which the wider search had made dearer.
+The search cures wrong answers, so it stays. A function that comes by name now has one for all its copies.
+
+`benchmarks.training --nodes 4 --seconds 12 --seed 1`, three runs of each in turn. The host took away up to a sixth of the cores' time in the first two turns, and about a fiftieth in the third, so only that one is fair. Every answer was right.
+
+| | Useful time, % | A task's p99, ms | An actor call's p99, ms |
+|---|---|---|---|
+| `5b4d25da` | 35.4, 36.2, 41.2 | 34, 31, 16.4 | 45, 39, 20.2 |
+| With all the fixes | 16.4, 8.2, 36.7 | 111, 200, 26.3 | 107, 172, 25.6 |
+| One search for a function | 31.5, 40.5, 43.1 | 43, 18, 16.3 | 45, 18, 16.1 |
+| No search, which is unsafe | 15.6, 43.6, 45.9 | 112, 14, 11.8 | 131, 16, 14.5 |
