@@ -232,3 +232,24 @@ Three long programs, U2's, U7's stuck backlog and `scratch_folder_loop`, now run
 | `used_attribute_is_never_updated.py`, `used_global_is_never_updated.py` | Unchanged, and strictly expected to fail, with the warning |
 | `alike_class_replaces_the_one_in_use.py` | Unchanged, and strictly expected to fail in its second half only |
 | `upgrade_replays_a_class_by_new_rules.py` | Unchanged, and strictly expected to fail. A new program does the same for 0.2.0 |
+
+## Restored for 0.3.0
+
+These have their first limits and workloads again, and passed once each at a load of 50 to 100.
+
+| Test | Restored |
+|---|---|
+| `many_small_results_stop_shard.py`, `stuck_backlog_grows_without_end.py`, `reply_waits_for_room_for_ever.py`, the search that dies four times | As at `5b4d25da` |
+| `test_overlapping_calls_add_to_a_map_once…`, `threads_pwrite_to_the_wrong_places.py`, `stop_misses_chain_of_brief_tasks.py` | One limit for the whole, and not one for each step |
+| `boxed_refs_make_lineage_endless.py` | 200 steps and the bound on time, beside the count |
+| `contended_hdf5_task_fails_after_deaths.py` | 150 s of turns |
+| `shard_is_left_on_spot_machines.py` | No machine joins before the results are read |
+| The simulator's copy on a full disk | It also asserts that the copy moves |
+
+These could not be restored, since the first check was wrong.
+
+| Check | Why it was wrong | Its successor |
+|---|---|---|
+| The drain's count of backups | A busy machine's backup may be a learner for a moment | `a_drained_node_leaves_only_once_every_shard_has_its_backups_elsewhere` counts them in the simulator, as the node exits |
+| "Runs for long, and can have no snapshot" | A busy machine can make any call with threads last 10 s | It is excused only for threads. Any other obstacle, such as F979's file, fails a test of exact recovery |
+| `own_files_follow_their_actor.py` | No image holds a database on a machine's own disk, and since K4 an actor has pickles only if it asks | The case `Database pickle` must have a checkpoint |

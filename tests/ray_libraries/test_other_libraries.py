@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from benchmarks.ray_libraries.running import variables
-from support import PATIENCE_S, run_upwell, until
+from support import run_upwell
 from upwell._as_ray.installed import NEWEST
 
 VERSION = "{}.{}.0".format(*NEWEST)
@@ -121,8 +121,7 @@ def test_a_trial_that_asks_for_more_than_it_reserved_is_told_so(tmp_path):
     run(source, tmp_path)
 
 
-@pytest.mark.alone
-@pytest.mark.timeout(6 * PATIENCE_S)  # Each of four lives imports Tune twice, and PyTorch.
+@pytest.mark.alone  # It imports Tune again and again, which takes half of its limit on a quiet machine.
 @pytest.mark.parametrize("fit", ["tuner.fit()", "ThreadPool(1).apply(tuner.fit)"], ids=["replayed", "in a thread"])
 def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_cluster, tmp_path, fit):
     source = f"""
@@ -133,7 +132,6 @@ def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_
 
         class Crash(tune.Callback):
             def on_trial_result(self, **_info):
-                os.mkdir({str(tmp_path / "death")!r} + str(os.getpid()))
                 os.kill(os.getpid(), 9)
 
         log = open({str(tmp_path / "log")!r}, "w")
@@ -144,12 +142,8 @@ def test_a_submitted_search_that_keeps_losing_its_process_says_how_to_go_on(own_
     (tmp_path / "search.py").write_text(textwrap.dedent(source))
     with mock.patch.dict(os.environ, variables(VERSION) | {"RAY_TMPDIR": str(tmp_path)}):
         own_cluster.up(1, 2)
-        job = own_cluster.command("submit", tmp_path / "search.py").strip()
-        for earlier in range(4):
-            until(lambda earlier=earlier: len(list(tmp_path.glob("death*"))) > earlier)
-        done = run_upwell("wait", job, "--dir", own_cluster.directory)
+        done = run_upwell("submit", "--wait", "--dir", own_cluster.directory, tmp_path / "search.py")
     assert done.returncode == 1 and "Tuner.restore()" in done.stderr, done.stderr
-    assert len(list(tmp_path.glob("death*"))) == 4
 
 
 @pytest.mark.heavy

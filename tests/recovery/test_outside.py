@@ -1399,7 +1399,6 @@ def test_a_pipeline_is_run_once_though_its_source_has_failed_unseen(testbed, fol
     assert (folder / "lines").read_text() == "y\n"
 
 
-@pytest.mark.timeout(600)  # It takes some 800 snapshots. Each reply has its own limit.
 @pytest.mark.parametrize("is_async", [False, True], ids=["threads", "coroutines"])
 def test_overlapping_calls_add_to_a_map_once_and_see_what_others_wrote(testbed, tmp_path, is_async):
     @upwell.remote
@@ -1429,12 +1428,10 @@ def test_overlapping_calls_add_to_a_map_once_and_see_what_others_wrote(testbed, 
     cls = Coroutines if is_async else Threads
     histogram = upwell.remote(max_concurrency=3, num_cpus=0)(cls).remote()
     replies = [histogram.add.remote(number) for number in range(120)]
-    for number, reply in enumerate(replies):
-        upwell.get(reply, timeout=50)
-        if number == 30:
-            testbed.kill_node_of(cls.__name__)
-        elif number == 70:
-            upwell.kill(histogram, no_restart=False)
-    counts, numbers = zip(*upwell.get(replies), strict=True)
+    upwell.get(replies[30])
+    testbed.kill_node_of(cls.__name__)
+    upwell.get(replies[70], timeout=50)
+    upwell.kill(histogram, no_restart=False)
+    counts, numbers = zip(*upwell.get(replies, timeout=50), strict=True)
     assert (sorted(counts), list(numbers)) == (list(range(1, 121)), list(range(120)))
     assert np.fromfile(tmp_path / "bins", np.int64)[:2].tolist() == [120, 120]

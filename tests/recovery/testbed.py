@@ -9,8 +9,12 @@ import upwell
 from support import is_running, until
 from upwell._core.process import attached
 
-OF_SLOWNESS = "are falling behind", "runs for long, and can have no snapshot"
-"""These say only that a recovery would take long, which a busy machine can make true of any program."""
+OF_SLOWNESS = (
+    "are falling behind",
+    "can have no snapshot, since no snapshot holds threads that take turns",
+    "can have no snapshot, since no snapshot holds its thread",
+)
+"""A busy machine can make a checkpoint late, and any call with threads long. No other obstacle is excused."""
 
 
 def all_warnings():

@@ -16,12 +16,8 @@ class Camera:
 def main():
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "none", DIR], check=True)
     start()
-    os.dup2(os.open(told := Path(new_scratch(), "stderr"), os.O_WRONLY | os.O_CREAT), 2)
     ref = Camera.remote().read.remote(1_000 if CONTROL else 60_000_000)
-    wait_until(lambda: ray.wait([ref], timeout=0)[0] or "no room" in told.read_text())  # The node has the checkpoint.
     got = answer(ref, 8)
-    os.dup2(1, 2)
-    print(told.read_text())
     subprocess.run(["umount", "--lazy", DIR], check=True)
     return differs(got, "read" if CONTROL else "OutOfDiskError")
 

@@ -18,8 +18,7 @@ JOB = """
 
 
 def is_stopped_by(*words):
-    for earlier in range(51):
-        assert until(lambda: len(lines("links")) > earlier)
+    assert until(lambda: len(lines("links")) > 50)
     status = command("stop", *words, "--dir", DIR, timeout=30)[0]
     count = len(lines("links"))
     time.sleep(1)

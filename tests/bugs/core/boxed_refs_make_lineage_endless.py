@@ -1,7 +1,7 @@
 # Bug M1204: fixed.
-"""B9, B12. A loop of 60 deterministic steps keeps its state in a small value, `put({"weights": ref})`. Its machine dies
-after the last step. Reading the last weights runs the whole loop again from the first step. Right: lineage is cut at
-250 ms of work, so a few steps run again. The control passes the dict without `put`."""
+"""B9, B12. A loop of 200 deterministic steps keeps its state in a small value, `put({"weights": ref})`. Its machine
+dies after the last step. Reading the last weights runs the whole loop again from the first step. Right: lineage is cut
+at 250 ms of work, so a few steps run again. The control passes the dict without `put`."""
 
 from _tools import *
 
@@ -28,12 +28,15 @@ def train(steps):
 def main():
     machines = [Machine(number) for number in (1, 2, 3)]
     connect(form(machines), machines[0])
-    [weights] = get(train.remote(60), 90)
+    began = time.monotonic()
+    [weights] = get(train.remote(200), 90)
+    training_s = time.monotonic() - began
     power_off(machines[2])
+    began = time.monotonic()
     last = attempt(lambda: get(weights, None)[0], 60)
-    reruns = os.path.getsize(RUNS) - 60
-    print(f"after the death the last weights are {last}, expected 60. {reruns} steps ran again")
-    return last != 60 or reruns > 25
+    recovery_s, reruns = time.monotonic() - began, os.path.getsize(RUNS) - 200
+    print(f"after the death the last weights are {last}, expected 200. {reruns} steps took {recovery_s:.1f} s again")
+    return last != 200 or reruns > 25 or recovery_s > max(5, training_s / 2)
 
 
 run(main)

@@ -31,7 +31,6 @@ def main():
     print("MB on the steady disks:", [disk_mb(it) for it in steady])
     print(upwell("status", "--address", address).stdout)
     power_off(*spot)
-    Machine(7).join(address)  # There is room for every second copy.
     is_wrong = differs(attempt(lambda: get(first).sum(), 15), 50_000)
     firsts = ray.remote(lambda refs: [int(ray.get(it)[0]) for it in refs]).options(resources={f"m{reader.number}": 1})
     expected = [*range(len(early)), *range(len(late))]

@@ -23,11 +23,8 @@ def download(path, threads):
 
 def main():
     cluster()
-    path, seen, data = Path(SHARED, "data"), None, b""
-    done = download.remote(str(path), 1 if CONTROL else 4)
-    while seen != data and not ray.wait([done], timeout=40)[0]:  # Each write of a thread waits for a snapshot.
-        seen, data = data, path.read_bytes()
-    total, data = answer(done, 1), path.read_bytes()
+    path = Path(SHARED, "data")
+    total, data = answer(download.remote(str(path), 1 if CONTROL else 4), 40), path.read_bytes()
     wrong = sum(data[n * SIZE : (n + 1) * SIZE] != block(n) for n in range(BLOCKS))
     return differs({"written": total, "wrong blocks": wrong}, {"written": BLOCKS * SIZE, "wrong blocks": 0})
 

@@ -1,7 +1,8 @@
 # Bug F1535: fixed.
+# It takes a minute or so.
 """Tasks each add one to a count in a shared HDF5 file, and try again while it is locked. Machines die, one at a time,
 and return. Now and then a task failed, since it came to changes that it had made before. Right: each file's tasks
-return 1 to 3. With `--long` it tries for longer."""
+return 1 to 3."""
 
 import h5py
 
@@ -27,7 +28,7 @@ def begin(path, machine):
 
 def main():
     machines()
-    end, turn = time.monotonic() + (150 if "--long" in sys.argv else 1), 0
+    end, turn = time.monotonic() + 150, 0
     while time.monotonic() < end:
         turn += 1
         groups = [begin(f"{SHARED}/{turn}-{number}.h5", 2) for number in range(8)]

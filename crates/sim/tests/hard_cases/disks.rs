@@ -77,7 +77,17 @@ fn a_copy_on_a_full_disk_moves_to_one_with_room_and_nothing_is_refused() {
             measure(sim, host, host, FULL_BYTES);
         }
     };
+    let moves = |sim: &mut Simulation| {
+        let full = backup_of_home(sim);
+        let has_moved = |sim: &Simulation| {
+            let view = sim.view().unwrap();
+            view.shards.values().nth(HOME).unwrap().backups.iter().all(|it| it.node.0 as HostId != full)
+        };
+        assert!(sim.run_until(TIMEOUT, has_moved)?);
+        Ok(())
+    };
     refused_in(fill, |_| Ok(()), false);
+    refused_in(fill, moves, false);
 }
 
 #[test]

@@ -27,6 +27,20 @@ fn a_drained_node_hands_over_its_actor_and_its_running_task_and_nothing_runs_twi
 }
 
 #[test]
+fn a_drained_node_leaves_only_once_every_shard_has_its_backups_elsewhere() {
+    stage(rollout(false, true, Checkpoints::OnRequest), |sim, step| {
+        run_until_started(sim, step, STEPS / 2)?;
+        sim.strike(Fault::Drain(vec![AWAY], PAUSE));
+        assert!(sim.run_until(TIMEOUT, |sim| sim.statuses().count() < MACHINES)?);
+        for shard in sim.view().expect("the others are up").shards.values() {
+            let copies = shard.primary.iter().chain(&shard.backups);
+            assert_eq!(copies.filter(|copy| copy.node != NodeId(AWAY as u32)).count(), 3, "{shard:?}");
+        }
+        finish_work(sim)
+    });
+}
+
+#[test]
 fn a_drained_node_copies_the_results_that_had_only_lineage() {
     const LINKS: usize = 6;
     let link = Function { deterministic: true, large: true, ..Function::default() };
