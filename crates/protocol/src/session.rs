@@ -264,6 +264,11 @@ pub enum Op {
     Repeat {
         reason: String,
     },
+    /// What the worker holds back needs a cut, and has long had none for this reason. Its running steps are to fail.
+    Obstructed(String),
+    /// A change to a file has failed that the step had looked at before its process was restored. If that has gone back
+    /// to a waypoint, the lost run has changed the file, and an earlier waypoint is to be tried.
+    StaleLook,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -421,6 +426,8 @@ impl Op {
             | Op::Decline
             | Op::Uncover
             | Op::Inexact(_)
+            | Op::Obstructed(_)
+            | Op::StaleLook
             | Op::Checkpoint { state: None, .. }
             | Op::Exit { .. }
             | Op::Warn { .. }

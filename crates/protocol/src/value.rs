@@ -75,7 +75,8 @@ pub enum Failure {
     StreamDiverged { function: String },
     #[error("the actor {class} lost its process, and starts again from its constructor; {function} may have run")]
     ActorRestarted { class: String, function: String },
-    #[error("{function} was run again after a failure, and {difference}")]
+    /// Or else it is [`Failure::obstructed`], since the engine in an old image could not read a new variant.
+    #[error("{function} {}{difference}", if self.is_obstructed() { "" } else { "was run again after a failure, and " })]
     ReplayDiffered { function: String, difference: String },
     #[error(
         "there is no room for {size_bytes} more bytes: the disk of node {node} has {free_mb} MB free, which it keeps \
@@ -88,9 +89,21 @@ impl Failure {
     /// The reason with which a ping is turned away while its sender's hold on the actor does not count yet.
     pub const MAY_BE_ENDING: &str = "it may be ending";
 
+    const OBSTRUCTED: &str = "needs an output snapshot, and can have none";
+
+    /// For a step that has been stopped ahead of an output which no replay could repeat.
+    pub fn obstructed(function: String, reason: &str) -> Self {
+        let cure = "Remove that obstacle, or give it on_divergence=\"warn\" to go on without one.";
+        Failure::ReplayDiffered { function, difference: format!("{}, since {reason}. {cure}", Self::OBSTRUCTED) }
+    }
+
+    pub fn is_obstructed(&self) -> bool {
+        matches!(self, Failure::ReplayDiffered { difference, .. } if difference.starts_with(Self::OBSTRUCTED))
+    }
+
     /// For a blob that cannot be had: its re-runs have kept failing, but a later one may not.
     pub fn may_pass(&self) -> bool {
-        matches!(self, Failure::ReplayDiffered { .. })
+        matches!(self, Failure::ReplayDiffered { .. }) && !self.is_obstructed()
     }
 }
 

@@ -259,12 +259,18 @@ pub enum Record {
     },
     NameLapse(Lapse),
     /// The work item's next cut goes with no call, item or reply, so it may yet go back to the present one.
-    Waypoint(TaskId),
+    Waypoint {
+        work_item: TaskId,
+        /// No thread waits for that next cut, so it is only by chance that there is one.
+        is_next_idle: bool,
+    },
     /// Every shard knows where it has sent the work of the drivers of this epoch, and of later ones.
     KeepDestinations(Epoch),
     /// The actor is to have [a last step](TaskId::farewell), whatever it was created with.
     ExpectFarewell(TaskId),
     Append(FileId, AppendRecord),
+    /// The waypoint that the work item has gone back to is of no use, so it goes to the one before.
+    GoBack(TaskId),
 }
 
 /// Who asked, and so who holds what was made.

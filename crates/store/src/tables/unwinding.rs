@@ -24,7 +24,7 @@ pub struct Unwinding {
     stage: Stage,
     /// Actors that were let go while it ran, and that the state before it has handles to.
     pub dropped: Vec<ObjectId>,
-    /// Otherwise it has used up its retries, or met a full disk.
+    /// Otherwise it has used up its retries, or met a full disk or an obstacle to its cut.
     pub was_cancelled: bool,
     /// How many workers have been given the actor since it was to be unwound.
     pub workers: u8,
@@ -107,11 +107,17 @@ pub(super) fn give_up(d: &mut Delivery, id: StepId, failure: &Failure) {
     let was_cancelled = matches!(failure, Failure::Cancelled { .. });
     // Any other that is cancelled has not begun.
     let is_cut_short = work_item.crashes > 0 && !work_item.spec().is_concurrent() && work_item.has_shown(id.index);
-    if may_unwind && (if was_cancelled { is_cut_short } else { work_item.has_dropped_actors(id.index) }) {
+    // Its actor's state may be only in a cut that has the call too.
+    let is_in_chain = failure.is_obstructed()
+        && work_item.background().is_none()
+        && work_item.is_covered()
+        && work_item.any_chain().is_some_and(|chain| chain.has_begun(id.index));
+    if may_unwind && (if was_cancelled { is_cut_short } else { is_in_chain || work_item.has_dropped_actors(id.index) })
+    {
         work_item.unwinding_mut(id.index).was_cancelled = was_cancelled;
         make_due(d, id);
     } else if may_unwind
-        && matches!(failure, Failure::CallCrashed { .. })
+        && (matches!(failure, Failure::CallCrashed { .. }) || failure.is_obstructed())
         && let Some(turns) = work_item.background().map(|background| background.turns.len())
     {
         work_item.unwinding_mut(id.index).stage = Stage::OnTrial { turns };

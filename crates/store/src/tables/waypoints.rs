@@ -12,14 +12,16 @@ use super::cuts::{self, Begun};
 use super::record::Record;
 use super::work_item::WorkItem;
 
-/// Each may take a worker, and a marker is seldom followed by more changes than this.
-const MAX_WAYPOINTS: usize = 8;
+/// Each may take two workers, and a marker is seldom followed by more changes than this.
+const MAX_CHANGES: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Waypoints {
     /// The oldest first.
     list: Vec<Waypoint>,
     stage: Retreat,
+    /// How many cuts a thread has waited for since the first waypoint. The others come by chance, and show no progress.
+    changes: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +31,7 @@ struct Waypoint {
     /// How many pieces of them the history had.
     turns: usize,
     begun: Vec<Begun>,
+    changes: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +40,7 @@ enum Retreat {
     Needless,
     /// The last cut is doomed, and the chain is in reserve.
     Due,
-    /// Both count deltas.
+    /// `from` counts changes, and `to` deltas.
     Made { from: usize, to: usize },
 }
 
@@ -60,6 +63,13 @@ impl WorkItem {
         matches!(self.retreat(), Retreat::Made { .. })
     }
 
+    /// Whether it has gone back to a waypoint, and has an earlier one.
+    pub fn can_go_further_back(&self) -> bool {
+        let waypoints = self.extension.as_ref().and_then(|it| it.waypoints.as_ref());
+        let first = waypoints.and_then(|it| it.list.first()).filter(|_| self.is_covered());
+        matches!((self.retreat(), first), (Retreat::Made { to, .. }, Some(first)) if first.deltas < to)
+    }
+
     pub(super) fn has_waypoints(&self) -> bool {
         self.is_covered() && self.extension.as_ref().is_some_and(|it| it.waypoints.is_some())
     }
@@ -70,14 +80,20 @@ impl WorkItem {
 }
 
 /// The chain's last cut becomes one.
-pub(super) fn add(tables: &mut Tables, id: TaskId) {
+pub(super) fn add(tables: &mut Tables, id: TaskId, is_next_idle: bool) {
     let work_item = tables.work_items.named(id);
     let chain = work_item.any_chain().expect("a delta is about to follow");
     let turns = work_item.background().map_or(0, |background| background.turns.len());
-    let waypoint = Waypoint { deltas: chain.deltas.len(), turns, begun: chain.begun.clone() };
-    let list = &mut work_item.extension.get_or_insert_default().waypoints.get_or_insert_default().list;
-    list.push(waypoint);
-    list.drain(..list.len().saturating_sub(MAX_WAYPOINTS));
+    let (deltas, begun) = (chain.deltas.len(), chain.begun.clone());
+    let Waypoints { list, changes, .. } =
+        &mut **work_item.extension.get_or_insert_default().waypoints.get_or_insert_default();
+    // Between two changes the first two are enough: the one in the change, and the one after it.
+    if matches!(&list[..], [.., first, _, last] if first.changes == last.changes) {
+        list.pop();
+    }
+    list.push(Waypoint { deltas, turns, begun, changes: *changes });
+    *changes += usize::from(!is_next_idle);
+    list.retain(|it| it.changes + MAX_CHANGES >= *changes);
 }
 
 /// Ahead of a new link. Nothing can go back past a cut that is no waypoint.
@@ -99,13 +115,14 @@ pub(super) fn forget_if_cut(tables: &mut Tables, record: &Record) {
 pub(super) fn handle_doom(tables: &mut Tables, id: TaskId) -> bool {
     let work_item = tables.work_items.named(id);
     let deltas = work_item.any_chain().map_or(0, |chain| chain.deltas.len());
+    let changes = work_item.waypoints_mut().map_or(0, |it| it.changes);
     match work_item.waypoints_mut().map(|it| &mut it.stage) {
         Some(stage @ Retreat::Needless) => {
             *stage = Retreat::Due;
             cuts::put_in_reserve(tables, id);
         }
         // It has got further, so this is another crash, which may have been bad luck.
-        Some(Retreat::Made { from, to }) if deltas > *from => (*from, *to) = (deltas, deltas),
+        Some(Retreat::Made { from, to }) if changes > *from => (*from, *to) = (changes, deltas),
         Some(Retreat::Made { .. }) => return go_back(tables, id),
         Some(Retreat::Due) | None => cuts::discard(tables, id),
     }
@@ -124,13 +141,14 @@ pub(super) fn go_back(tables: &mut Tables, id: TaskId) -> bool {
     let work_item = tables.work_items.named(id);
     let deltas = work_item.any_chain().map_or(0, |chain| chain.deltas.len());
     let waypoints = work_item.waypoints_mut().expect("it is in retreat");
-    let (from, tried) = if let Retreat::Made { from, to } = waypoints.stage { (from, to) } else { (deltas, deltas) };
+    let (from, tried) =
+        if let Retreat::Made { from, to } = waypoints.stage { (from, to) } else { (waypoints.changes, deltas) };
     waypoints.list.retain(|waypoint| waypoint.deltas < tried);
-    let Some(Waypoint { deltas: to, turns, begun }) = waypoints.list.pop() else {
+    let Some(Waypoint { deltas: to, turns, begun, changes }) = waypoints.list.pop() else {
         cuts::discard(tables, id);
         return false;
     };
-    waypoints.stage = Retreat::Made { from, to };
+    (waypoints.stage, waypoints.changes) = (Retreat::Made { from, to }, changes);
     if work_item.background().is_some() {
         work_item.background_mut().turns.truncate(turns);
     }

@@ -2,7 +2,7 @@
 //!
 //! See [`upwell_store::tables::Chain`].
 
-use upwell_protocol::session::{Cut, Reply, Warning};
+use upwell_protocol::session::{Cut, Op, Reply, Request, Warning};
 use upwell_protocol::{Body, SessionId, Spec, TaskId, Value};
 use upwell_store::tables::{Begun, Link, Record, StepId, WorkItem};
 
@@ -57,8 +57,27 @@ pub(crate) fn outruns_replay(cx: &mut Context, shard_log: &mut ShardLog, executo
         && turn_to_reserve(cx, shard_log, step.work_item)
 }
 
-/// Follows the cut's requests, and `is_quiet` if they all are. One that is not kept breaks the chain, since each delta
-/// rests on the last.
+/// What the requests that go with a cut come to.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Occasion {
+    /// They show something to other work.
+    Output,
+    /// A thread waits for the cut, ahead of a change to the outside.
+    Change,
+    Idle,
+}
+
+impl Occasion {
+    pub fn of(requests: &[Request]) -> Self {
+        match requests.iter().all(|it| it.op.is_quiet()) {
+            false => Occasion::Output,
+            true if requests.iter().any(|it| it.confirm || matches!(it.op, Op::Flush)) => Occasion::Change,
+            true => Occasion::Idle,
+        }
+    }
+}
+
+/// Follows the cut's requests. One that is not kept breaks the chain, since each delta rests on the last.
 pub(crate) fn record(
     cx: &mut Context,
     shard_log: &mut ShardLog,
@@ -66,7 +85,7 @@ pub(crate) fn record(
     worker: SessionId,
     Cut { state, is_base, holds, has_all_holds, begun, is_reserve, .. }: Cut,
     may_keep: bool,
-    is_quiet: bool,
+    occasion: Occasion,
 ) {
     let work_item = work_item_on(executor, worker)
         .and_then(|id| shard_log.tables().work_item(id))
@@ -92,8 +111,8 @@ pub(crate) fn record(
         begun.sort_unstable_by_key(|it| it.index);
         begun.dedup_by_key(|it| it.index);
         let keeps_holds = !has_all_holds || work_item.has_gone_to_waypoint();
-        if is_quiet && keeps_holds && !is_base && work_item.is_covered() {
-            shard_log.commit(cx, Record::Waypoint(id));
+        if occasion != Occasion::Output && keeps_holds && !is_base && work_item.is_covered() {
+            shard_log.commit(cx, Record::Waypoint { work_item: id, is_next_idle: occasion == Occasion::Idle });
         }
         let link = Link { state, is_base, holds, has_all_holds, begun, is_reserve };
         shard_log.commit(cx, Record::Cut { work_item: id, link: link.into() });
@@ -158,6 +177,12 @@ pub(crate) fn turn_to_reserve(cx: &mut Context, shard_log: &mut ShardLog, id: Ta
     }
     shard_log.commit(cx, Record::TurnToReserve(id));
     true
+}
+
+/// For [`Op::StaleLook`]. If this returns true, the worker must be heard no more.
+pub(crate) fn go_further_back(cx: &mut Context, shard_log: &mut ShardLog, id: TaskId) -> bool {
+    let can_go = shard_log.tables().work_item(id).is_some_and(WorkItem::can_go_further_back);
+    can_go.then(|| shard_log.commit(cx, Record::GoBack(id))).is_some()
 }
 
 /// For a work item that is about to be given a worker, which could not add to a chain that it was not restored from.

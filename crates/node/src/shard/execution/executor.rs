@@ -650,16 +650,16 @@ impl Executor {
 
     fn may_leave_out(&self, shard_log: &ShardLog, attempt: &Attempt) -> bool {
         let instance = self.actor_on(attempt.session).and_then(|actor| self.instances.get(&actor));
-        let work_item = shard_log
-            .tables()
-            .work_item(attempt.step.work_item)
-            .filter(|work_item| work_item.is_open(attempt.step.index));
-        work_item.is_some_and(|work_item| {
-            instance.is_none_or(|instance| {
-                (instance.allows_overlap() || instance.running() == Some(attempt.step))
-                    && (work_item.has_one_thread() || attempt.step.index == 0 || instance.has_not_shown(attempt))
-            })
-        })
+        let has_one_thread =
+            || shard_log.tables().work_item(attempt.step.work_item).is_some_and(WorkItem::has_one_thread);
+        self.may_be_running(shard_log, attempt)
+            && instance.is_none_or(|it| has_one_thread() || attempt.step.index == 0 || it.has_not_shown(attempt))
+    }
+
+    fn may_be_running(&self, shard_log: &ShardLog, attempt: &Attempt) -> bool {
+        let instance = self.actor_on(attempt.session).and_then(|actor| self.instances.get(&actor));
+        shard_log.tables().work_item(attempt.step.work_item).is_some_and(|it| it.is_open(attempt.step.index))
+            && instance.is_none_or(|instance| instance.allows_overlap() || instance.running() == Some(attempt.step))
     }
 
     /// Fails what the worker is running, as far as a replay can do without it. If it fails anything, the worker must
@@ -667,19 +667,47 @@ impl Executor {
     ///
     /// Where an actor has several threads, one may have shown what another's call has done so far. That call stays.
     pub fn abort(&mut self, cx: &mut Context, shard_log: &mut ShardLog, worker: SessionId, failure: &Failure) -> bool {
+        let steps = self.steps_on(worker, |attempt| self.may_leave_out(shard_log, attempt));
+        self.fail_steps(cx, shard_log, worker, steps, |_| failure.clone())
+    }
+
+    /// The same for all that it is running, since none of that can have a cut. A call that was seen is unwound.
+    pub fn fail_obstructed(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        worker: SessionId,
+        reason: &str,
+    ) -> bool {
+        let steps = self.steps_on(worker, |attempt| self.may_be_running(shard_log, attempt) && !attempt.is_pending);
+        self.fail_steps(cx, shard_log, worker, steps, |label| Failure::obstructed(label, reason))
+    }
+
+    fn steps_on(&self, worker: SessionId, is_meant: impl Fn(&Attempt) -> bool) -> BTreeSet<StepId> {
+        self.attempts.values().filter(|it| it.session == worker && is_meant(it)).map(|it| it.step).collect()
+    }
+
+    fn fail_steps(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        worker: SessionId,
+        steps: BTreeSet<StepId>,
+        failure_of: impl Fn(String) -> Failure,
+    ) -> bool {
         let instance = self.actor_on(worker).and_then(|actor| self.instances.get(&actor));
-        let may_go = |attempt: &&Attempt| self.may_leave_out(shard_log, attempt);
-        let on_worker = self.attempts.values().filter(|attempt| attempt.session == worker);
-        let steps: BTreeSet<_> = on_worker.filter(may_go).map(|attempt| attempt.step).collect();
         self.never_sent.extend(
             instance.filter(|_| !steps.is_empty()).map(|instance| (instance.work_item, instance.first_never_sent())),
         );
-        let is_constructor = |step: &&StepId| instance.is_some() && step.index == 0;
-        match steps.first().filter(is_constructor) {
-            Some(step) => shard_log.commit(cx, Record::Fail { work_item: step.work_item, failure: failure.clone() }),
-            None => {
-                steps.iter().for_each(|&step| shard_log.commit(cx, Record::Skip { step, failure: failure.clone() }))
+        for &step in &steps {
+            let Some(failure) = shard_log.tables().step(step).map(|it| failure_of(it.spec.label.clone())) else {
+                continue;
+            };
+            if instance.is_some() && step.index == 0 {
+                shard_log.commit(cx, Record::Fail { work_item: step.work_item, failure });
+                break;
             }
+            shard_log.commit(cx, Record::Skip { step, failure });
         }
         !steps.is_empty()
     }

@@ -196,6 +196,16 @@ impl RequestHandler<'_> {
             // One that is among another's requests. Its session router sees to any other.
             Op::Cut(_) => cx.reply(id.session, Reply::Cut { is_kept: false }),
             Op::Inexact(reason) => cuts::pass_inexact(cx, self.shard_log, self.executor, id.session, reason),
+            Op::Obstructed(reason) => {
+                if self.executor.fail_obstructed(cx, self.shard_log, id.session, &reason) {
+                    self.end_process(asker);
+                }
+            }
+            Op::StaleLook => {
+                if matches!(by, By::Step { step, .. } if cuts::go_further_back(cx, self.shard_log, step.work_item)) {
+                    self.end_process(asker);
+                }
+            }
             Op::Uncover => cuts::uncover(cx, self.shard_log, self.executor, id.session),
 
             Op::Get(objects) => {

@@ -277,7 +277,7 @@ impl SessionRouter<'_> {
         let blobs: Vec<_> = requests.iter().flat_map(blobs_of).collect();
         let only_replies = requests.iter().all(|it| !it.op.is_output() || matches!(it.op, Op::Finish(_) | Op::Cut(_)));
         let has_outputs = requests[1..].iter().any(|it| it.op.is_output() || it.confirm);
-        let is_quiet = requests.iter().all(|it| it.op.is_quiet());
+        let occasion = cuts::Occasion::of(&requests);
         let mut batch = requests.into_iter().zip(refusals);
         let Some((Request { op: Op::Cut(cut), .. }, refusal)) = batch.next() else { unreachable!("one comes first") };
         let may_keep =
@@ -302,7 +302,7 @@ impl SessionRouter<'_> {
         if !interruptions.is_silenced(session) {
             // A call that has left out some of its history has no more to replay once it has replied.
             let may_keep = may_keep || (may_catch_up && cuts::can_keep(shard_log, executor, session, &cut));
-            cuts::record(cx, shard_log, executor, session, *cut, may_keep && flaw.is_none(), is_quiet);
+            cuts::record(cx, shard_log, executor, session, *cut, may_keep && flaw.is_none(), occasion);
         }
         blobs.into_iter().for_each(|blob| blob_replicator.let_go(shard_log, blob));
         if let Some((number, invalid)) = flaw {
