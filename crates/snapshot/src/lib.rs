@@ -14,7 +14,7 @@
 //! | `cut` | Finds what has changed since the last cut |
 //! | `restore` | Builds the new address space beside the old, and switches to it |
 //! | `image` | The format: content-addressed pages, deltas, and what a machine needs |
-//! | `threads`, `process`, `descriptors` | What the kernel keeps outside memory, and how it is made again |
+//! | `threads`, `process`, `posix_timers`, `descriptors` | What the kernel keeps outside memory, and how it is made again |
 //! | `tree` | The same for the process's descendants, from outside them |
 //! | `arch` | The only code that knows the processor |
 
@@ -26,6 +26,7 @@ mod error;
 mod image;
 mod maps;
 mod pause;
+mod posix_timers;
 mod process;
 mod restore;
 mod stored_path;
@@ -41,7 +42,7 @@ pub use descriptors::{WatchedWrite, note_watched};
 pub use error::{Declined, Refused};
 pub use image::{Chain, ImageId, Index, LibraryCache, Requirements};
 pub use pause::{ON_RESTORE, incarnation, take_turn};
-pub use process::VALUE_OF_ENGINES_TIMERS;
+pub use posix_timers::VALUE_OF_ENGINES_TIMERS;
 pub use restore::{Trial, restore, try_restore};
 pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT, ids as thread_ids};
 pub use tree::{

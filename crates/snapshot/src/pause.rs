@@ -8,6 +8,7 @@ use std::{ptr, thread};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::arch::Context;
+use crate::posix_timers::OwnTimers;
 use crate::process::Settings;
 use crate::restore::Handover;
 use crate::threads::{Parked, Stopped, or_die, owners};
@@ -44,7 +45,7 @@ pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: im
     let mut running = std::mem::take(&mut others.room_for_running);
     let mask = sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     let (settings, me, paused_ns) = (Settings::read(), Parked::this_thread(ptr::null_mut()), sys::monotonic_ns());
-    let first = others.choose_first(&me);
+    let (first, timers) = (others.choose_first(&me), OwnTimers::read());
     let restored = me.suspend(|| {
         // Each file is opened a second time, here or by a fork, and that must not count against the program's limit.
         let limit = getrlimit(Resource::Nofile);
@@ -66,6 +67,7 @@ pub fn hold(mut others: Stopped, mut during: impl FnMut(&Moment), on_restore: im
             or_die(others.restart(handover, jump_ns));
             owners::rename(Handover::owners(handover), |id| others.new_id_of(id, &me));
             others.note_new_ids(&me);
+            or_die(timers.make_again(|id| others.new_id_of(id, &me)));
             Handover::end_if_trial(handover);
         }
         others.list_running(&mut running);

@@ -9,13 +9,12 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 
 use crate::Options;
+use crate::posix_timers::OwnTimers;
 use crate::sys::{address, address_mut, set_signal_mask, syscall};
 use crate::{Declined, arch};
 
 const ALLOCATOR_TIMEOUT_S: u32 = 5;
 pub const SIGNALS: usize = 64;
-/// A POSIX timer that sends this is the engine's own, which makes it again in a restored process.
-pub static VALUE_OF_ENGINES_TIMERS: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
 
 pub const TIMERS: [c_int; 3] = [libc::ITIMER_REAL, libc::ITIMER_VIRTUAL, libc::ITIMER_PROF];
 
@@ -215,10 +214,8 @@ pub fn check_can_be_carried(options: &Options, with_children: bool) -> Result<()
     if !with_children && has_children() {
         return Err(Declined::Holds("a child process".into()));
     }
-    let value_in = |line: &str| usize::from_str_radix(line.strip_prefix("signal: ")?.split_once('/')?.1, 16).ok();
-    let is_programs = |value: usize| Some(&value) != VALUE_OF_ENGINES_TIMERS.get();
-    if fs::read_to_string("/proc/self/timers").is_ok_and(|it| it.lines().filter_map(value_in).any(is_programs)) {
-        return Err(Declined::Holds("a POSIX timer".into()));
+    if !OwnTimers::read().are_all {
+        return Err(Declined::Holds("many or unusual POSIX timers".into()));
     }
     Ok(())
 }

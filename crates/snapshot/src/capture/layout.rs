@@ -85,7 +85,7 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
 }
 
 /// Of a segment of System V's, unless it has a key by which another process could find it.
-fn attachments_of(id: u64) -> Option<u64> {
+pub fn attachments_of(id: u64) -> Option<u64> {
     // SAFETY: all zeros is a valid status, and the call writes only there.
     unsafe {
         let mut status: libc::shmid_ds = std::mem::zeroed();

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use rustix::net::{SendFlags, send};
 
 use self::layout::PrivatelyShared;
-pub use self::layout::{Contents, add_engine, is_left, plan, was_a_file};
+pub use self::layout::{Contents, add_engine, attachments_of, is_left, plan, was_a_file};
 pub use self::memory::{copy_pages, written_pages};
 use self::writer::WorkItem;
 pub use self::writer::{Written, complete};
@@ -68,7 +68,7 @@ pub struct Options<'a> {
     pub carried_sockets: Vec<u64>,
     /// Whether its descendants come back with it, rather than are declined.
     pub carries_children: bool,
-    /// Whether it does without its POSIX timers, a deleted working folder, and any children that are not carried.
+    /// Whether it does without unusual POSIX timers, a deleted working folder, and any children that are not carried.
     pub is_last_resort: bool,
     /// Whether they then stay stopped until its main thread calls [`release_children`](crate::release_children).
     pub holds_children: bool,

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::RawFd;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::io::{Errno, ioctl_fionread, read, write};
 use rustix::net::sockopt::{Timeout, socket_acceptconn, socket_timeout, socket_type};
 use rustix::net::{
@@ -118,6 +119,13 @@ fn has_no_name(address: SocketAddrAny) -> bool {
 /// Whether no process has the other end of this pipe any more.
 pub fn has_ended(number: RawFd) -> bool {
     is_ready(number, PollFlags::empty())
+}
+
+/// Whether this is the reading end of a pipe that no process has open for writing.
+pub fn lacks_writer(number: RawFd) -> bool {
+    let is_at_end = |(_reader, writer)| tee(borrow(number), writer, 1, SpliceFlags::NONBLOCK) == Ok(0);
+    let is_reader = fcntl_getfl(borrow(number)).is_ok_and(|flags| flags & OFlags::ACCMODE == OFlags::RDONLY);
+    is_reader && (has_ended(number) || pipe_with(PipeFlags::CLOEXEC).is_ok_and(is_at_end))
 }
 
 /// Copies what is waiting to be read, and leaves it there. It does not allocate.

@@ -382,7 +382,7 @@ impl Entry<'_> {
                     _ => Socket::read(self.number).map(Kind::Socket).ok_or(LEADS_OUT),
                 }
             }
-            FileType::Fifo if self.has_both_ends_in(all) => Ok(Kind::NamedPipe),
+            FileType::Fifo if self.has_both_ends_in(all) || channels::lacks_writer(self.number) => Ok(Kind::NamedPipe),
             FileType::Socket | FileType::Fifo => Err(LEADS_OUT),
             _ if self.path == Path::new("anon_inode:[eventfd]") => Ok(Kind::EventCounter),
             _ if self.path == Path::new("anon_inode:[eventpoll]") => Ok(Kind::Epoll),
@@ -413,7 +413,8 @@ impl Entry<'_> {
     /// For what only the processes of a tree have between them.
     fn classify_in_tree(&self, all: &[Entry], options: &Options, tree: &Tree) -> Option<Kind> {
         if self.is_segment(tree) {
-            return (!self.info().contains("\nlock:")).then_some(Kind::Segment);
+            let may_lack_lock = options.leave_descriptors.contains(&self.number);
+            return (may_lack_lock || !self.info().contains("\nlock:")).then_some(Kind::Segment);
         }
         if self.path == Path::new("anon_inode:[pidfd]") {
             let id = field(&self.info(), "\nPid:")?.parse().ok()?;

@@ -1,4 +1,4 @@
-//! A named pipe that is both read and written within the image.
+//! A named pipe that is read within the image, and written there or nowhere.
 
 use std::io;
 use std::os::fd::OwnedFd;

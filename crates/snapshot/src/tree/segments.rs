@@ -12,7 +12,7 @@ use rustix::fs::{FileType, MemfdFlags, OFlags, fcntl_getfl, fstat, memfd_create}
 use rustix::mm::ProtFlags;
 
 use super::{Member, Tree};
-use crate::capture::{is_left, was_a_file};
+use crate::capture::{attachments_of, is_left, was_a_file};
 use crate::image::SHARED_STAND_IN;
 use crate::image::carried::MAX_SPARED_BYTES;
 use crate::maps::{self, Mapping};
@@ -20,8 +20,10 @@ use crate::sys::{self, borrow};
 use crate::{Declined, Options};
 
 const SEMAPHORE: &str = "/dev/shm/sem.";
+const SYSTEM_V: &str = "/SYSV";
 /// What these name is for a process and its children, even while no child has it.
-const FOR_CHILDREN: [&str; 6] = ["/dev/zero", SEMAPHORE, "/pym-", "/dev/shm/torch_", "/memfd:tape", SHARED_STAND_IN];
+const FOR_CHILDREN: [&str; 7] =
+    ["/dev/zero", SEMAPHORE, SYSTEM_V, "/pym-", "/dev/shm/torch_", "/memfd:tape", SHARED_STAND_IN];
 const COPY_BYTES: usize = 256 << 10;
 
 pub struct Segment {
@@ -39,7 +41,9 @@ pub struct Segment {
 impl Segment {
     /// Some layered filesystems show a mapping on another device than its descriptor.
     pub fn is(&self, device: u64, inode: u64, name: &Path) -> bool {
-        self.inode == inode && (self.device == device || self.name == name)
+        // System V's have their IDs for inodes, on the device of other shared memory.
+        self.inode == inode
+            && ((self.device == device && !is_system_v(name) && !is_system_v(&self.name)) || self.name == name)
     }
 
     /// Adds the part at `range`, which `from` has at `offset`. What cannot be read is beyond its end.
@@ -103,6 +107,10 @@ pub fn copy(tree: &Tree, options: &Options) -> Result<Vec<Segment>, Declined> {
         let (copy, name) = (memfd_create(c"segment", MemfdFlags::CLOEXEC)?.into(), name.clone());
         let mut segment = Segment { device: *device, inode: *inode, name, link: None, bytes: 0, copy, copied: vec![] };
         let its: Vec<_> = views.iter().filter(|view| segment.is(view.device, view.inode, &view.name)).collect();
+        if is_system_v(&segment.name) && attachments_of(*inode).is_none_or(|count| count > its.len() as u64) {
+            let path = segment.name.display().to_string();
+            return Err(Declined::Mapping { path, why: "is attached by another process".into() });
+        }
         total_bytes += its.iter().map(|view| view.range.end).max().unwrap_or(0);
         if total_bytes > MAX_SPARED_BYTES {
             let path = segment.name.display().to_string();
@@ -125,11 +133,14 @@ pub fn copy(tree: &Tree, options: &Options) -> Result<Vec<Segment>, Declined> {
 
 fn may_be_segment(mapping: &Mapping) -> bool {
     let may_change = mapping.protection.contains(ProtFlags::WRITE);
-    // System V's are known by numbers, with which any process may attach them.
     mapping.is_shared
         && mapping.is_deleted()
         && (may_change || !was_a_file(mapping))
-        && !mapping.name().starts_with("/SYSV")
+        && (!is_system_v(mapping.path()) || attachments_of(mapping.inode).is_some())
+}
+
+fn is_system_v(name: &Path) -> bool {
+    name.as_os_str().as_encoded_bytes().starts_with(SYSTEM_V.as_bytes())
 }
 
 fn open_views(tree: &Tree, options: &Options) -> io::Result<Vec<View<'static>>> {
