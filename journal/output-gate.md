@@ -7,17 +7,53 @@ another thread's input that no recovery would repeat ([F480](bugs/F480-native-ch
 
 | The call | Waits for |
 |---|---|
-| Reads or closes a pipe or a socket, locks, reaps, prints, or writes a file that it has begun afresh | The submission, and the tapes of all the job's running steps |
-| Writes to a pipe, a socket or a device, signals, or is unknown | Also the clocks that native code has read, and the lease |
+| Reads or closes a pipe or a socket, locks, reaps, or writes a file that it has begun afresh | The submission, and the tapes of all the job's running steps |
+| Prints, writes to a pipe, a socket or a device, signals, or is unknown | Also the clocks that native code has read, and the lease |
 | Changes a file or a folder, or starts a process | Also a cut, if native code has drawn entropy, or a library's own thread has read the time of day |
 | Is logged by a stand-in or on the tape | Its own save, which takes a cut along after such a draw, and the lease |
 
-**What it does not hold,** for whoever would let workers run ahead of the log behind it:
+## The lead
 
-- Standard error, since `malloc` writes there with its lock held. What an import does. Stores to shared memory.
-- A call under `unrecorded` in a task, or any of a program that runs ahead. Those wait only for the lease.
-- A send waits for no cut. gloo and gRPC would take one for each packet, and a replay repeats an open connection anyway.
-- The tape of an actor's thread that belongs to no step is sent with any save, but does not itself call for one.
+A step begins before its submission is saved, and its inputs are sent with no wait. What a worker knows beyond the saved log is its *lead*. The log is saved in order, so the session keeps it as two numbers (`session/src/lead.rs`):
+the first request whose confirmation covers what it has been told, and the last that had inputs. They replace a count of orders, which took inputs for saved once an item had carried them off.
+
+### Calls that others account for
+
+The gate above passed whatever a stand-in had claimed, and so a send on a kept connection showed a key that was lost ([R3201](bugs/R3201-send-showed-a-lost-draw.md)). A second hook now sees each call that others could notice, whoever accounts for it (`interpose/src/x86_64/lead.rs`).
+
+| The call | Waits for |
+|---|---|
+| Sends on a connection | All that an unclaimed send does, but no cut for a native draw |
+| Writes to standard error, or prints as a module is loaded | The lead and the inputs, but never a cut |
+| Any other, such as a write under `unrecorded` or the engine's own | What the worker has been told |
+
+The last two rows use `AwaitSave`, which overtakes whatever waits for a cut. A confirmation would not do: the thread that takes a cut makes such calls, and would wait for itself.
+To save the inputs ahead of every claimed call was rejected, since the stand-ins for files choose which of their changes need a save.
+
+Standard error used to pass, since `malloc` writes there with its lock held. Only that passes now: a `writev` whose first part lies in the C library. It has no cut, since a failed assertion writes there just before it aborts, and so would each process that went on from that cut.
+
+A first version counted each unconfirmed submission as lead. A declared task that stops its own node and wakes it from a timer then waited for good. Declared code has asked not to wait, so only a batch's submissions count.
+
+### Prints
+
+| Option | Why not |
+|---|---|
+| Wait in the worker, as a native write does | Each line of a loop that reads a clock would cost a save |
+| Hold it in the node, and send no inputs | That covers arguments, and not the step's own draws |
+| **Send the inputs ahead, and hold it in the node** | Chosen ([R3200](bugs/R3200-print-showed-a-lost-draw.md)) |
+
+The node holds each until the log is saved as far as it went when the print came (`node/src/shard/log/prints.rs`), and starts no save for it. It lets them out ahead of the results of the same save. Beyond 64 MB it only counts lines.
+What it reads from a worker's descriptors joins the same queue. A submitted script's output goes the same way, from its relay.
+
+While outputs wait for cuts, inputs do too, so a print stays behind them and asks for a cut that nobody waits for. So does the first print after a native draw. A task's last prints follow its result, which takes the place of that cut,
+and a process that ends itself lets them out at once. With 4 MB held, each print pauses its thread.
+
+### What it does not hold
+
+- Anything of a program that runs ahead, but for its prints' stay in the node.
+- A native draw on standard error, or on a connection: gloo and gRPC would take a cut for each packet, and a cut finds its connections reset. Standard error also passes inputs that wait for a cut.
+- A step's inputs, from a change to a file under `unrecorded`. That is meant to be made in every attempt.
+- Stores to memory that is shared with a child, and the handlers of signals that cannot be postponed.
 
 ## Which cut
 

@@ -838,6 +838,14 @@ class Nondeterminism:
         """Whether native code has drawn entropy since the last logged change."""
 
     @staticmethod
+    def take_draw_for_print() -> bool:
+        """The same since the last print."""
+
+    @staticmethod
+    def hold_send() -> None:
+        """Waits as the output gate would, for a process that has no net."""
+
+    @staticmethod
     def start_net() -> None:
         """For a new worker's main thread. It does nothing unless the fork server was prepared."""
 
@@ -1586,6 +1594,11 @@ class Session:
         self, driver: str, stream: Literal["stdout", "stderr", "warning", "event"], source: str, text: str
     ) -> None:
         """Sends a notice at once. An event is for the driver's library, and its source is its topic."""
+
+    def print(
+        self, driver: str, stream: Literal["stdout", "stderr", "event"], source: str, text: str, needs_cut: bool
+    ) -> None:
+        """The same for what a worker's code has written. It is shown once all that the worker knows is saved."""
 
 @final
 class Spooler:

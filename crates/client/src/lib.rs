@@ -20,6 +20,7 @@ pub use caller::{Arrival, Caller};
 pub use error::{Ending, Error};
 pub use inputs::{Clock, InputFormats, OwnInputLog, Recorder, Site, Usage, stint, tally};
 pub use session::{RECONNECT_TIMEOUT, Session};
+pub use threads::context::is_checkpointing;
 pub use threads::host::{Host, Plain};
 pub use transport::status::{Report, Viewing, command, inquire, local_status, observe, observe_local, status, survey};
 pub use upwell_session::{CaptureStage, Delivery, Order};

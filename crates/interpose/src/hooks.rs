@@ -7,10 +7,11 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use crate::{Output, Syscall};
+use crate::{Output, Showing, Syscall};
 
 pub(crate) static OBSERVER: OnceLock<&dyn Observer> = OnceLock::new();
 pub(crate) static OUTPUT_GATE: OnceLock<fn(&Syscall, Output)> = OnceLock::new();
+pub(crate) static LEAD_GATE: OnceLock<fn(Showing)> = OnceLock::new();
 pub(crate) static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
 pub(crate) static BEFORE_NEW_TRAP_ACTION: OnceLock<fn()> = OnceLock::new();
 pub(crate) static LEASE: OnceLock<fn() -> bool> = OnceLock::new();
@@ -64,6 +65,11 @@ pub fn set_observer(observer: &'static dyn Observer) {
 /// This one may allocate. For a `fork` it is called before that takes its locks, and for standard error not at all.
 pub fn set_output_gate(hold: fn(&Syscall, Output)) {
     OUTPUT_GATE.get_or_init(|| hold);
+}
+
+/// It is called last of all ahead of such a call, whoever accounts for that. It may allocate too.
+pub fn set_lead_gate(hold: fn(Showing)) {
+    LEAD_GATE.get_or_init(|| hold);
 }
 
 /// It is called in a handler, before the program sets its own action for SIGTRAP.

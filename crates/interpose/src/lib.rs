@@ -22,7 +22,8 @@ use std::ffi::c_long;
 
 pub use self::hooks::{
     Children, Interpreter, Observer, Reading, Rewriter, Verdict, before_new_trap_action, set_children,
-    set_clock_recorder, set_interpreter, set_lease, set_memory_watcher, set_observer, set_output_gate, set_rewriter,
+    set_clock_recorder, set_interpreter, set_lead_gate, set_lease, set_memory_watcher, set_observer, set_output_gate,
+    set_rewriter,
 };
 pub use self::identity::set_identifier;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
@@ -61,12 +62,25 @@ pub enum Effect {
 /// What a call that others might notice can show them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// Only that the process has come so far, or what is printed, or what a replay would write afresh.
+    /// Only that the process has come so far, or what a replay would write afresh.
     Repeatable,
+    /// Anything, but only to people.
+    Print,
     /// Anything, by a descriptor or a signal. Writes to files are the [`Observer`]'s to cover.
     Message,
     /// Anything, by a file's name or attributes, or by a new process.
     Lasting,
+}
+
+/// How a call may show what its process knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Showing {
+    /// To people.
+    Print,
+    /// On a connection, and it is claimed. Whoever follows that saves nothing until it is closed.
+    Send,
+    /// In any other way.
+    Change,
 }
 
 /// How much of what a thread does is somebody else's to account for, whether or not it is claimed.

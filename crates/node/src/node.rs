@@ -180,6 +180,9 @@ impl Node {
                 self.shards.admit_driver(now, &mut self.commons, session, resume)
             }
             Input::Request { session, request } => self.shards.handle_request(now, &mut self.commons, session, request),
+            Input::Notice { driver, notice } if self.shards.get(self.id().shard()).is_some() => {
+                self.with_shard(now, self.id().shard(), |shard, _| shard.notify_once_saved(driver, notice))
+            }
             Input::Notice { driver, notice } => {
                 if let Some(mut cx) = self.commons.lend(now) {
                     cx.notify(driver, notice);

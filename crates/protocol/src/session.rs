@@ -707,6 +707,17 @@ impl Notice {
         matches!(self, Notice::Stdout { .. } | Notice::Stderr { .. })
     }
 
+    /// What it takes to keep it.
+    pub fn size_bytes(&self) -> usize {
+        let text_bytes = match self {
+            Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => text.len(),
+            Notice::Stdout { source, text }
+            | Notice::Stderr { source, text }
+            | Notice::Event { topic: source, text } => source.len() + text.len(),
+        };
+        size_of::<Notice>() + text_bytes
+    }
+
     /// How many it would have shown.
     pub fn lines(&self) -> u64 {
         match self {

@@ -318,6 +318,19 @@ impl Session {
     fn notify(&self, driver: &str, stream: &str, source: String, text: String) -> PyResult<()> {
         self.client.notify(text::parse_id(driver)?, text::notice_from(stream, source, text)?).or_raise()
     }
+
+    fn print(
+        &self,
+        py: Python,
+        driver: &str,
+        stream: &str,
+        source: String,
+        text: String,
+        needs_cut: bool,
+    ) -> PyResult<()> {
+        let (driver, notice) = (text::parse_id(driver)?, text::notice_from(stream, source, text)?);
+        client::Worker(&self.client).print(&self.host(py), driver, notice, needs_cut).or_raise()
+    }
 }
 
 fn describe(py: Python<'_>, NodeReport { info, alive, free }: NodeReport) -> PyResult<Bound<'_, PyDict>> {

@@ -57,6 +57,7 @@ impl<I: RecordedInputs> Session<I> {
     pub(crate) fn take_over_identity(&mut self, Identity { caller, last_number, last_position }: Identity) {
         (self.caller, self.last_position) = (caller, last_position);
         self.requests.last_number = self.requests.last_number.max(last_number);
+        self.note_lead();
     }
 
     /// For a new session, in a process whose image had the session `earlier`.

@@ -7,8 +7,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use upwell_protocol::session::{Cut, InputStream, Op, PutKind, Request};
-use upwell_protocol::{BlobId, ObjectId, TaskId, Time, Value};
+use upwell_protocol::session::{Cut, InputStream, Notice, Op, PutKind, Request};
+use upwell_protocol::{BlobId, CallerId, ObjectId, TaskId, Time, Value};
 
 use crate::{Identity, Output, RecordedInputs, Session, Staged, Urgency};
 
@@ -34,6 +34,8 @@ enum Class {
     Rider,
     /// It keeps its place behind any output.
     Follower,
+    /// It may show what is held, and so stays behind that. Nobody waits for it, and a replay need not repeat it.
+    Print,
     Free,
 }
 
@@ -47,7 +49,8 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Release(_) | Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => Class::Output,
         Op::Checkpoint { state: Some(_), .. } => Class::Output,
         _ if op.is_output() => Class::Output,
-        Op::Begin | Op::Dying | Op::Notify { .. } | Op::Warn { .. } | Op::Cut(_) | Op::Uncover | Op::Inexact(_) => {
+        Op::Notify { .. } => Class::Print,
+        Op::Begin | Op::Dying | Op::Warn { .. } | Op::Cut(_) | Op::Uncover | Op::Inexact(_) | Op::AwaitSave => {
             Class::Free
         }
         _ => Class::Follower,
@@ -57,6 +60,10 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
 /// Whether a process that is restored from an earlier cut would disagree with it.
 fn outdates_chain(request: &Request) -> bool {
     matches!(class_of(request), Class::Output | Class::Rider) && !matches!(request.op, Op::Release(_) | Op::Flush)
+}
+
+fn is_print(request: &Request) -> bool {
+    class_of(request) == Class::Print
 }
 
 fn is_turns(request: &Request) -> bool {
@@ -70,6 +77,8 @@ pub(crate) struct Gate {
     riding_bytes: usize,
     /// Something that is held needs a cut, beyond what the one under way covers.
     is_due: bool,
+    /// A print may show what only the next cut will have.
+    has_printed_draw: bool,
     /// Another cut is wanted soon, though nothing waits for it.
     is_stale: bool,
     /// A cut is under way, and covers so many of those that are held.
@@ -175,7 +184,16 @@ impl Gate {
         let is_exempt =
             self.is_bypassed && !request.confirm && request.within.is_none() && !self.rests_on_held(request);
         match (self.position, class_of(request), &request.op) {
-            (Position::Open, ..) | (_, Class::Free, _) => false,
+            (Position::Open, ..) => false,
+            // No cut will come, and its last words may say why.
+            (.., Op::Dying) if self.sealed.is_none() => {
+                self.release_those(is_print);
+                false
+            }
+            (_, Class::Free, _) => false,
+            (_, Class::Print, _) => {
+                self.has_printed_draw || self.held.iter().any(|(it, _)| outdates_chain(it) || is_print(it))
+            }
             (_, _, Op::Submit { .. } | Op::Put { .. } | Op::Get(_) | Op::Wait { .. }) if is_exempt => false,
             (
                 _,
@@ -234,11 +252,18 @@ impl Gate {
     fn hold(&mut self, request: Request, blobs: Vec<Staged>) {
         self.riding_bytes += match &request.op {
             Op::Inputs { piece, .. } | Op::Turns(piece) => piece.len(),
+            Op::Notify { notice, .. } => notice.size_bytes(),
             _ => blobs.iter().filter_map(|blob| blob.bytes.as_ref()).map(|bytes| bytes.len()).sum(),
         };
         self.is_due |= class_of(&request) == Class::Output || self.riding_bytes > MAX_RIDING_BYTES;
+        self.is_stale |= is_print(&request) && self.would_print_show_news();
         self.position = Position::Closed;
         self.held.push_back((request, blobs));
+    }
+
+    /// Beyond what the cut that is under way has.
+    fn would_print_show_news(&self) -> bool {
+        self.has_printed_draw || self.held.iter().skip(self.sealed.unwrap_or(0)).any(|(it, _)| outdates_chain(it))
     }
 
     fn release(&mut self, first: Option<(Op, Vec<Staged>)>, count: usize) {
@@ -270,7 +295,7 @@ impl Gate {
             let notice = self.holds.take().filter(|_| is_ours).map(|_| (Op::Uncover, Vec::new()));
             self.release(notice, self.held.len());
         }
-        (self.position, self.is_due, self.riding_bytes) = (position, false, 0);
+        (self.position, self.is_due, self.has_printed_draw, self.riding_bytes) = (position, false, false, 0);
     }
 
     fn pass_first(&mut self) {
@@ -288,7 +313,8 @@ impl Gate {
         if let Some(position) = self.opens_to.take() {
             self.open(position);
         } else if !self.is_due {
-            self.release_those(|request| class_of(request) == Class::Follower);
+            let may_print = !self.would_print_show_news();
+            self.release_those(|request| class_of(request) == Class::Follower || (may_print && is_print(request)));
         }
     }
 }
@@ -346,13 +372,28 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// A task is about to end, and its chain with it. The node need hear no more of that, unless an output is held.
-    pub(crate) fn end_chain(&mut self) {
+    /// Returns the prints that have waited for a cut. They are to follow its result, which takes the place of that.
+    pub(crate) fn end_chain(&mut self) -> Vec<Op> {
         self.sort_outputs();
+        let mut prints = VecDeque::new();
         if self.gate.is_settled() {
             self.gate.holds = None;
+            (prints, self.gate.held) = mem::take(&mut self.gate.held).into_iter().partition(|(it, _)| is_print(it));
         }
         self.gate.open(Position::Open);
         self.gate.has_chain = false;
+        prints.into_iter().map(|(request, _)| request.op).collect()
+    }
+
+    /// It `needs_cut` if it may show what is in no input log.
+    pub fn print(&mut self, driver: CallerId, notice: Notice, needs_cut: bool) {
+        self.gate.has_printed_draw |= needs_cut && self.gate.position != Position::Open;
+        self.tell(None, Op::Notify { driver, notice });
+    }
+
+    /// Of what waits for the next cut.
+    pub fn riding_bytes(&self) -> usize {
+        self.gate.riding_bytes
     }
 
     /// A reply has been repeated. The node keeps no cut until it has compared that.
@@ -431,7 +472,9 @@ impl<I: RecordedInputs> Session<I> {
 
     /// Whether a thread may be waiting for something that is held.
     pub fn is_cut_awaited(&self) -> bool {
-        let can_wait = |it: &Request| class_of(it) == Class::Rider || matches!(it.op, Op::Hold(_) | Op::Release(_));
+        let can_wait = |it: &Request| {
+            matches!(class_of(it), Class::Rider | Class::Print) || matches!(it.op, Op::Hold(_) | Op::Release(_))
+        };
         self.gate.is_urgent || !self.gate.held.iter().all(|(request, _)| can_wait(request))
     }
 
@@ -509,7 +552,7 @@ impl<I: RecordedInputs> Session<I> {
         self.sort_outputs();
         let gate = &mut self.gate;
         (gate.position, gate.sealed) = (Position::Closed, Some(gate.held.len()));
-        (gate.is_due, gate.is_stale, gate.riding_bytes) = (false, false, 0);
+        (gate.is_due, gate.is_stale, gate.has_printed_draw, gate.riding_bytes) = (false, false, false, 0);
         if may_have_more {
             refs.extend(gate.holds.iter().flatten().copied().chain(gate.held.iter().flat_map(|(it, _)| made_by(it))));
         }

@@ -11,6 +11,7 @@
 mod captures;
 mod gate;
 mod io;
+mod lead;
 mod notices;
 mod operation;
 mod pacing;

@@ -27,17 +27,13 @@ pub struct Notices {
 impl Notices {
     /// Returns whether it is a saved warning that is new to this driver.
     pub fn push(&mut self, notice: Notice) -> bool {
-        let (is_saved, size_bytes) = match &notice {
+        let is_saved = match &notice {
             Notice::Saved(warning) if !self.warned_of.insert(warning.key.clone()) => return false,
-            Notice::Saved(_) => (true, 0),
-            Notice::Warning(text) => (false, text.len()),
-            Notice::Stdout { source, text }
-            | Notice::Stderr { source, text }
-            | Notice::Event { topic: source, text } => (false, source.len() + text.len()),
+            notice => matches!(notice, Notice::Saved(_)),
         };
         self.has_had_output |= notice.is_output();
         if is_saved || self.queued_bytes < BACKLOG_LIMIT_BYTES {
-            self.queued_bytes += size_of::<Notice>() + size_bytes;
+            self.queued_bytes += notice.size_bytes();
             self.queue.push(notice);
         } else {
             self.dropped_lines += notice.lines();

@@ -50,6 +50,8 @@ pub enum Want {
     /// With `disk` durability that is the same as saved.
     Replicated(u64),
     Saved(u64),
+    /// All that the node had logged when this request came is replicated.
+    SavedAsOf(u64),
     /// The answer to any question that nobody waits for by itself.
     Arrival,
     /// Little enough is unsaved that more may be sent.

@@ -17,7 +17,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Terminated(reason) => return Err(Fault::Terminated(reason)),
             Reply::Refused { id, failure } => self.requests.handle_refused(id, failure),
             Reply::Replicated(number) => self.requests.handle_replicated(number),
-            Reply::SavedAsOf(_) => {}
+            Reply::SavedAsOf(number) => self.lead.handle_answer(number),
             Reply::Saved(number) => self.requests.handle_saved(number),
             Reply::Identity { number, id, replaying } => {
                 if !replaying && let Some(step) = self.requests.end_replay(number) {

@@ -41,6 +41,8 @@ pub struct Requests {
     keeps_requests: bool,
     pub last_number: u64,
     last_confirm: u64,
+    /// The last that says what a step has read, or how its threads have taken turns.
+    pub last_inputs: u64,
     pub last_pin: Option<(u64, ObjectId)>,
     /// Never behind `saved`, and ahead of it only with `memory` durability.
     replicated: u64,
@@ -99,6 +101,9 @@ impl Requests {
         let number = self.last_number;
         if confirm {
             self.last_confirm = number;
+        }
+        if matches!(op, Op::Inputs { .. } | Op::Turns(_)) {
+            self.last_inputs = number;
         }
         let request = Request { number, within, confirm, op };
         if self.keeps_requests && request.op.is_logged() {

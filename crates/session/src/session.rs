@@ -7,6 +7,7 @@ use upwell_protocol::session::{Notice, Op};
 use upwell_protocol::{CallerId, Failure, ObjectId, TaskId, Time, earliest};
 
 use crate::gate::Gate;
+use crate::lead::Lead;
 use crate::notices::Notices;
 use crate::pacing::{LoneSaves, Stride};
 use crate::readiness::Readiness;
@@ -41,6 +42,7 @@ pub struct Session<I = NoInputs> {
     pub(crate) last_position: u64,
     pub(crate) capture: CaptureStage,
     pub(crate) gate: Gate,
+    pub(crate) lead: Lead,
 }
 
 impl<I: RecordedInputs> Session<I> {
@@ -61,6 +63,7 @@ impl<I: RecordedInputs> Session<I> {
             last_position: 0,
             capture: CaptureStage::None,
             gate: Gate::default(),
+            lead: Lead::default(),
         }
     }
 
@@ -97,6 +100,7 @@ impl<I: RecordedInputs> Session<I> {
             Want::Answer(ticket) => self.requests.is_answered(ticket),
             Want::Replicated(number) => self.requests.is_replicated(number),
             Want::Saved(number) => self.requests.is_saved(number),
+            Want::SavedAsOf(number) => self.is_saved_as_of(number),
             Want::Arrival => self.requests.has_arrivals(),
             Want::Room => self.requests.has_room(),
             Want::Order => self.work.queued() > 0,

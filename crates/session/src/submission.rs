@@ -233,6 +233,9 @@ impl<I: RecordedInputs> Session<I> {
         }
         let confirm = needs_save && !is_replaying && context.open_batches == 0;
         let number = self.send(within, confirm, op, blobs);
+        if needs_save && !confirm {
+            self.note_lead_to(number);
+        }
         let ticket = within.filter(|_| is_replaying).map(|step| self.requests.expect_identity(number, step));
         // A thread that is about to wait writes then, once it has let go of whatever other threads need.
         if !confirm && !is_replaying {

@@ -12,6 +12,11 @@ impl<I: RecordedInputs> Session<I> {
     pub fn take_order(&mut self, now: Time) -> Option<Order> {
         let was_bundled = self.work.is_next_bundled();
         let order = self.work.take(now)?;
+        match order {
+            Order::Farewell => self.lead.end(),
+            Order::Run(..) | Order::Restore { .. } | Order::Turns { .. } => self.note_lead(),
+            Order::Checkpoint(_) | Order::Wake => {}
+        }
         if matches!(order, Order::Restore { .. }) {
             self.announce(None);
         }
@@ -51,12 +56,12 @@ impl<I: RecordedInputs> Session<I> {
     /// Ends a step.
     pub fn finish(&mut self, now: Time, id: TaskId, finish: Finish, blobs: Vec<Staged>) {
         self.decline_if_late(now);
-        if self.is_gated() && self.work.acting_for(Some(id)).is_some_and(|step| step.is_task) {
-            self.end_chain();
-        }
+        let ends_chain = self.is_gated() && self.work.acting_for(Some(id)).is_some_and(|step| step.is_task);
+        let prints = if ends_chain { self.end_chain() } else { Vec::new() };
         let is_deferrable_call = self.work.acting_for(Some(id)).is_some_and(|step| step.deferrable && !step.is_task);
         let may_wait = is_deferrable_call && finish.checkpoint.is_none() && self.work.queued() > 0;
         self.send(Some(id), false, Op::Finish(finish), blobs);
+        prints.into_iter().for_each(|print| self.queue(None, print));
         if self.is_gated() && self.work.acting_for(Some(id)).is_some_and(|step| step.finished) {
             self.pass_replayed();
         }
@@ -110,6 +115,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub(crate) fn handle_cancel(&mut self, step: TaskId) {
+        self.note_lead();
         if self.work.dequeue_call(step) {
             self.tell(Some(step), Op::Withdraw);
         } else if self.work.cancel(step) {
@@ -118,6 +124,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     pub(crate) fn handle_unwind(&mut self, step: TaskId, unwind: Unwind) {
+        self.note_lead();
         if self.work.unwindings.insert(step, unwind).is_none() && self.work.acting_for(Some(step)).is_some() {
             self.outputs.push_back(Output::Interrupt(step));
         }

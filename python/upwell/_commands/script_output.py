@@ -19,6 +19,7 @@ from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import dumps
 from upwell._native import ObjectRef, Spooler
+from upwell._worker.run.output import needs_cut
 from upwell.exceptions import RayError
 
 if TYPE_CHECKING:
@@ -272,18 +273,19 @@ class Output:
             is_last = self._is_over.wait(_RELAY_PERIOD_S)
             for stream in self._streams:
                 size_bytes = stream.size_bytes()
-                self._send_event(stream, size_bytes)
+                self._send_event(stream, size_bytes, is_last)
                 self._send_lines(stream, size_bytes, is_last)
                 self._save(stream, size_bytes)
 
-    def _send_event(self, stream: _Stream, size_bytes: int) -> None:
+    def _send_event(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
         start = max(stream.streamed_bytes, stream.kept_from)
         if (end := min(size_bytes, start + _STREAM_LIMIT_BYTES)) > start:
             stream.streamed_bytes, stream.events = end, stream.events + 1
             if stream.events % _REPEAT_EVERY == 0:
                 start = max(stream.kept_from, start - _STREAM_LIMIT_BYTES)
-            text = stream.read(start, end).decode("latin-1")
-            self._session.notify(self._driver, "event", OUTPUT_TOPIC, f"{stream.descriptor - 1} {start} {text}")
+            text = f"{stream.descriptor - 1} {start} {stream.read(start, end).decode('latin-1')}"
+            # After the last one comes a result or an image, in the way of which a cut would be.
+            self._session.print(self._driver, "event", OUTPUT_TOPIC, text, not is_last and needs_cut())
 
     def _send_lines(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
         start = max(stream.relayed_bytes, stream.kept_from, size_bytes - _RELAY_LIMIT_BYTES)
@@ -291,7 +293,7 @@ class Output:
         data = data if is_last else data[: max(data.rfind(b"\n"), data.rfind(b"\r")) + 1]
         stream.relayed_bytes = start + len(data)
         for line in data.decode(errors="replace").splitlines():
-            self._session.notify(_NO_DRIVER, "stdout", self._source, line)
+            self._session.print(_NO_DRIVER, "stdout", self._source, line, False)
 
     def _save(self, stream: _Stream, size_bytes: int) -> None:
         while (end := stream.saved_bytes + _PIECE_BYTES) <= size_bytes:

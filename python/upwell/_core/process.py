@@ -206,6 +206,7 @@ class Process:
         self.cuts_tried = 0
         self.stopped_s = 0.0
         """For how long cuts have kept its threads from running."""
+        self.begin_cuts: Callable[[], None] = lambda: None
         self.resume_cuts: Callable[[], None] = lambda: None
         self.end_cuts: Callable[[], None] = lambda: None
         self.begin_turns: Callable[[FrameType], Any] | None = None

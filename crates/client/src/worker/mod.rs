@@ -5,6 +5,7 @@ pub mod effort;
 pub mod footprint;
 pub mod gate;
 pub mod last_words;
+mod lead;
 mod long_steps;
 pub mod nudge;
 mod peers;
@@ -65,13 +66,6 @@ impl Inputs {
     }
 }
 
-/// Those that are running, unanswered, and have inputs that are yet to be logged.
-fn steps_with_news(state: &State, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
-    let is_open =
-        |id: &TaskId| state.session.work().reader(Context::of(*id)).is_some_and(|(it, _)| it.id == *id && !it.finished);
-    state.session.inputs.with_news(with_native_clocks).filter(is_open)
-}
-
 impl Worker<'_> {
     /// A worker's session ends with its node.
     pub fn connect(socket: &str, variables: Variables) -> Result<Session, Error> {
@@ -123,35 +117,6 @@ impl Worker<'_> {
             submitter.contexts.set(Context::of(run.spec.id));
         }
         Ok(Some(order))
-    }
-
-    /// For any thread that is about to change the outside in a way that nothing logs. A step may be begun before its
-    /// submission is saved, and a recovery could then give it other arguments, or not have it at all. Nor would it
-    /// repeat what any of the work item's threads has read since its last output.
-    pub fn has_unsaved_past(self, with_native_clocks: bool) -> bool {
-        let Ok(state) = self.0.submitter.exchange.lock() else { return false };
-        let is_needless =
-            !self.0.submitter.saves || state.session.program_for(self.0.submitter.contexts.get()).runs_ahead;
-        let has_new_order = state.pool.saved_orders < Some(state.pool.orders);
-        !is_needless && (has_new_order || steps_with_news(&state, with_native_clocks).next().is_some())
-    }
-
-    /// Returns once that is saved. If the node has gone the process ends here, as it was about to.
-    pub fn await_saved_past(self, host: &impl Host) {
-        let Ok(mut state) = self.0.submitter.exchange.lock() else { return };
-        let steps: Vec<_> = steps_with_news(&state, true).collect();
-        // Their input logs count as an order, so that another thread does not take them for saved as soon as they are
-        // sent.
-        state.pool.orders += u64::from(!steps.is_empty());
-        let orders = Some(state.pool.orders);
-        steps.into_iter().for_each(|step| _ = crate::Recorder::send_input_log(&mut state, step, None));
-        let saved = Want::Heard(upwell_session::Want::Replicated(state.session.ask_for_save()));
-        drop(state);
-        match self.0.submitter.exchange.wait(host, saved, None) {
-            Ok(mut state) => state.pool.saved_orders = state.pool.saved_orders.max(orders),
-            Err(_) => rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
-                .unwrap_or_default(),
-        }
     }
 
     /// Ends the thread's step. An actor's step is compared, on a replay, by `digest_of` or else by its results.

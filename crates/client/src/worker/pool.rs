@@ -21,9 +21,6 @@ pub struct Pool {
     /// The IO thread is to end, since an image is about to be taken or restored.
     pub is_suspended: bool,
     pub vigil: Vigil,
-    /// How many orders it has taken, and how many of those are known to be saved.
-    pub orders: u64,
-    pub saved_orders: Option<u64>,
     effort: EffortMeter,
 }
 
@@ -37,11 +34,6 @@ impl Pool {
 
     /// The worker is about to take this order.
     pub fn handle_order(&mut self, order: &Order) {
-        self.orders += 1;
-        if matches!(order, Order::Farewell) {
-            // Its node will answer no more, and its libraries have files to finish.
-            self.saved_orders = Some(self.orders);
-        }
         if !order.is_task() {
             self.vigil.handle_order(order);
         }

@@ -71,6 +71,19 @@ pub fn is_accounted_for(descriptor: c_int) -> bool {
     !matches!(kind_of(descriptor as usize), Unknown | Recorded)
 }
 
+pub fn is_output(descriptor: usize) -> bool {
+    kind_of(descriptor) == Output
+}
+
+pub fn is_followed(descriptor: usize) -> bool {
+    kind_of(descriptor) == Followed
+}
+
+/// Whether no other process could read what is written there.
+pub fn stays_here(descriptor: usize) -> bool {
+    matches!(kind_of(descriptor), Private | Sink)
+}
+
 /// A child is being started, or descriptors may be sent away.
 pub fn share_all() {
     KINDS.iter().filter(|kind| kind.load(SeqCst) == Private as u8).for_each(|kind| kind.store(Unknown as u8, SeqCst));

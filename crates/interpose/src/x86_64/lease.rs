@@ -59,7 +59,7 @@ pub fn can_fence(call: &Syscall) -> bool {
 
 /// Ahead of any other call, even one that is claimed.
 pub fn check(call: &Syscall, effect: Effect) {
-    if effect == Effect::Change && !is_held() && outputs::output_of(call) != Output::Repeatable {
+    if effect == Effect::Change && !is_held() && matches!(outputs::output_of(call), Output::Message | Output::Lasting) {
         await_lease();
     }
 }

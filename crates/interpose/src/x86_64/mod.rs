@@ -6,6 +6,7 @@ mod deadlines;
 mod descriptors;
 mod engine;
 mod interruptions;
+mod lead;
 mod lease;
 mod libraries;
 mod outputs;

@@ -61,7 +61,11 @@ fn names_semaphore(call: &Syscall) -> bool {
 
 pub fn output_of(call: &Syscall) -> Output {
     if let Some(descriptor) = written_descriptor(call) {
-        return if descriptors::is_accounted_for(descriptor as c_int) { Output::Repeatable } else { Output::Message };
+        return match () {
+            () if descriptors::is_output(descriptor) => Output::Print,
+            () if descriptors::is_accounted_for(descriptor as c_int) => Output::Repeatable,
+            () => Output::Message,
+        };
     }
     match call.number {
         _ if names_semaphore(call) => Output::Message,
@@ -88,5 +92,8 @@ pub extern "C" fn before_fork() {
     if super::is_up() && thread.is_caught.get() && !thread.is_excused() {
         pass_gate(&Syscall { number: SYS_fork, arguments: [0; 6], caller: 0, is_claimed: false });
         FORKS_PASSED.fetch_add(1, SeqCst);
+    }
+    if super::is_up() && thread.is_caught.get() && !super::is_exempt() {
+        super::lead::pass_fork();
     }
 }

@@ -33,6 +33,10 @@ fn name_of(socket: usize) -> Option<Name> {
     ask_name(SYS_getsockname, socket)
 }
 
+pub fn is_of_network(descriptor: usize) -> bool {
+    matches!(name_of(descriptor), Some(Name::Port(_)))
+}
+
 fn ask_name(call: c_long, socket: usize) -> Option<Name> {
     let (mut address, mut length) = ([0u16; 2], size_of::<[u16; 2]>() as socklen_t);
     // SAFETY: only those two are written to.

@@ -9,7 +9,9 @@ use super::stubs::{
 };
 use super::thread::Thread;
 use super::threads::{self, Start};
-use super::{children, deadlines, descriptors, interruptions, lease, outputs, side_stack, signals, table, transfers};
+use super::{
+    children, deadlines, descriptors, interruptions, lead, lease, outputs, side_stack, signals, table, transfers,
+};
 use crate::hooks::{BEFORE_NEW_TRAP_ACTION, OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
@@ -142,18 +144,20 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
         let before_repeatable = || {
             if !call.is_claimed && observed == Verdict::Unknown {
                 report::count_one();
-                // `malloc` complains of a damaged heap there, with a lock that the hook may need.
+                // A process writes there as it aborts, and one that went on from a cut just here would too.
                 let is_to_standard_error = call.arguments[0] as c_int == libc::STDERR_FILENO;
                 (!is_to_standard_error).then(|| outputs::pass_gate(call));
             }
         };
-        let duties = match (observed, descriptors::judge(call, before_repeatable)) {
+        let judged = descriptors::judge(call, before_repeatable);
+        let duties = match (observed, judged) {
             (_, Verdict::Answer(result)) => return answer(result),
             (Verdict::Unknown, Verdict::Unknown) => {
                 handle_unknown(call, if is_rewritten { call.effect() } else { effect }, thread)
             }
             _ => 0,
         };
+        lead::pass(call, effect, judged == Verdict::Accounted);
         if is_rewritten || lease::can_fence(call) {
             let (is_noted, stack) = (duties & NOTE != 0, context.uc_mcontext.gregs[REG_RSP as usize] as usize);
             is_noted.then(|| report::note_at(call.number, call.caller, stack));

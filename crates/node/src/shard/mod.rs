@@ -170,6 +170,7 @@ impl Shard {
 
     fn follow_up(&mut self, cx: &mut Context) -> bool {
         let mut acted = false;
+        self.shard_log.release_prints(cx);
         while let Some(deferred) = self.shard_log.next_deferred() {
             acted = true;
             let Shard { shard_log, executor, blob_replicator, .. } = self;
@@ -536,6 +537,10 @@ impl Shard {
 
     pub fn handle_failed_snapshot(&mut self, cx: &mut Context, epoch: Epoch) {
         self.shard_log.handle_failed_snapshot(cx, epoch);
+    }
+
+    pub fn notify_once_saved(&mut self, driver: CallerId, notice: Notice) {
+        self.shard_log.notify_once_saved(driver, notice);
     }
 
     pub fn warn_drivers(&self, cx: &mut Context, text: &str) {

@@ -357,6 +357,18 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn hold_send(py: Python) {
+        let worker = crate::inputs::session().map(upwell_client::Worker).filter(|it| it.has_unsaved_past(true));
+        worker.inspect(|worker| py.detach(|| worker.await_saved_past(&upwell_client::Plain)));
+    }
+
+    #[staticmethod]
+    fn take_draw_for_print() -> bool {
+        look_at_code();
+        output_gate::take_draw_for_print()
+    }
+
+    #[staticmethod]
     fn is_noted() -> bool {
         is_noted()
     }

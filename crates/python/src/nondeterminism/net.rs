@@ -54,6 +54,7 @@ pub fn prepare(installed: &[OsString]) -> io::Result<()> {
 
 pub fn start() {
     upwell_interpose::set_output_gate(super::output_gate::hold);
+    upwell_interpose::set_lead_gate(super::output_gate::hold_for_lead);
     upwell_interpose::set_lease(upwell_client::write_lease::is_held);
     upwell_interpose::start();
 }

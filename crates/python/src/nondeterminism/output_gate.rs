@@ -1,13 +1,15 @@
 //! The *output gate*: a system call that could show something to the outside first waits until that can be recovered.
 //!
 //! As a rule that takes the log: the step's submission, and every input on the work item's input logs. A *draw* of
-//! entropy by native code is in no input log, so a change that lasts, or a send, waits for a cut instead.
+//! entropy by native code is in no input log, so a change that lasts, a send or a print waits for a cut instead.
+//!
+//! A call that is somebody else's to record still waits for all that the process has been told.
 
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
-use upwell_client::{Error, Gate, Host, Recorder, TaskContext, Worker};
-use upwell_interpose::{Excuse, Output, Syscall};
+use upwell_client::{Error, Gate, Host, Recorder, Session, TaskContext, Worker};
+use upwell_interpose::{Excuse, Output, Showing, Syscall};
 
 use super::draws;
 use crate::files::{self, cutting};
@@ -19,10 +21,12 @@ static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
 static IS_DRAW_NEW: AtomicBool = AtomicBool::new(false);
 /// Nor has a use of a socket.
 static IS_DRAW_UNSENT: AtomicBool = AtomicBool::new(false);
+/// Nor has a print.
+static IS_DRAW_UNPRINTED: AtomicBool = AtomicBool::new(false);
 static PASSED_FORKS: AtomicU32 = AtomicU32::new(0);
 
 pub fn note_draw() {
-    [&HAS_DRAWN, &IS_DRAW_NEW, &IS_DRAW_UNSENT].iter().for_each(|flag| flag.store(true, SeqCst));
+    [&HAS_DRAWN, &IS_DRAW_NEW, &IS_DRAW_UNSENT, &IS_DRAW_UNPRINTED].iter().for_each(|flag| flag.store(true, SeqCst));
 }
 
 /// Gathers what the stubs and the net have seen.
@@ -58,6 +62,11 @@ pub fn take_draw() -> bool {
     has_drawn() && HAS_DRAWN.swap(false, SeqCst)
 }
 
+/// Whether a print needs a cut. What the user prints under `unrecorded` is meant to differ.
+pub fn take_draw_for_print() -> bool {
+    has_drawn() && !cutting::is_unrecorded() && IS_DRAW_UNPRINTED.swap(false, SeqCst)
+}
+
 /// By the time of its system call, the interpreter has taken locks that a cut needs. So it passes here instead.
 pub fn hold_pythons_fork() {
     let excuse = upwell_interpose::set_excuse(Excuse::None);
@@ -85,6 +94,9 @@ pub fn hold(call: &Syscall, output: Output) {
     if may_send_draw && uses_connection(call) && IS_DRAW_UNSENT.swap(false, SeqCst) {
         files::cover_send();
     }
+    if output == Output::Print && may_cut && take_draw_for_print() {
+        files::cover_send();
+    }
     if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
         HAS_DRAWN.store(true, SeqCst);
     }
@@ -93,9 +105,24 @@ pub fn hold(call: &Syscall, output: Output) {
         _ = Gate(session).wish_for_cut();
     }
     // Libraries read clocks between any two calls, and these show nothing of them for good.
-    let with_native_clocks = output != Output::Repeatable;
+    await_saved_past(session, output != Output::Repeatable);
+}
+
+/// For every call that others could notice, after any other wait.
+pub fn hold_for_lead(showing: Showing) {
+    let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
+    match showing {
+        _ if upwell_client::is_checkpointing() => Worker(session).catch_up(),
+        Showing::Change => Worker(session).catch_up(),
+        Showing::Print => Worker(session).catch_up_with_inputs(),
+        Showing::Send => await_saved_past(session, true),
+    }
+}
+
+fn await_saved_past(session: &Session, with_native_clocks: bool) {
     if Worker(session).has_unsaved_past(with_native_clocks) {
         // A handler cannot give up the interpreter, which a cut would need.
+        let may_cut = !upwell_interpose::is_in_handler();
         (!may_cut).then(|| Gate(session).leave_behind());
         if may_cut || !Recorder(Some(session)).awaits_cut() {
             Worker(session).await_saved_past(&cutting::InSyscall);

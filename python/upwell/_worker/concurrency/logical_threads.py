@@ -133,10 +133,11 @@ class LogicalThread:
         if self.is_background:
             Recorder.mount(self.input_log)
 
-    def record_inputs(self) -> None:
-        """Before anything that it has done can be seen."""
-        if self.input_log and (inputs := self.input_log.take()):
+    def record_inputs(self) -> bool:
+        """Before anything that it has done can be seen. Returns whether there were any."""
+        if inputs := self.input_log and self.input_log.take():
             self.turns.script.record(INPUTS, self.name, self._input_log_since, inputs)
+        return bool(inputs)
 
     def is_alone(self) -> bool:
         """Whether no other logical thread can come between two of its turns."""

@@ -254,6 +254,14 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
 
 
+def send_background_inputs() -> None:
+    """Ahead of a print or a send. The output gate finds those of steps by itself."""
+    if (logical_thread := here.logical_thread) and logical_thread.is_background:
+        with logical_thread.turns.mutex:
+            if logical_thread.record_inputs():
+                Recorder.send()
+
+
 def _is_asked_by_user() -> bool:
     frame: FrameType | None = sys._getframe()
     while frame and sites.is_by(frame, Author.ENGINE, Author.STANDARD_LIBRARY):

@@ -1,4 +1,4 @@
-"""Sends what user code prints to its driver, in whole lines."""
+"""Sends what user code prints to its driver, in whole lines. It is shown once all that it may show is saved."""
 
 from __future__ import annotations
 
@@ -9,6 +9,8 @@ import threading
 from typing import TYPE_CHECKING, Any, Literal
 
 from upwell._core.process import process, thread
+from upwell._native import Nondeterminism
+from upwell._worker.replay import outside
 from upwell._worker.replay.spawning import here
 
 if TYPE_CHECKING:
@@ -62,7 +64,15 @@ class Output:
     def _send(self, stream: _Stream, data: bytes) -> None:
         driver = thread.run.driver if thread.run else self.driver
         source = f"{self.owner or thread.label or 'worker'} pid={os.getpid()}"
-        self._session.notify(driver, stream, source, data.decode(errors="replace"))
+        outside.send_background_inputs()
+        self._session.print(driver, stream, source, data.decode(errors="replace"), needs_cut())
+
+
+def needs_cut() -> bool:
+    """Whether the next print may show what native code has drawn."""
+    if has_drawn := Nondeterminism.take_draw_for_print():
+        process.begin_cuts()
+    return has_drawn
 
 
 class _Sink(io.RawIOBase):

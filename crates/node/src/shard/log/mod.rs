@@ -8,6 +8,7 @@ mod gate;
 mod messenger;
 pub(crate) mod name_route;
 mod name_timer;
+mod prints;
 mod private;
 mod provisional;
 mod shard_log;

@@ -4,12 +4,15 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
-use upwell_protocol::session::Reply;
-use upwell_protocol::{BlobId, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, earliest};
+use upwell_protocol::session::{Notice, Reply};
+use upwell_protocol::{
+    BlobId, CallerId, Epoch, Failure, Lsn, Map, ObjectId, SessionId, ShardId, TaskId, Time, Value, earliest,
+};
 use upwell_store::tables::{Effect, Record, Tables};
 
 use super::flush::{AT_ONCE, FlushTimer, LAZY_FLUSH};
 use super::gate::{Gate, Mark, Reached};
+use super::prints::Prints;
 use super::private::PrivateChildren;
 use super::provisional::ProvisionalBlobs;
 use super::snapshots::Snapshots;
@@ -37,6 +40,7 @@ pub(crate) struct ShardLog {
     pub snapshots: Snapshots,
     pub stopwatch: Stopwatch,
     gate: Gate<Deferred>,
+    prints: Prints,
     /// By the value or the blob that each lacks.
     parked: Map<ObjectId, Vec<Waiter>>,
     effects: Vec<Effect>,
@@ -93,6 +97,7 @@ impl ShardLog {
             snapshots,
             stopwatch: Stopwatch::default(),
             gate: Gate::new(),
+            prints: Prints::default(),
             parked: Map::default(),
             effects: Vec::new(),
             agenda: VecDeque::new(),
@@ -172,6 +177,19 @@ impl ShardLog {
         self.reached = Some(reached);
         self.provisional.handle_replicated(reached.replicated);
         self.agenda.extend(std::iter::from_fn(|| self.gate.release(reached)));
+    }
+
+    /// For what a worker prints, which is not worth a save of its own.
+    pub fn notify_once_saved(&mut self, driver: CallerId, notice: Notice) {
+        self.prints.hold(self.appended, driver, notice);
+    }
+
+    /// Call it ahead of all else that a save lets out, since a driver may end on a result.
+    pub fn release_prints(&mut self, cx: &mut Context) {
+        let is_saved = |lsn| self.reached.is_some_and(|reached| reached.replicated >= lsn);
+        while let Some((driver, notice)) = self.prints.release(is_saved) {
+            cx.notify(driver, notice);
+        }
     }
 
     pub fn park(&mut self, on: ObjectId, waiter: Waiter) {

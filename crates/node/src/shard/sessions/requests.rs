@@ -450,7 +450,8 @@ impl RequestHandler<'_> {
             }
             Op::Notify { notice: Notice::Stdout { text, .. } | Notice::Stderr { text, .. }, .. }
                 if !self.executor.is_new_output(id.session, &text) => {}
-            Op::Notify { driver, notice } => cx.notify(driver, notice),
+            Op::Notify { driver, notice } if reader.visibility == Visibility::Driver => cx.notify(driver, notice),
+            Op::Notify { driver, notice } => self.shard_log.notify_once_saved(driver, notice),
             Op::Warn { driver, warning } => self.shard_log.commit(cx, Record::Warn(driver, warning)),
             Op::Diverge { reason } => {
                 if let Some(mut replay) = self.executor.replay(id.session, reader.task) {

@@ -146,6 +146,7 @@ class Cuts:
         self.is_refused = False
         """The last that was tried."""
         strays.close_in_forks(self._lock, lambda: self._attachment)
+        process.begin_cuts = functools.partial(self.begin, is_precaution=True)
         process.end_cuts, process.resume_cuts = self.end_script, self._arm_again
         maps.has_cuts = self.cover_outputs
 

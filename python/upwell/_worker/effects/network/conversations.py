@@ -512,6 +512,15 @@ def wait(
     return None
 
 
+def prepare_send(sock: Any) -> None:
+    """As a rule the system call itself then waits for the save of all that it may show."""
+    if _raw.family.__get__(sock) == _socket.AF_UNIX and id(sock) not in _open:  # Such as an event loop's own alarm.
+        return
+    outside.send_background_inputs()
+    if not Nondeterminism.has_net():
+        Nondeterminism.hold_send()
+
+
 def follow(cls: Any) -> None:
     def bare(self: Any, *, is_followed: bool = True) -> _Conversation | None:
         it = _open.get(id(self))
@@ -519,12 +528,14 @@ def follow(cls: Any) -> None:
 
     def sending(name: str) -> Any:
         def send(self: Any, data: Any, *args: Any) -> Any:
+            prepare_send(self)
             it = bare(self)
             return it.send(self, name, data, *args) if it else getattr(_raw, name)(self, data, *args)
 
         return send
 
     def sendmsg(self: Any, buffers: Any, *args: Any) -> Any:
+        prepare_send(self)
         it = bare(self, is_followed=not args)
         return it.send(self, "send", b"".join(buffers)) if it else _raw.sendmsg(self, buffers, *args)
 
@@ -548,6 +559,8 @@ def follow(cls: Any) -> None:
         def use(self: Any, *args: Any, **keywords: Any) -> Any:
             if name != "sendto":
                 datagrams.note_listening(self)
+            else:
+                prepare_send(self)
             if id(self) in _open:
                 _note_use(self, name, sys._getframe(1))
             return real(self, *args, **keywords)

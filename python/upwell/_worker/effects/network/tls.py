@@ -44,6 +44,7 @@ class _Followed:
         return conversation
 
     def write(self, data: Any) -> Any:
+        conversations.prepare_send(self._sock())
         return it.send(self._sock(), "send", data) if (it := self._conversation()) else self._real.write(data)
 
     def read(self, size_bytes: int, *buffer: Any) -> Any:

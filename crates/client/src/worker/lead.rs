@@ -1,0 +1,97 @@
+//! What the output gate asks of a worker's session: that nothing shows what the log could still lose.
+//!
+//! A step may begin before its submission is saved, and a recovery could then give it other arguments, or not have it
+//! at all. Nor would it repeat what any of the work item's threads has read since its last output.
+
+use std::time::{Duration, Instant};
+
+use upwell_protocol::session::Notice;
+use upwell_protocol::{CallerId, TaskId};
+use upwell_session::{self as session, Context};
+
+use crate::state::State;
+use crate::threads::exchange::Locked;
+use crate::threads::waiters::Want;
+use crate::{Error, Host, Plain, Recorder, Worker};
+
+/// While this much waits for a cut, each print takes that long. It cannot wait for good, since the cut may need its
+/// thread.
+const MAX_RIDING_BYTES: usize = 4 << 20;
+const PRINT_PAUSE: Duration = Duration::from_secs(1);
+
+/// Those that are running, unanswered, and have inputs that are yet to be logged.
+fn steps_with_news(state: &State, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
+    let is_open =
+        |id: &TaskId| state.session.work().reader(Context::of(*id)).is_some_and(|(it, _)| it.id == *id && !it.finished);
+    state.session.inputs.with_news(with_native_clocks).filter(is_open)
+}
+
+fn send_news(state: &mut Locked) {
+    let steps: Vec<_> = steps_with_news(state, true).collect();
+    steps.into_iter().for_each(|step| _ = Recorder::send_input_log(state, step, None));
+}
+
+impl<'a> Worker<'a> {
+    /// `None` if the thread need not wait for the log. Nor can it while its connection may be an image's.
+    fn behind_gate(self) -> Option<Locked<'a>> {
+        let state = self.0.submitter.exchange.lock().ok()?;
+        let runs_ahead = state.session.program_for(self.0.submitter.contexts.get()).runs_ahead;
+        (state.session.may_await_save() && !runs_ahead && !state.pool.is_suspended).then_some(state)
+    }
+
+    /// If the node has gone the process ends here, as it was about to.
+    fn await_log(self, host: &impl Host, want: Option<session::Want>) {
+        if want.is_some_and(|want| self.0.submitter.exchange.wait(host, Want::Heard(want), None).is_err()) {
+            _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        }
+    }
+
+    /// Returns once all that the process has been told is saved. It needs no cut, and so no other thread.
+    pub fn catch_up(self) {
+        self.await_log(&Plain, self.behind_gate().and_then(|mut state| state.session.catch_up()));
+    }
+
+    /// The same, and for what it has read, unless that waits for a cut.
+    pub fn catch_up_with_inputs(self) {
+        let want = self.behind_gate().and_then(|mut state| {
+            send_news(&mut state);
+            state.session.catch_up_with_inputs()
+        });
+        self.await_log(&Plain, want);
+    }
+
+    /// For any thread that is about to show something, in a way that nothing logs.
+    pub fn has_unsaved_past(self, with_native_clocks: bool) -> bool {
+        self.behind_gate().is_some_and(|state| {
+            !state.session.is_past_confirmed() || steps_with_news(&state, with_native_clocks).next().is_some()
+        })
+    }
+
+    /// Returns once that is saved, with a cut if outputs wait for those.
+    pub fn await_saved_past(self, host: &impl Host) {
+        let want = self.behind_gate().map(|mut state| {
+            send_news(&mut state);
+            session::Want::Replicated(state.session.ask_for_save())
+        });
+        self.await_log(host, want);
+    }
+
+    /// What the process has read goes ahead of it, and the node holds it until that is saved. It `needs_cut` if it may
+    /// show what is in no input log.
+    pub fn print(self, host: &impl Host, driver: CallerId, notice: Notice, needs_cut: bool) -> Result<(), Error> {
+        let exchange = &self.0.submitter.exchange;
+        let mut state = self.behind_gate().map_or_else(
+            || exchange.open(),
+            |mut state| {
+                send_news(&mut state);
+                state.ending.clone().map_or(Ok(state), |ending| Err(ending.into()))
+            },
+        )?;
+        state.speak().print(driver, notice, needs_cut);
+        if state.session.riding_bytes() > MAX_RIDING_BYTES {
+            drop(state);
+            drop(exchange.wait(host, Want::Heard(session::Want::Release), Some(Instant::now() + PRINT_PAUSE))?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,11 @@
+# R3201: a server was sent two keys for one request
+
+A task connected, drew a key and sent it. After its node's death it sent another, so a server that drops repeats by their keys acted twice.
+
+**Cause.** Inputs were saved as a socket was connected, and not at a send. The stand-in that follows a conversation excuses its system calls, and the gate held no excused call.
+
+**Fix.** [The gate](../output-gate.md#calls-that-others-account-for) holds excused calls too. Where there is no net, the stand-in asks it.
+
+**Tests.** `promises/kept_connection_shows_a_lost_draw.py`, the same with no net, and `promises/every_channel_shows_a_lost_draw.py`. Eleven of that one's thirteen channels showed a lost key in 0.2.0.
+
+**Cost.** A send waits for one save if anything has been read since the last.
