@@ -35,6 +35,9 @@ with contextlib.suppress(ImportError):  # It may be another installation of Pyth
     importer.inherit(importer.Layer(*parts))
 """
 
+originals: dict[str, str] = {}
+"""The folder that its `working_dir` was made of, by that copy's path."""
+
 _late: LateModules | None = None
 _layers: dict[str, frozenset[str]] = {}
 """The files of each that has been added, by its digest."""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import gc
 import hashlib
 import signal
@@ -14,6 +15,7 @@ from upwell._core.errors import exception_of, is_error
 from upwell._core.process import Attachment, process
 from upwell._core.serialization import Pickler, forwarded
 from upwell._native import TaskContext, digest
+from upwell._worker.replay import disks
 from upwell._worker.run.captures import Captures
 from upwell._worker.run.inheritance import Inheritance
 from upwell._worker.run.surroundings import Outdated, Surroundings
@@ -91,7 +93,8 @@ class Library:
             self._enter(attachment, parcel.path)
             self._surroundings.check_files()
             likeness = self._make_room(parcel)
-            code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(parcel.unpack)
+            unpack = functools.partial(_unpack_as_edited, parcel) if disks.is_debugging() else parcel.unpack
+            code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(unpack)
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
             inheritance = None if isinstance(code[0], type) else self._inheritance_of(*code[:2], has_refs)
@@ -158,6 +161,15 @@ class Library:
 
 ENTERING = Library._enter.__code__
 """What no cancellation may cut short."""
+
+
+def _unpack_as_edited(parcel: Parcel) -> tuple[Any, list[Any]]:
+    from upwell._worker.steps import edits
+
+    edits.follow_working_dir()
+    target, definitions = parcel.unpack()
+    edits.apply_to_code(definitions)
+    return target, definitions
 
 
 def _remember(cache: dict[bytes, Loaded], key: bytes, loaded: Loaded) -> None:

@@ -47,6 +47,8 @@ class Surroundings:
         # The driver has these ahead of the folder from which its `working_dir` was made.
         uri = program.environment.working_dir and program.environment.working_dir.uri
         ahead = path[: path.index(uri)] if uri and uri in path else []
+        if is_new and uri in path:
+            own_modules.originals[str(self._folders[0])] = path[len(ahead) + 1]
         tasks_own = [entry for entry in tasks_own if entry not in path]
         # A caller that has the same files has put them in their place already.
         leading = [] if self._folders and all(str(it) in path for it in self._folders) else self._leading

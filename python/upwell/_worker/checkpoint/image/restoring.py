@@ -179,6 +179,10 @@ def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
     own_files.go_on(note.files)
     for hook in hooks:
         hook.after_snapshot(is_restored=True)
+    if disks.is_debugging():
+        from upwell._worker.steps import edits
+
+        edits.apply_to_process()
 
 
 def come_back(

@@ -1,0 +1,179 @@
+"""Gives the functions, classes and variables that a file has made its present source, or says what is left out."""
+
+from __future__ import annotations
+
+import ast
+import contextlib
+import importlib
+import linecache
+import os
+import sys
+from collections.abc import Iterator
+from importlib.util import decode_source
+from types import CodeType, FunctionType
+from typing import Any
+
+from upwell._core import script_classes
+from upwell._core.sources import ownership
+
+_Namespace = dict[str, Any]
+_DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
+
+
+class EditedFile:
+    def __init__(self, file: str, before: bytes | None, source: bytes) -> None:
+        """`before` is None for a script."""
+        self._file, self._before, self._source = file, before, source
+
+    def apply(self, functions: list[FunctionType], classes: list[type], *, is_loaded: bool) -> None:
+        """`is_loaded` says that its module, if that is here, was made from the source before."""
+        module = next((it for it in list(sys.modules.values()) if ownership.file_of(it) == self._file), None)
+        if not (functions or module):
+            return
+        try:
+            tree = ast.parse(self._source, self._file)
+            new = list(_codes_in(compile(tree, self._file, "exec", dont_inherit=True)))
+        except SyntaxError as error:
+            _say(f"{self._file} does not compile: {error}")
+            os._exit(1)
+        lines = decode_source(self._source).splitlines(keepends=True)
+        linecache.cache[self._file] = len(self._source), None, lines, self._file
+        old_tree = None if self._before is None else ast.parse(self._before)
+        old = list(_codes_in(compile(old_tree, self._file, "exec", dont_inherit=True))) if old_tree else []
+        copies = {
+            id(it.__globals__): it.__globals__ for it in functions if it.__globals__.get("__file__") == self._file
+        }
+        if old_tree is None:
+            _say(f"{self._file} has been edited. Only what is within its functions is run as it is now.")
+        else:
+            stale = vars(module) if module and is_loaded else None
+            with self._trying("its variables and new definitions"):
+                self._update_module(old_tree, tree, stale, list(copies.values()), classes)
+        for function in functions:
+            with self._trying(function.__qualname__):
+                former, function.__code__ = function.__code__, _successor(function.__code__, old, new)
+                if old_tree:
+                    _update_defaults(function, _node_of(former, old_tree), _node_of(function.__code__, tree))
+        for frame in sys._current_frames().values():
+            while frame := frame.f_back:  # type: ignore[assignment]
+                if frame.f_code.co_filename == self._file and frame.f_code not in new:
+                    self._leave_out(frame.f_code.co_name, "it was running when the snapshot was taken")
+
+    def _update_module(
+        self, old: ast.Module, new: ast.Module, stale: _Namespace | None, copies: list[_Namespace], classes: list[type]
+    ) -> None:
+        name = (stale or copies[0])["__name__"]
+        if name in script_classes.MODULES:
+            raise LookupError("it is a script")
+        changed = _changed(old.body, new.body)
+        variables = stale or vars(importlib.import_module(name))
+        if stale:
+            self._run(changed, variables, variables)
+        for copy in (it for it in copies if it is not variables):
+            copy.update(variables | copy | {it: variables[it] for it in _names_in(changed) if it in variables})
+        for path, old_class, new_class in _classes_in(old.body, new.body):
+            for cls in (it for it in classes if (vars(it).get("__module__"), it.__qualname__) == (name, path)):
+                scope = dict(vars(cls))
+                self._run(changed := _changed(old_class.body, new_class.body), _globals_of(cls) or variables, scope)
+                for attribute in _names_in(changed) & scope.keys():
+                    setattr(cls, attribute, scope[attribute])
+
+    def _run(self, statements: list[ast.stmt], variables: _Namespace, scope: _Namespace) -> None:
+        exec(compile(ast.Module(statements, []), self._file, "exec", dont_inherit=True), variables, scope)
+
+    @contextlib.contextmanager
+    def _trying(self, what: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self._leave_out(what, str(error))
+
+    def _leave_out(self, what: str, why: str) -> None:
+        _say(f"the edit of {self._file} is left out of {what}, whose lines may be shown wrongly: {why}")
+
+
+def _say(text: str) -> None:
+    os.write(2, f"upwell: {text}\n".encode(errors="replace"))
+
+
+def _codes_in(code: CodeType) -> Iterator[CodeType]:
+    for inner in (it for it in code.co_consts if type(it) is CodeType):
+        yield inner
+        yield from _codes_in(inner)
+
+
+def _successor(code: CodeType, old: list[CodeType], new: list[CodeType]) -> CodeType:
+    """Namesakes, such as lambdas, go by their order, or else by their lines."""
+    old, new = ([it for it in codes if _name_of(it) == _name_of(code)] for codes in (old, new))
+    if len(old) == len(new) and code in old:
+        return new[old.index(code)]
+    if len(new) != 1:
+        new = [it for it in new if it == code] or [it for it in new if it.co_firstlineno == code.co_firstlineno]
+    if len(new) != 1:
+        raise LookupError("the file has no one function of that name")
+    return new[0]
+
+
+def _name_of(code: CodeType) -> str:
+    return getattr(code, "co_qualname", code.co_name)  # Python 3.10 lacks that.
+
+
+def _node_of(code: CodeType, tree: ast.Module) -> ast.arguments | None:
+    for node in ast.walk(tree):
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
+            first_line = min(it.lineno for it in (node, *node.decorator_list))
+            if (node.name, first_line) == (code.co_name, code.co_firstlineno):
+                return node.args
+    return None
+
+
+def _update_defaults(function: FunctionType, old: ast.arguments | None, new: ast.arguments | None) -> None:
+    def value_of(node: ast.expr) -> Any:
+        return eval(ast.unparse(node), function.__globals__)
+
+    if old and new and ast.dump(old) != ast.dump(new):
+        function.__defaults__ = tuple(map(value_of, new.defaults)) or None
+        keywords = zip(new.kwonlyargs, new.kw_defaults, strict=True)
+        function.__kwdefaults__ = {name.arg: value_of(node) for name, node in keywords if node} or None
+
+
+def _changed(old: list[ast.stmt], new: list[ast.stmt]) -> list[ast.stmt]:
+    """But for the definitions that were there, which are updated in place."""
+    known = set(map(_key_of, old))
+    return [it for it in new if _key_of(it) not in known]
+
+
+def _key_of(statement: ast.stmt) -> object:
+    if isinstance(statement, _DEFINITIONS):
+        return statement.name, *map(ast.dump, (*statement.decorator_list, *getattr(statement, "bases", ())))
+    return ast.dump(statement)
+
+
+def _names_in(statements: list[ast.stmt]) -> set[str]:
+    """Those that they bind or change."""
+    names = set()
+    for statement in statements:
+        for node in [statement] if isinstance(statement, _DEFINITIONS) else ast.walk(statement):
+            if isinstance(node, _DEFINITIONS):
+                names.add(node.name)
+            elif isinstance(node, ast.alias):
+                names.add((node.asname or node.name).partition(".")[0])
+            elif isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
+                names.add(node.id)
+            elif isinstance(node, ast.Subscript | ast.Attribute) and isinstance(node.ctx, ast.Store):
+                names.update(it.id for it in ast.walk(node.value) if isinstance(it, ast.Name))
+    return names
+
+
+def _classes_in(old: list[ast.stmt], new: list[ast.stmt]) -> Iterator[tuple[str, ast.ClassDef, ast.ClassDef]]:
+    """Those that both have, each with its qualified name."""
+    earlier = {it.name: it for it in old if isinstance(it, ast.ClassDef)}
+    for node in (it for it in new if isinstance(it, ast.ClassDef) and it.name in earlier):
+        yield node.name, earlier[node.name], node
+        for path, *both in _classes_in(earlier[node.name].body, node.body):
+            yield f"{node.name}.{path}", both[0], both[1]
+
+
+def _globals_of(cls: type) -> _Namespace | None:
+    methods = (it for it in vars(cls).values() if type(it) is FunctionType and it.__module__ == cls.__module__)
+    return next((it.__globals__ for it in methods), None)
