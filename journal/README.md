@@ -546,7 +546,10 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1535](bugs/F1535-contended-hdf5-task-fails.md): a task that contends for an HDF5 file may fail after several deaths.
 - [C1415](bugs/C1415-replay-misses-its-interrupt.md): a task that was cancelled while it was evicted got no `KeyboardInterrupt`.
 - [C2457](bugs/C2457-classes-merge-by-guesses.md): the merging of a class's versions gave stale attributes, and broke upgrades. **Still open, in whole or in part.**
-- [C2459](bugs/C2459-tasks-ignore-chdir.md): tasks did not follow their driver's `chdir`.
+- [C2459](bugs/C2459-tasks-ignore-chdir.md): tasks do not follow their driver's `chdir`, and why that stays.
+- [G3300](bugs/G3300-job-runs-a-later-folder.md): the jobs of a sweep all ran the last configuration.
+- [G3301](bugs/G3301-ignore-files-differ-from-gits.md): a `working_dir` lacked a file that Git keeps.
+- [O3302](bugs/O3302-replay-ignores-a-fix.md): `upwell replay` printed a mended line, and ran the old one.
 - [O2750](bugs/O2750-stop-saved-each-task.md): `upwell stop` took minutes for a long queue.
 - [R2752](bugs/R2752-fork-of-a-warm-worker.md): a fork of a warm worker raised `SessionLost` as it changed a file.
 - [O2753](bugs/O2753-stop-missed-a-waiting-shard.md): `upwell stop` reported success while a shard had no living copy.

@@ -253,3 +253,5 @@ These could not be restored, since the first check was wrong.
 | The drain's count of backups | A busy machine's backup may be a learner for a moment | `a_drained_node_leaves_only_once_every_shard_has_its_backups_elsewhere` counts them in the simulator, as the node exits |
 | "Runs for long, and can have no snapshot" | A busy machine can make any call with threads last 10 s | It is excused only for threads. Any other obstacle, such as F979's file, fails a test of exact recovery |
 | `own_files_follow_their_actor.py` | No image holds a database on a machine's own disk, and since K4 an actor has pickles only if it asks | The case `Database pickle` must have a checkpoint |
+
+[C2459's fix is undone](bugs/C2459-tasks-ignore-chdir.md#undone), so its two programs and two cases of `test_callers_code.py` now demand the directory of `init`, as in 0.2.0 and Ray. They also read each later folder by its path.

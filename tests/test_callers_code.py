@@ -127,7 +127,7 @@ PROGRAMS = {
         for folder in "data", "..", "moon":
             os.chdir(folder)
             nested = call.remote(lambda: upwell.get(call.remote(os.getcwd)))
-            assert upwell.get([nested, Host.remote().call.remote(os.getcwd)]) == [os.getcwd()] * 2
+            assert upwell.get([nested, Host.remote().call.remote(os.getcwd)]) == [first] * 2
         assert upwell.get(host.call.remote(os.getcwd)) == first
         agree("config", "usual")
     """,
@@ -387,7 +387,7 @@ def test_workers_agree_with_a_submitted_script(runtime_env, shared_cluster, tmp_
         agree("config", "moon")
         if not {runtime_env}:
             os.chdir("data")
-            assert sorted(upwell.get(call.remote(os.listdir))) == ["first.txt", "second.txt"]
+            assert sorted(upwell.get(call.remote(os.listdir, "data"))) == ["first.txt", "second.txt"]
     """
     write_project(tmp_path, program)
     subprocess.run(shared_cluster.command_line("submit", "--wait", "main.py"), cwd=tmp_path, check=True)

@@ -15,3 +15,7 @@ A warm worker also kept a folder that the script had renamed and made anew, as t
 **Tests.** `clients/task_reads_the_folder_before_chdir.py`, and `tests/test_callers_code.py`.
 
 **Cost.** A driver calls `getcwd` for each task. In a new directory it starts new workers, and stores each function again. Ray's tasks stay in the first directory.
+
+## Undone
+
+A script that changes to its output folder after `init`, and whose tasks open their data by a relative path, is right in Ray and in 0.2.0. The fix made it read other files, or none. Nothing tells it from the script above, so tasks stay in the directory of `init`, and the manual says so. A submission no longer calls `getcwd`.

@@ -43,7 +43,7 @@ def submit(argv: list[str]) -> str:
     session.name_program(program_name(path))
     storing.sources_for(attached(), [source.encode(), *(os.fsencode(f'"{word}"') for word in argv[1:])])
     sources = [source.encode(), *filter(None, map(importer.kept_source, importer.kept.files))]
-    submitter = submitted_folders.send_folders(sources, attached())
+    submitter = submitted_folders.send_folders(sources, path, attached())
     process.attachment = Attachment(
         session, program.changed(mark=marks.mark_of(session.caller_id), submitter=submitter)
     )

@@ -109,12 +109,15 @@ class Script:
     read = staticmethod(submitted_folders.read)
 
     def __init__(self, run: Run, path: str, source: str, argv: list[str], brief_lives: int) -> None:
+        from upwell._commands.own_changes import OwnChanges  # `upwell submit` has no use for a worker's modules.
+
         assert process.actor is not None
         self._attachment, self.driver = attached(), run.driver
         self._session, self._call, self._brief_lives = self._attachment.session, (path, source, argv[:]), brief_lives
         self._began_at, self._began_on = replayed(site_of(_STORED_AS, "began"), _now_and_here)
         # With this beside its result, a script that has ended is never replayed.
         self._output = Output(self._session, os.path.basename(path), run, process.actor.save())
+        self.own_changes = OwnChanges(self._attachment.program)
         self._ending = threading.Lock()
         self._counting = threading.Lock()
         self.live_runs = 0

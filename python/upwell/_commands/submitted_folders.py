@@ -1,6 +1,7 @@
-"""A submitted script runs on a node, which may not have its submitter's folders, or may have others at their paths.
+"""A submitted script runs later, on a node that may lack its submitter's folders, or have them as edited since.
 
-So the folders of each `runtime_env` that its source spells out are sent with it.
+So the folders of each `runtime_env` that its source spells out are sent with it. If it computes its `working_dir`, the
+two that it is likely to mean are sent: the submitter's directory, and its own.
 """
 
 from __future__ import annotations
@@ -10,7 +11,7 @@ import contextlib
 import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from upwell._core import environments
 from upwell._core.process import Attachment, Package, Program, Submitter, process
@@ -20,50 +21,89 @@ from upwell._native import Recorder
 from upwell.exceptions import RuntimeEnvSetupError
 
 _KEYS = "working_dir", "py_modules"
+_COMPUTED = object()
 
 
-def send_folders(sources: Iterable[bytes], attachment: Attachment) -> Submitter | None:
+def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) -> Submitter | None:
     if not (sources := [source for source in sources if any(key.encode() in source for key in _KEYS)]):
         return None
     from upwell._core import archives
 
     directory = attachment.program.directory
     submitter = Submitter({}, {directory: place_of(directory)})
-    for fields in (fields for source in sources for fields in _literal_fields(source)):
+    for fields in (fields for source in sources for fields in _fields(source)):
         excludes = tuple(_strings(fields.get("excludes")))
         named = [(text, key == "py_modules") for key in _KEYS for text in _strings(fields.get(key))]
+        if fields.get("working_dir") is _COMPUTED:
+            named += [(directory, False), (os.path.dirname(script), False)]
         for text, is_module in named:
             # The script is told if it comes to use one that could not be sent.
             with contextlib.suppress(OSError, ValueError, NotImplementedError, RuntimeEnvSetupError):
-                path = archives.path_of(text)
-                archive = archives.build(path, is_module, excludes)
-                submitter.packages[str(path), is_module, excludes] = environments.store(archive, attachment)
-                submitter.places[str(path)] = place_of(os.fspath(path))
+                if (key := (str(path := archives.path_of(text)), is_module, excludes)) not in submitter.packages:
+                    submitter.packages[key] = environments.store(archives.build(path, is_module, excludes), attachment)
+                    submitter.places[str(path)] = place_of(os.fspath(path))
     return submitter
+
+
+class Sent(NamedTuple):
+    """A submitter's copy of what its script names."""
+
+    package: Package
+    key: tuple[str, bool, tuple[str, ...]]
+    """As `Submitter.packages` has it."""
+    here: Path
+    """Where the script has made its own changes to it."""
+
+    def as_changed(self, archive: bytes, excludes: tuple[str, ...]) -> bytes:
+        """With what the script has made of it since, and less what only the script knows to exclude."""
+        from upwell._core import archives
+
+        assert process.script is not None
+        (folder, is_module, first_excludes), here = self.key, self.here
+        paths, trees = process.script.own_changes.within(here, excludes, is_shared=str(here) == folder)
+        if not (paths or trees) and excludes == first_excludes:
+            return archive
+        if not here.is_dir():
+            return archives.build(here, is_module, excludes) if here.exists() and (paths or trees) else archive
+        above = {parent for it in paths | trees for parent in it.parents}
+        root, is_excluded = here.parent if is_module else here, archives.excluder(here, excludes)
+
+        def is_own(entry: Path) -> bool:
+            return entry in paths or not trees.isdisjoint((entry, *entry.parents))
+
+        def stays(name: str) -> bool:
+            return not is_own(root / name) and not is_excluded(root / name, is_folder=name.endswith("/"))
+
+        own = archives.build(here, is_module, excludes, wants=lambda it: it in above or is_own(it))
+        return archives.joined(archive, own, stays)
 
 
 def as_submitted(
     path: Path, source: Any, is_module: bool, excludes: tuple[str, ...], program: Program
-) -> tuple[Path, Package | None]:
-    """What a submitted script means by this path, and the submitter's files if this machine has others there."""
+) -> tuple[Path, Sent | None]:
+    """What a submitted script means by this path, and the submitter's copy of that."""
     from upwell._worker.replay import made
 
+    here = path
     if process.stray_directory == os.getcwd() and not made.is_recent(str(path)):
         is_relative = isinstance(source, str | os.PathLike) and not os.path.isabs(os.path.expanduser(source))
         if is_relative or path == Path.cwd():
             path = Path(os.path.abspath(os.path.join(program.directory, os.path.relpath(path))))
+    if not (submitter := program.submitter):
+        return path, None
+    # What was sent with fewer exclusions will do, unless the others would have kept more.
+    keys = [it for it in submitter.packages if it[:2] == (str(path), is_module) and it[2] in (excludes, ())]
+    if keys and ((key := max(keys))[2] == excludes or not any(it.startswith("!") for it in excludes)):
+        return path, Sent(submitter.packages[key], key, here)
     with unrecorded():
-        place = program.submitter and program.submitter.places.get(str(path))
-        if not program.submitter or place is None or place == place_of(str(path)):
-            return path, None
-    sent = program.submitter.packages.get((str(path), is_module, excludes))
-    if sent is None and not Recorder.is_replaying():
+        is_elsewhere = submitter.places.get(str(path)) not in (None, place_of(str(path)))
+    if is_elsewhere and not Recorder.is_replaying():
         raise ValueError(
             f"runtime_env names {path}, and the node that runs this script does not have the submitter's folder there. "
             'To have it sent with the script, spell it out, as in {"working_dir": "."}. It must be within the limit '
             "of size."
         )
-    return path, sent
+    return path, None
 
 
 def read(file: Path) -> bytes:
@@ -84,13 +124,15 @@ def place_of(path: str) -> object:
     return None
 
 
-def _literal_fields(source: bytes) -> Iterator[dict[str, Any]]:
-    """Of each dict, and of each call that may make a `runtime_env`."""
+def _fields(source: bytes) -> Iterator[dict[str, Any]]:
+    """Of each dict, each assignment to an item, and each call that may make a `runtime_env`."""
     with contextlib.suppress(SyntaxError, ValueError):
         for node in ast.walk(ast.parse(source)):
             if isinstance(node, ast.Dict):
                 names = [key.value if isinstance(key, ast.Constant) else None for key in node.keys]
                 yield _literals(zip(names, node.values, strict=True))
+            elif isinstance(node, ast.Assign) and isinstance(target := node.targets[0], ast.Subscript):
+                yield _literals([(getattr(target.slice, "value", None), node.value)])
             elif isinstance(node, ast.Call) and ast.unparse(node.func).endswith(("dict", "RuntimeEnv")):
                 yield _literals((keyword.arg, keyword.value) for keyword in node.keywords)
 
@@ -98,8 +140,9 @@ def _literal_fields(source: bytes) -> Iterator[dict[str, Any]]:
 def _literals(fields: Iterable[tuple[Any, ast.expr]]) -> dict[str, Any]:
     found = {}
     for name, value in fields:
-        with contextlib.suppress(ValueError, TypeError):
-            if name in (*_KEYS, "excludes"):
+        if name in (*_KEYS, "excludes"):
+            found[name] = _COMPUTED
+            with contextlib.suppress(ValueError, TypeError):
                 found[name] = ast.literal_eval(value)
     return found
 

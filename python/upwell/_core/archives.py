@@ -10,8 +10,8 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from pathspec import GitIgnoreSpec
-
+from upwell._core import ignore_rules
+from upwell._core.ignore_rules import Rule
 from upwell._core.process import RELOADED
 from upwell.exceptions import RuntimeEnvSetupError
 
@@ -30,20 +30,25 @@ def path_of(source: Any) -> Path:
 
 
 def build(
-    path: Path, is_module: bool, excludes: tuple[str, ...], read: Callable[[Path], bytes] = Path.read_bytes
+    path: Path,
+    is_module: bool,
+    excludes: tuple[str, ...],
+    read: Callable[[Path], bytes] = Path.read_bytes,
+    wants: Callable[[Path], bool] = lambda _: True,
 ) -> bytes:
     """A module goes in under its own name. Of a working directory, only the contents do."""
     if path.suffix in (".zip", ".whl") and path.is_file():
         return path.read_bytes() if is_module else _without_top_folder(path)
     if not (path.is_dir() or (is_module and path.suffix == ".py")):
         raise ValueError(f"runtime_env names {path}, which must be a directory, a zip file or a Python module.")
-    rules = [(path, GitIgnoreSpec.from_lines([*_NEVER_PACKED, *excludes]))]
-    entries = list(_walk(path, rules)) if path.is_dir() else [path]
-    if (size_bytes := sum(entry.stat().st_size for entry in entries)) > _LIMIT_BYTES:
-        raise RuntimeEnvSetupError(
-            f"{path} has {size_bytes >> 20} MiB, which exceeds the maximum size of {_LIMIT_BYTES >> 20} MiB. "
-            "Leave files out with runtime_env['excludes']."
-        )
+    entries, size_bytes = [], 0
+    for entry in entries_of(path, excludes, wants):
+        entries.append(entry)
+        if (size_bytes := size_bytes + entry.stat().st_size) > _LIMIT_BYTES:
+            raise RuntimeEnvSetupError(
+                f"{path} has at least {size_bytes >> 20} MiB, which exceeds the maximum size of {_LIMIT_BYTES >> 20} "
+                "MiB. Leave files out with runtime_env['excludes']."
+            )
     root, packed = path.parent if is_module else path, io.BytesIO()
     with zipfile.ZipFile(packed, "w") as archive:
         for entry in entries:
@@ -70,22 +75,56 @@ def with_reloaded(archive: bytes, modules: dict[str, bytes]) -> bytes:
     return packed.getvalue()
 
 
-def _walk(folder: Path, rules: list[tuple[Path, GitIgnoreSpec]]) -> Iterator[Path]:
-    for ignore_file in filter(Path.is_file, map(folder.joinpath, _IGNORE_FILES)):
-        rules = [
-            *rules,
-            (folder, GitIgnoreSpec.from_lines(ignore_file.read_text("utf-8-sig", "surrogateescape").splitlines())),
-        ]
-    for entry in sorted(folder.iterdir()):
-        if any(spec.match_file(entry.relative_to(base).as_posix() + "/" * entry.is_dir()) for base, spec in rules):
+def entries_of(path: Path, excludes: tuple[str, ...], wants: Callable[[Path], bool] = lambda _: True) -> Iterator[Path]:
+    """The files and folders that are packed, each folder ahead of what is in it."""
+    return (
+        _walk(path, [_rules_of(path, excludes), *([] for _ in _IGNORE_FILES)], wants) if path.is_dir() else iter([path])
+    )
+
+
+def _rules_of(path: Path, excludes: tuple[str, ...]) -> list[Rule]:
+    return ignore_rules.of_lines(path, map(os.fsencode, (*_NEVER_PACKED, *excludes)))
+
+
+def _walk(folder: Path, chains: list[list[Rule]], wants: Callable[[Path], bool]) -> Iterator[Path]:
+    """The rules of `excludes`, and those of each kind of file, are apart: none can keep what another leaves out."""
+    own = [ignore_rules.of_file(it) if it.is_file() else [] for it in map(folder.joinpath, _IGNORE_FILES)]
+    chains = [outer + inner for outer, inner in zip(chains, [[], *own], strict=True)]
+    for entry in filter(wants, sorted(folder.iterdir())):
+        is_folder = entry.is_dir()
+        if any(ignore_rules.ignore(rules, entry, is_folder=is_folder) for rules in chains):
             continue
-        if entry.name == "venv" and entry.is_dir() and not (entry / "__init__.py").exists():
+        if entry.name == "venv" and is_folder and not (entry / "__init__.py").exists():
             continue
         if entry.is_file():
             yield entry
-        elif entry.is_dir() and not folder.resolve().is_relative_to(entry.resolve()):  # A link may lead upwards.
+        elif is_folder and not folder.resolve().is_relative_to(entry.resolve()):  # A link may lead upwards.
             yield entry
-            yield from _walk(entry, rules)
+            yield from _walk(entry, chains, wants)
+
+
+def joined(first: bytes, second: bytes | None, is_wanted: Callable[[str], bool]) -> bytes:
+    """Those entries of the first whose names are wanted, and all of the second's, which go ahead of any namesakes."""
+    packed = io.BytesIO()
+    with zipfile.ZipFile(packed, "w") as archive:
+        for data in filter(None, [second, first]):
+            with zipfile.ZipFile(io.BytesIO(data)) as opened:
+                for info in opened.infolist():
+                    if data is second or (info.filename not in archive.NameToInfo and is_wanted(info.filename)):
+                        archive.writestr(info, opened.read(info))
+    return packed.getvalue()
+
+
+def excluder(path: Path, excludes: tuple[str, ...]) -> Callable[..., bool]:
+    """Tells whether they leave out a path within that folder, or a folder above it."""
+    rules = _rules_of(path, excludes)
+
+    def is_excluded(entry: Path, *, is_folder: bool) -> bool:
+        if entry == path:
+            return False
+        return ignore_rules.ignore(rules, entry, is_folder=is_folder) or is_excluded(entry.parent, is_folder=True)
+
+    return is_excluded
 
 
 def _without_top_folder(path: Path) -> bytes:

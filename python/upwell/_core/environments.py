@@ -88,7 +88,7 @@ def tenant_of(program: Program) -> tuple[int, int]:
     """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
     variables = program.environment.env_vars
     traits = program.job, program.environment.key, program.mark, program.cores  # Libraries count their cores once.
-    tenant = _key_of((*traits, *program.departures()))
+    tenant = _key_of((*traits, program.edition) if program.edition else traits)
     return tenant, _key_of(sorted(variables.items())) if variables else 0
 
 
@@ -118,14 +118,17 @@ def _upload(source: Any, is_module: bool, excludes: tuple[str, ...], attachment:
         site = site_of("archive", str(path), is_module, excludes)
         if (archive := spare if spare and not path.exists() else _past_archive(site)) is None:
             if sent:
-                _note_upload(key, sent, value_of(*attachment.session.get([sent.archive], None)))
-                return sent
-            if not path.exists():
+                submitted = value_of(*attachment.session.get([sent.package.archive], None))
+                archive = sent.as_changed(submitted, excludes)
+                if replayed(site_of("as submitted", site), lambda: archive is submitted):
+                    _note_upload(key, sent.package, submitted)
+                    return sent.package
+            elif not path.exists():
                 # It was there in the run that is being replayed, whose calls keep their files. Any new one is told.
                 return store(f"{path} was gone when the code that names it was run again after a failure.", attachment)
-            archive = archives.build(
-                path, is_module, excludes, process.script.read if process.script else Path.read_bytes
-            )
+            else:
+                read = process.script.read if process.script else Path.read_bytes
+                archive = archives.build(path, is_module, excludes, read)
             _record_archive(site, archive)
         _note_upload(key, store(archive, attachment), archive)
         kept[str(path), is_module] = archive
@@ -175,8 +178,6 @@ def with_sources(attachment: Attachment, source_of: SourceOf) -> Environment:
 def search_path(program: Program) -> list[str]:
     """This process's. If a `working_dir` was made from one of its folders, its URI comes just before that."""
     path = [os.path.abspath(entry) for entry in sys.path]
-    if program.later_directory:  # A task may import by a relative entry what its script never has.
-        path += [os.path.normpath(os.path.join(program.directory, it)) for it in sys.path if not os.path.isabs(it)]
     for (_, origin, *_), package in list(uploaded.items()):
         if package == program.environment.working_dir and str(origin) in path:
             path.insert(path.index(str(origin)), package.uri)

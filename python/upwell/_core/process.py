@@ -118,8 +118,6 @@ class Program(NamedTuple):
     """A program of the first release computed on one, and its replays must give the same sums."""
     base: str = ""
     """Its driver's versions of what every worker begins with. Only results that those have made are left to lineage."""
-    later_directory: str = ""
-    """Where its script was at the submission, if that was not in `directory`."""
 
     @property
     def is_of_first_release(self) -> bool:
@@ -129,18 +127,12 @@ class Program(NamedTuple):
         job, namespace, _, environment, group, cores, on_divergence, is_pinned, *_ = program = self._replace(**fields)
         bundle_slot = group and (group.id, group.captures)
         traits = job, namespace, environment.key, cores, on_divergence, is_pinned, bundle_slot, program.mark
-        return program._replace(token=repr((*traits, *program.departures())))
-
-    def departures(self) -> list[object]:
-        """From how its script began. Each needs other workers."""
-        return [it for it in (self.edition, self.later_directory) if it]
+        return program._replace(token=repr((*traits, program.edition) if program.edition else traits))
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A program of the first release may still have workers of that release, which were restored from images."""
         is_new = self.sources or self.submitter or self.edition or self.has_blas_threads
-        if self.later_directory:
-            return Program, tuple(self)
-        return Program, self[: self._fields.index("later_directory" if is_new else "sources")]
+        return Program, tuple(self) if is_new else self[: self._fields.index("sources")]
 
     def refs(self) -> list[ObjectRef[Any]]:
         """Those of its files."""
@@ -212,8 +204,6 @@ class Process:
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the logical
         thread."""
-        self.has_called_chdir = False
-        """In a worker, since its script's last submission. A restore may have changed its directory too."""
         self.stray_directory: str | None = None
         """The node's own, in which a worker has stayed since this machine lacks its program's."""
         self.gpu_ids: list[int | str] = []

@@ -1,6 +1,6 @@
 # Bug C2459: fixed.
-"""The script changes to each experiment's folder and submits a task that opens a relative path. Every task reads the
-folder that the script had at init. The control passes full paths."""
+"""The script changes to each experiment's folder and submits a task that opens a relative path. As in Ray and 0.2.0,
+every task must read the folder that the script had at init, and one that is passed a full path the other."""
 
 from harness import *
 
@@ -12,8 +12,8 @@ def main():
     for name, folder in folders.items():
         os.chdir(folder)
         (path := Path("data.txt")).write_text(name)
-        got.append(get(ray.remote(lambda path: path.read_text()).remote(path.resolve() if CONTROL else path)))
-    return differs(got, ["a", "b"])
+        got.append(get([ray.remote(lambda path: path.read_text()).remote(it) for it in (path, path.resolve())]))
+    return differs(got, [["a", "a"], ["a", "b"]])
 
 
 run(main)

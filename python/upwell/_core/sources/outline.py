@@ -31,8 +31,6 @@ class Outline:
         self.shadowed: dict[str, str] = {}
         """And of those for which it leads elsewhere."""
         self._path: list[str] = []
-        self._directory = ""
-        """An entry of that path may be relative."""
         self._folders: set[str] = set()
         self._modules: dict[str, int] = {}
         self._own: dict[str, Any] = {}
@@ -44,7 +42,6 @@ class Outline:
         """Quick enough for every submission. It cannot see a reload."""
         return (
             sys.path == self._path
-            and _later_directory() == self._directory
             and len(sys.modules) == len(self._modules)
             and self._own.items() <= sys.modules.items()
         )
@@ -71,7 +68,6 @@ class Outline:
         self._folders.update(folders)
         self._places |= on_path | tops
         self._sources |= sources
-        self._directory = _later_directory()
         self._own = {name: modules[name] for name in tops}
         self._path, self._modules = path, {name: id(module) for name, module in modules.items()}
         return Change.NONE if is_known else Change.ADDITION
@@ -85,10 +81,6 @@ def would_import_otherwise(path: list[str]) -> bool:
         for name, file in present.items()
         if name not in importer.kept.shadowed
     )
-
-
-def _later_directory() -> str:
-    return attachment.program.later_directory if (attachment := process.attachment) else ""
 
 
 def _conflict(earlier: dict[str, Any], now: dict[str, Any]) -> bool:

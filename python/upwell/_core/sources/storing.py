@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Iterable
 
-from upwell._core import directories, environments
+from upwell._core import environments
 from upwell._core.process import Attachment, Sources, attached, process
 from upwell._core.sources import importer, ownership, scripts, writes
 from upwell._core.sources.collecting import Collector
@@ -52,15 +52,11 @@ def attached_for_new_job() -> Attachment:
         if sys.path != _workers_path:
             revision += list(dict.fromkeys(sys.path)) != list(dict.fromkeys(_workers_path))
             _workers_path[:] = sys.path
-        if not process.is_script:
+        if not process.script:
             return attachment
-        if process.has_called_chdir and process.script and process.script.family:
-            directories.follow_script()
-            process.has_called_chdir = False
+        process.script.own_changes.note_delegation()
         revision += scripts.catch_up()
         return attached()
-    with _lock:
-        directories.follow_script()
     if writes.named:
         note_writes_of_commands()
     if _written or not _outline.is_current() or _unhandled is not None:

@@ -32,7 +32,7 @@ def _id_of(cls: Any) -> Any:
         thread.classes_named = collections.Counter()
     thread.classes_named[cls.__name__] += 1
     # A script's editions go by its machine's files too, which a replay may find changed.
-    program = attached().program.changed(edition=0, later_directory="") if process.is_script else attached().program
+    program = attached().program.changed(edition=0) if process.is_script else attached().program
     origin = program.token, thread.run.id, cls.__name__, thread.classes_named[cls.__name__]
     _ids[cls] = digest(dumps(origin)).hex()
     # The ID covers the class's contents too, since a step that is not deterministic may define another in its place.

@@ -24,6 +24,16 @@ _latest: dict[str, dict[str, bytes | None]] = {}
 _unsynced: dict[bytes | None, set[str]] = {}
 """By task, of which only the latest matters."""
 on_write: Callable[[str], None] | None = None
+on_change: Callable[[str, bool], None] | None = None
+"""For a submitted script: is given each path that it changes, and whether all within that may change too."""
+on_delegation: Callable[[], None] | None = None
+"""And is called ahead of a child whose changes it may not be told of."""
+
+
+def note_changes(paths: Iterable[str | None], *, are_trees: bool = False) -> None:
+    if on_change:
+        for path in filter(None, paths):
+            on_change(path, are_trees)
 
 
 def note(path: Any, *, step: bytes | None = None) -> None:
@@ -33,6 +43,8 @@ def note(path: Any, *, step: bytes | None = None) -> None:
         path = os.path.abspath(os.fsdecode(path))
         if on_write:
             on_write(path)
+        if on_change:
+            on_change(path, False)
         if "/.cache/" not in path and "/__pycache__" not in path:
             if task not in _unsynced:
                 _unsynced.clear()
@@ -82,6 +94,7 @@ def note_open(paths: Iterable[str]) -> None:
 def unsynced() -> set[str]:
     if written := OwnFiles.take_written():
         note_open(written)
+        note_changes(written)
     return set(_unsynced.get(_task(), ()))
 
 

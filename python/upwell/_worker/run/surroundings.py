@@ -66,12 +66,7 @@ class Surroundings:
 
     def check_files(self) -> None:
         """Before each step, since /tmp may have been cleaned."""
-        if not (attachment := self._first):
-            return
-        if (program := attachment.program).later_directory and not (process.actor or program.environment.working_dir):
-            with unrecorded():  # Its script may have made another under that name.
-                _enter_directory(program.later_directory, program)
-        if not self._folders:
+        if not (self._folders and (attachment := self._first)):
             return
         from upwell._worker.startup.packages import is_intact
 
@@ -106,7 +101,7 @@ class Surroundings:
             raise Outdated
         folders = _unpack([environment.working_dir, *environment.modules], attachment)
         sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
-        directory = folders[0] if environment.working_dir else program.later_directory or program.directory
+        directory = folders[0] if environment.working_dir else program.directory
         with contextlib.suppress(OSError):
             process.stray_directory = os.getcwd()
         _enter_directory(directory, program)

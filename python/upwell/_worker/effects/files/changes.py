@@ -21,7 +21,6 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._core.process import process
 from upwell._core.recording import Excuse, site_of, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.effects.files import copies, exclusive_files, folders, handles, questions, rewrites
@@ -124,7 +123,6 @@ def _entering(real: Any, name: str) -> Any:
         else:
             entered = request.carry_out(lambda: enter(owned.follow(path, folder), folder))
             lost_folders.note_entry(entered, is_logged=False)
-        process.has_called_chdir = True
         _take_away_those_left()
 
     return chdir
@@ -169,6 +167,11 @@ def _changing(real: Any, name: str) -> Any:
         path = folders.path_in(folder, second if name in _OF_THE_SECOND else first)
         if path and name in (*_MAKERS, *_MOVERS, *_WRITERS):
             made.note(path)
+        if made.on_change and path and name not in ("mkdir", "makedirs"):
+            origin = folders.path_in(keywords.get("src_dir_fd"), first) if name in (*_MOVERS, *_INTO_FOLDERS) else None
+            is_into = origin and name in _INTO_FOLDERS and disks.is_folder(path)
+            target = os.path.join(path, os.path.basename(origin or "")) if is_into else path
+            made.note_changes([target, origin if name in _MOVERS else None], are_trees=name not in _OF_STATUS)
         if not path or not questions.is_logged(path, asker[1], is_change=True):
             return real(*args, **keywords)
         if any(keywords.get(key) is not None for key in _CALLBACKS) or _is_stream(name, args, keywords):

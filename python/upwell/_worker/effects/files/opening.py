@@ -257,6 +257,8 @@ def open_descriptor(
     frame: FrameType, author: Author, file: Any, flags: int, mode: int = 0o666, dir_fd: int | None = None
 ) -> int:
     path, is_change = folders.path_in(dir_fd, file), bool(flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC))
+    if made.on_change and is_change:
+        made.note_changes([path])
     is_process = path is not None and path.startswith("/proc/") and "/fd/" not in path and not is_change
     if not path or flags & _NOT_FOR_CONTENTS or not (is_process or questions.is_logged(path, author, is_change)):
         return _fresh(open_for_real(file, flags, mode, dir_fd=dir_fd))

@@ -16,7 +16,7 @@ from upwell import _native
 from upwell._core.process import thread
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import ChildChanges, OwnFiles, Recorder
-from upwell._worker.replay import children, disks, input_streams, notices, owned
+from upwell._worker.replay import children, disks, input_streams, made, notices, owned
 
 _SUPERVISOR = """import _imp, sys, _frozen_importlib as it
 spec = it.ModuleSpec("_native", None, origin=sys.argv[1])
@@ -126,6 +126,7 @@ def may_gain_rights(words: Iterable[str]) -> bool:
 def note_logs() -> None:
     """Ahead of a checkpoint, which must know the files that the work item has only appended to."""
     for path, is_made, appended_bytes in ChildChanges.take_touched(None):
+        made.note_changes([path], are_trees=is_made)
         if appended_bytes is None:
             owned.appended.pop(path, None)
         elif is_made or path in owned.appended:

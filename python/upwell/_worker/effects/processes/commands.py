@@ -215,6 +215,7 @@ class _Watch:
             owned.note(path) if path in touched else owned.note_all(path)
         logs = tuple(path for path, it in touched.items() if it.appended_bytes is not None)
         trace = _Trace([(path, disks.disk_of(path)) for path in changed], outputs, made=made, logs=logs)
+        _note_changes(trace)
         local = [path for path, disk in trace.changed if disk and (path in made or path not in logs or owned.has(path))]
         trace = trace._replace(identities=tuple((path, disks.identity_of(path)) for path in local))
         is_kept = touched and local and Recorder.is_durable() and not maps.has_cuts()
@@ -222,6 +223,7 @@ class _Watch:
 
     def imitate(self, trace: _Trace) -> None:
         identities = dict(trace.identities)
+        _note_changes(trace)
         for path, disk in trace.changed:
             if path in trace.made and (not disks.is_lost(path, disk) or owned.is_as_left(path, identities.get(path))):
                 owned.note_all(path)
@@ -231,6 +233,11 @@ class _Watch:
                 if written and not handles.find(descriptor):
                     os.pwrite(descriptor, written, position - len(written))
                 os.lseek(descriptor, position, os.SEEK_SET)
+
+
+def _note_changes(trace: _Trace) -> None:
+    made.note_changes(path for path, _ in trace.changed)
+    made.note_changes(trace.made, are_trees=True)
 
 
 def _keep(paths: list[str], made: tuple[str, ...]) -> bytes | Summary | None:

@@ -71,6 +71,8 @@ def _adapt_processes(module: Any) -> None:
 
     def start(self: Any) -> None:
         child_changes.note_start()
+        if made.on_delegation:
+            made.on_delegation()
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
         if not is_users or not (input_stream := input_streams.start("process")):
             return real(self)  # type: ignore[no-any-return]
