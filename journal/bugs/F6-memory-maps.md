@@ -97,3 +97,10 @@ And in a restored process the engine's threads could still ask, after which any 
 **Fix.** The request itself closes the blocks. Nobody may make one between a store's cut and its opening, or in a restored process that has yet to catch up, unless a store waits for a cut.
 
 **Cost.** A thread that keeps the GIL through one long store now has a cut for each turn. A turn lasts as long as its cut took, from 50 to 250 ms, so that a slow machine does not spend all its time on them.
+
+## Every child
+
+The promise check found two more children that stored twice: a task's second fork (`listed/second_child_stores_twice.py`), and an async actor's. The patches for forks above, from "Forks of an actor with threads or coroutines", have given way to [one rule](../childrens-stores.md) (`files/every_child_stores_once.py`).
+Work with no cuts keeps the stretch that begins at a fork, and the view that its replay lends. Where it has no copy, the file's date is logged at the fork, and a replay that finds another raises (`files/fork_with_no_snapshots_stores_once.py`).
+
+**Still open.** A map of over 256 MB has no twin, so its recovery raises (`files/child_stores_to_a_map_with_no_twin.py`).

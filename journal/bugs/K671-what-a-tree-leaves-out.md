@@ -16,8 +16,9 @@
 | A listing | By its place in the same folder, or in any if it was at the end |
 | A submitted script as its parent | The pipes of its output are carried |
 
-**Still open.** A connection to the outside, other rights or namespaces, a file that is mapped for writing, a child that a signal has stopped, and any child where `ptrace` or `pidfd_getfd` is refused, as Docker does the latter by default.
+**Still open.** A connection to the outside, other rights or namespaces, a database's table of locks, a child that a signal has stopped, and any child where `ptrace` or `pidfd_getfd` is refused, as Docker does the latter by default.
 To bring a stopped child back stopped would be easy, but one that a freeze of its machine had stopped would then never go on.
 Descriptors could be passed over a socket instead. Under Yama a daemon cannot be traced.
 
 To hold a child's writable map as its parent's are held was weighed, and not built. Nothing sees a child's stores, so it would come back with memory that is older than its file. A database survives a restart, but not that.
+Any other map is now [held with a twin](../childrens-stores.md) (`listed/child_with_a_map_appends_twice.py`).

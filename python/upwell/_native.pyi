@@ -524,6 +524,32 @@ class ChildChanges:
         command, it is what any child has done since that was last asked."""
 
 @final
+class ChildMaps:
+    """The files that the work item's descendants have mapped for writing. Each cut has a twin of them."""
+
+    @staticmethod
+    def announce_fork() -> None:
+        """For a new fork that has inherited some. It waits for a cut."""
+
+    @staticmethod
+    def paths() -> list[str]: ...
+    @staticmethod
+    def pass_input() -> None:
+        """The worker has been given a call or a result. It waits for a cut, and before that for restored children to catch up."""
+
+    @staticmethod
+    def publish() -> None:
+        """Gives the files what restored children have stored to their views."""
+
+    @staticmethod
+    def go_on(rebuilt: list[str]) -> None:
+        """Lets restored children run, with a view of each file that has changed since."""
+
+    @staticmethod
+    def table() -> bytes:
+        """`/proc/self/maps`, as it would be without views."""
+
+@final
 class Borrowing:
     """For a block that a cut may have to wait for. Its thread runs even while native code has only lent the
     interpreter to the engine, so it must call none of the program's code."""
@@ -624,10 +650,6 @@ class ProtectedMaps:
     @staticmethod
     def note_change(path: str) -> None:
         """Ahead of one to this file. If it is mapped for reading, a cut goes ahead of the next save."""
-
-    @staticmethod
-    def admit_fork(address: int, size_bytes: int) -> None:
-        """Waits for a save, as a store to all of that map would."""
 
     @staticmethod
     def fence_fork() -> None:

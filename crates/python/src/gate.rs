@@ -10,7 +10,7 @@ use upwell_interpose::exempt;
 use upwell_protocol::{BlobId, Set};
 use upwell_snapshot::{Declined, Options, Resumed};
 
-use crate::files::protected;
+use crate::files::{children, protected};
 use crate::host::OrRaise;
 use crate::payload::{self, Source};
 use crate::session::Session;
@@ -45,11 +45,11 @@ pub fn capture<T>(
     resumed: fn(&mut T) -> Option<&mut Resumed>,
 ) -> PyResult<Result<T, Declined>> {
     crate::restored_threads::before_capture();
-    let take = |options: &Options| protected::capture(|| take(options));
+    let take = |options: &Options| protected::capture(|| children::maps::capture(options, take));
     let take = |options: &Options| {
         let mut outcome = take(options);
         let link = outcome.as_mut().ok().and_then(resumed).and_then(|it| it.supervisor.take());
-        link.inspect(crate::files::children::come_back);
+        link.inspect(children::come_back);
         outcome
     };
     let Some((gate, changes)) = gated else { return Ok(exempt(|| take(&options))) };

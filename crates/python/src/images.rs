@@ -14,7 +14,7 @@ use pyo3::{ffi, prelude::*};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use upwell_interpose::exempt;
 use upwell_link::private;
-use upwell_snapshot::{Captured, Declined, Index, LibraryCache, Options, Refused, Requirements, Writer};
+use upwell_snapshot::{Captured, Declined, Hold, Index, LibraryCache, Options, Refused, Requirements, Writer};
 
 use crate::gate::{self, Gated};
 
@@ -71,7 +71,7 @@ pub fn options_of(keywords: Option<&Bound<PyDict>>) -> PyResult<Options<'static>
             "max_delta_bytes" => options.max_delta_bytes = value.extract()?,
             "awaits_reference" => options.awaits_reference = value.extract()?,
             "carried_sockets" => options.carried_sockets = value.extract()?,
-            "holds_children" => options.holds_children = value.extract()?,
+            "holds_children" => options.hold = if value.extract()? { Hold::Traced } else { Hold::None },
             "carries_children" => options.carries_children = value.extract()?,
             "is_last_resort" => options.is_last_resort = value.extract()?,
             "carries_sockets" => options.carries_sockets = value.extract()?,

@@ -57,7 +57,9 @@ mod _native {
         capturer::{Capturer, Holdings},
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
-        files::{ChildChanges, CoveredChanges, FileEntry, OwnFiles, loans::Borrowing, mapped::ProtectedMaps},
+        files::{
+            ChildChanges, ChildMaps, CoveredChanges, FileEntry, OwnFiles, loans::Borrowing, mapped::ProtectedMaps,
+        },
         frames::current_frames,
         gate::Gate,
         heap::find_objects,

@@ -10,6 +10,7 @@ use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
 use upwell_protocol::session::{NodeReport, Warning};
 use upwell_protocol::{Flow, Layout, Set, Variables, codec};
 
+use crate::files::children::maps;
 use crate::host::{Interpreter, OrRaise, call_or_stay};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
@@ -163,6 +164,7 @@ impl Session {
         let outcomes = self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise()?;
         self.client.let_warnings_pass(&self.host(py));
         inputs::reclaim_generators(py)?;
+        outcomes.is_some().then(maps::pass_result);
         outcomes.map(|all| all.into_iter().map(|outcome| payload::to_python(py, outcome)).collect()).transpose()
     }
 
@@ -171,6 +173,7 @@ impl Session {
         let outcome = self.client.get_one(&self.host(py), id).or_raise()?;
         self.client.let_warnings_pass(&self.host(py));
         inputs::reclaim_generators(py)?;
+        maps::pass_result();
         payload::to_python(py, outcome)
     }
 
@@ -187,6 +190,7 @@ impl Session {
         }
         let indices = self.client.wait(&self.host(py), &ids, count, timeout_from(timeout_s)).or_raise()?;
         inputs::reclaim_generators(py)?;
+        (!indices.is_empty()).then(maps::pass_result);
         let (mut indices, mut positions) = (indices.into_iter().peekable(), 0..);
         let ready: Vec<_> =
             objects.extract_if(.., |_| indices.next_if_eq(&positions.next().unwrap_or(0)).is_some()).collect();

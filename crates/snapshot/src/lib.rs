@@ -46,6 +46,6 @@ pub use posix_timers::VALUE_OF_ENGINES_TIMERS;
 pub use restore::{Trial, restore, try_restore};
 pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT, ids as thread_ids};
 pub use tree::{
-    ids, mark_change, release_children,
+    Hold, ids, mark_change, release_children, remapping,
     supervisor::{SUPERVISOR, Supervisor},
 };

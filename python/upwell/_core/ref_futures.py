@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
 from upwell._core.errors import value_of
 from upwell._core.process import attached, process
 from upwell._core.recording import recall, record, site_of
-from upwell._native import ObjectRef, Recorder, SessionLost
+from upwell._native import ChildMaps, ObjectRef, Recorder, SessionLost
 from upwell.exceptions import NondeterminismError, TaskCancelledError
 
 if TYPE_CHECKING:
@@ -199,6 +199,7 @@ class _Resolver:
 def _settle(future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[Any], payload: Any) -> None:
     try:
         try:
+            ChildMaps.pass_input()
             if isinstance(payload, BaseException):
                 raise TaskCancelledError() if isinstance(payload, KeyboardInterrupt) else payload
             if type(payload) is tuple and payload[3]:

@@ -20,6 +20,13 @@ def stall(grid):
         time.sleep(0.01)
 
 
+def add_by_path(path):
+    """For a process that is spawned."""
+    (memory := np.memmap(path))[0] += 1
+    time.sleep(1)
+    del memory
+
+
 def strike(grid, has_stored):
     """Kills each other process that has this map, and then ends the stall."""
     import harness

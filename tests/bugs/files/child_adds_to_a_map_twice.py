@@ -1,6 +1,5 @@
-# Bug F6: open, now and then.
-# Symptom: "count: got 2, expected"
-"""A task's child process adds to the large map that it has inherited, and the task dies. That is added again. Right:
+# Bug F6: fixed.
+"""A task's child process adds to the large map that it has inherited, and the task dies. That was added again. Right:
 it is added once."""
 
 import multiprocessing

@@ -1,5 +1,4 @@
-# Bug F6: open, now and then.
-# Symptom: "counts: got [1, 2, 3, 4, 6,"
+# Bug F6: fixed.
 """An actor has a long-lived fork add 1 to a small inherited map in each call. Its worker is killed in the fifth call,
 after the fork has answered. Right: the counts are 1 to 8."""
 

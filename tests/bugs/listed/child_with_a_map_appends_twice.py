@@ -1,7 +1,6 @@
-# Bug K671: open, now and then.
-# Symptom: "got 2, expected 1"
-"""A task's command has a file mapped for writing, and appends a line to another. The node dies. No snapshot holds that
-child, so it starts again. Right: one line."""
+# Bug K671: fixed.
+"""A task's command has a file mapped for writing, and appends a line to another. The node dies. No snapshot held that
+child, so it started again. Right: one line."""
 
 from _tools import *
 

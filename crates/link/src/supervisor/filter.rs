@@ -33,6 +33,9 @@ pub enum Condition {
 pub struct Filter(Vec<sock_filter>);
 
 impl Filter {
+    /// No call is held that has this in the upper half of its fifth argument. It is for those that a tracer asks for.
+    pub const PASS: u32 = 0xd1b5_4a32;
+
     /// It holds the [`WRITERS`](super::WRITERS), the [`SIGNALLERS`](super::SIGNALLERS) and these calls.
     pub fn new(calls: impl Iterator<Item = (c_long, Condition)>) -> Self {
         Self::for_signals_and(super::WRITERS.iter().map(|(number, _)| (*number, Condition::Always)).chain(calls))
@@ -45,7 +48,10 @@ impl Filter {
     fn for_signals_and(calls: impl Iterator<Item = (c_long, Condition)>) -> Self {
         let signals = super::SIGNALLERS.map(|(number, place)| (number, Condition::HasAnyBit(place, u32::MAX)));
         let is_native = sock_filter { jt: 1, ..instruction(BPF_JMP | BPF_JEQ, X86_64, 0) };
-        let mut code = vec![load(offset_of!(seccomp_data, arch)), is_native, ALLOW, load(offset_of!(seccomp_data, nr))];
+        let mut code = vec![load(offset_of!(seccomp_data, arch)), is_native, ALLOW];
+        let fifth_high = offset_of!(seccomp_data, args) + 4 * size_of::<u64>() + size_of::<u32>();
+        code.extend([load(fifth_high), instruction(BPF_JMP | BPF_JEQ, Self::PASS, 1), ALLOW]);
+        code.push(load(offset_of!(seccomp_data, nr)));
         for (number, condition) in calls.chain(signals) {
             let ask = |argument: usize, test, operand| {
                 let argument = load(offset_of!(seccomp_data, args) + argument * size_of::<u64>());

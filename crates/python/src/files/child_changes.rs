@@ -2,10 +2,11 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::path::PathBuf;
 
 use pyo3::prelude::*;
 
-use super::children;
+use super::children::{self, maps};
 
 #[pyclass(frozen, module = "upwell._native")]
 pub struct ChildChanges;
@@ -67,5 +68,41 @@ impl ChildChanges {
     #[staticmethod]
     fn take_touched(command: Option<u64>) -> Vec<(OsString, bool, Option<usize>)> {
         children::take_touched(command)
+    }
+}
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct ChildMaps;
+
+#[pymethods]
+impl ChildMaps {
+    #[staticmethod]
+    fn announce_fork() {
+        maps::announce_fork();
+    }
+
+    #[staticmethod]
+    fn paths() -> Vec<OsString> {
+        maps::paths()
+    }
+
+    #[staticmethod]
+    fn pass_input() {
+        maps::pass_input();
+    }
+
+    #[staticmethod]
+    fn publish() {
+        maps::publish();
+    }
+
+    #[staticmethod]
+    fn go_on(rebuilt: Vec<PathBuf>) -> io::Result<()> {
+        maps::go_on(&rebuilt)
+    }
+
+    #[staticmethod]
+    fn table() -> io::Result<Vec<u8>> {
+        maps::table()
     }
 }

@@ -124,6 +124,12 @@ impl InputLog {
         self.recorder.0.map(report);
     }
 
+    /// Ahead of a change that an earlier attempt has made. It returns only where `notices.refuse` does.
+    pub fn refuse(self, reason: String) {
+        let report = |session| TaskContext(session).report_repeat(reason).and_then(|()| session.flush(&InSyscall));
+        self.recorder.0.map(report);
+    }
+
     #[must_use]
     pub fn confirm_past(self) -> bool {
         self.recorder.confirm_past(&InSyscall).is_ok()

@@ -129,11 +129,6 @@ impl ProtectedMaps {
     }
 
     #[staticmethod]
-    fn admit_fork(address: usize, size_bytes: usize) {
-        protected::admit_fork(address..address + size_bytes)
-    }
-
-    #[staticmethod]
     fn fence_fork() {
         protected::fence_fork()
     }

@@ -109,7 +109,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_files::{Disks, OwnedFiles, Tracker, changes};
 
-pub use self::child_changes::ChildChanges;
+pub use self::child_changes::{ChildChanges, ChildMaps};
 use self::forks::ForkSafe;
 pub use self::held::{CoveredChanges, cover_answer, cover_draw, cover_send, cover_soon};
 pub use self::native::suspend as suspend_logging;

@@ -119,6 +119,15 @@ fn warn_of_repeat(driver: CallerId, path: &Path) {
     warn(driver, format!("{text} {}. It may make some of them twice.", path.display()));
 }
 
+/// For a file that is not as it was saved, if the difference may be the work of these `storers` in the lost attempt.
+pub fn refuse_stores(path: &Path, storers: &str) {
+    for input_log in InputLog::of_running_steps() {
+        let reason = format!("{storers} may have stored to {} since that was saved", path.display());
+        input_log.as_input_stream(CHANGED, || input_log.refuse(reason));
+        input_log.driver().into_iter().for_each(|driver| warn_of_repeat(driver, path));
+    }
+}
+
 /// Ahead of a change to the file at this path. Returns the input logs that must be saved, if no cut is.
 pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
     let place @ Place { file, .. } = sessions::place_of(path);

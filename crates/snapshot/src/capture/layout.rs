@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::ptr;
 
 use rustix::mm::ProtFlags;
@@ -46,6 +47,10 @@ pub fn is_left(mapping: &Mapping, options: &Options) -> bool {
     options.leave_mappings.iter().any(|part| name.contains(part))
 }
 
+fn stood_in_for<'a>(mapping: &Mapping, options: &'a Options) -> Option<&'a Path> {
+    options.stand_ins.iter().find(|(name, _)| name == mapping.path()).map(|(_, path)| path.as_path())
+}
+
 fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined> {
     let decline = |why: &str| Err(Declined::Mapping { path: mapping.name(), why: why.into() });
     if mapping.is_vvar() {
@@ -58,6 +63,9 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
         return Ok(Treatment::Anonymous);
     }
     let name = mapping.name();
+    if stood_in_for(mapping, options).is_some() {
+        return Ok(Treatment::Updated);
+    }
     if is_left(mapping, options) {
         return Ok(Treatment::Left);
     }
@@ -151,7 +159,8 @@ pub fn plan(
                 regions.push((Region { is_shared: mapping.is_shared, file, ..whole }, written));
             }
             Treatment::Updated => {
-                let file = Some((files.add_updated(mapping.path()), mapping.offset));
+                let path = stood_in_for(mapping, options).unwrap_or(mapping.path());
+                let file = Some((files.add_updated(path), mapping.offset));
                 regions.push((Region { is_shared: true, file, ..whole }, Contents::Nothing));
             }
             Treatment::Left => {

@@ -45,6 +45,8 @@ pub struct Options<'a> {
     pub locked_descriptors: Vec<RawFd>,
     /// A shared mapping of one of these, or a descriptor, comes back as one of whatever then has its path.
     pub updated_files: Vec<PathBuf>,
+    /// Names of files in memory, each with the path that its mappings are taken for. They must also be left.
+    pub stand_ins: Vec<(PathBuf, PathBuf)>,
     /// One of these comes back as private memory. It must not change until the image has been written.
     pub copied_files: Vec<PathBuf>,
     /// The inodes of files that have lost their paths, or are about to. Each comes back as one file in memory.
@@ -70,8 +72,8 @@ pub struct Options<'a> {
     pub carries_children: bool,
     /// Whether it does without unusual POSIX timers, a deleted working folder, and any children that are not carried.
     pub is_last_resort: bool,
-    /// Whether they then stay stopped until its main thread calls [`release_children`](crate::release_children).
-    pub holds_children: bool,
+    /// Whether they then stand still.
+    pub hold: tree::Hold,
 }
 
 impl Options<'_> {
@@ -79,6 +81,7 @@ impl Options<'_> {
     pub(crate) fn for_mappings(&self) -> Options<'static> {
         Options {
             updated_files: self.updated_files.clone(),
+            stand_ins: self.stand_ins.clone(),
             copied_files: self.copied_files.clone(),
             leave_mappings: self.leave_mappings.clone(),
             cache_mappings: self.cache_mappings.clone(),

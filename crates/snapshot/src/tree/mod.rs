@@ -10,6 +10,7 @@ mod description;
 pub mod ids;
 mod locks;
 mod questions;
+pub mod remapping;
 mod revival;
 mod segments;
 mod sequels;
@@ -56,10 +57,21 @@ pub struct Member {
     is_orphan: bool,
     group: i32,
     session: i32,
-    /// Whether it stays stopped once it is restored.
-    is_held: bool,
+    #[serde(rename = "is_held")]
+    hold: Hold,
     #[serde(rename = "life")]
     run_state: RunState,
+}
+
+/// Whether a member stands still once it is restored. The first two are stored as a `bool` is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Hold {
+    #[default]
+    None,
+    /// Until the main thread calls [`release_children`].
+    Traced,
+    /// Until any thread calls [`remapping::remap`].
+    Parked,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use super::status::Status;
 use super::stopping::Hush;
 use super::supervisor::Supervisor;
 use super::tracee::{Memory, Threads, Tracee};
-use super::{Member, RunState, State, Thread, addresses_of, translation};
+use super::{Hold, Member, RunState, State, Thread, addresses_of, translation};
 use crate::arch::{self, CallSite, Registers};
 use crate::descriptors::Reopened;
 use crate::image::{Manifest, OpenedFile};
@@ -98,14 +98,14 @@ impl Revived {
     }
 
     pub fn keep(mut self, members: &[Member]) {
-        if members.iter().any(|member| member.is_held) {
+        if members.iter().any(|member| member.hold == Hold::Traced) {
             self.threads.iter_mut().flat_map(|threads| threads.0.drain(..)).for_each(Tracee::leave_stopped);
         }
         (self.ids, self.children) = Default::default();
     }
 }
 
-/// For the main thread of a restored process that [holds its children](crate::Options::holds_children).
+/// For the main thread of a restored process that [holds its children](Hold::Traced).
 pub fn release_children() {
     let threads = super::ids::renamed().flat_map(|(_, id)| super::status::numbers_in(id, "task").unwrap_or_default());
     threads.for_each(Tracee::release);
@@ -320,7 +320,8 @@ impl Revival<'_> {
             thread.registers = begin_call_again(old.registers, &memory)?;
             thread.mask = old.mask;
         }
-        translation::install(&memory, threads, state, &self.code_with_system_calls(member, state), renamed)
+        translation::install(&memory, threads, state, &self.code_with_system_calls(member, state), renamed)?;
+        threads.iter_mut().filter(|_| member.hold == Hold::Parked).try_for_each(|thread| thread.park(&memory))
     }
 
     fn code_with_system_calls(&self, member: &Member, state: &State) -> Vec<Range<usize>> {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::fd::{AsRawFd, RawFd};
 
+use rustix::mm::ProtFlags;
+
 use super::borrowing::Borrowed;
 use super::status::{self, Status};
 use super::supervisor::{self, SUPERVISOR};
@@ -46,12 +48,13 @@ impl Tree {
     }
 
     /// The process's other threads must be stopped, since one that waited for a child would be told of its stop.
-    pub fn stop(options: &Options) -> Result<Self, Declined> {
+    /// Gives all that it has found, too.
+    pub(super) fn halt(carries_children: bool) -> Result<(Self, Vec<Status>), Declined> {
         let mut tree = Tree { borrowed: Borrowed::new()?, _hush: Hush::begin(), ..Tree::default() };
         let mut waiting = status::children_of(std::process::id() as i32)?;
         waiting.retain(|child| child.is_seen);
         // Those that are not carried come back as though killed. Python would take one that had vanished for a success.
-        let mut found = if options.carries_children { Vec::new() } else { std::mem::take(&mut waiting) };
+        let mut found = if carries_children { Vec::new() } else { std::mem::take(&mut waiting) };
         while !waiting.is_empty() {
             // All are asked at once, since each must be given a core before it can stop.
             let asked: Vec<_> = waiting.iter().map(|child| child.ending.is_none().then(|| ask(child.id))).collect();
@@ -68,7 +71,16 @@ impl Tree {
                 waiting.extend(Status::of(orphan).ok().filter(|_| !copies::is_one(orphan)));
             }
         }
-        if SUPERVISOR.get().is_some_and(|it| !it.agrees_to_pause()) {
+        Ok((tree, found))
+    }
+
+    /// The same, and it describes them.
+    pub fn stop(options: &Options) -> Result<Self, Declined> {
+        let (mut tree, found) = Self::halt(options.carries_children)?;
+        let mappings = || tree.living.iter().flat_map(Living::mappings);
+        let is_writable = |it: &Mapping| it.is_shared && it.protection.contains(ProtFlags::WRITE);
+        let may_store_to = |inode| mappings().any(|it| it.inode == inode && is_writable(it));
+        if SUPERVISOR.get().is_some_and(|it| !it.agrees_to_pause(&may_store_to)) {
             return Err(Declined::Failed("a child process was changing a file".into()));
         }
         for (status, (slot, known_as)) in found.iter().zip(ids::give_slots(&found)?) {
@@ -92,7 +104,7 @@ impl Tree {
                 is_orphan,
                 group,
                 session,
-                is_held: options.holds_children,
+                hold: options.hold,
                 run_state,
             });
         }
@@ -142,6 +154,7 @@ impl Living {
         let memory = Memory::of(id)?;
         let (vdso, translators) = (maps::vdso(&memory.mappings), translation::find(&memory));
         for thread in &mut threads.0 {
+            thread.unpark(&memory)?;
             for nudges in 0.. {
                 let is_fit = translators.iter().all(|it| it.can_go_on(&thread.registers));
                 match is_fit && !vdso.contains(&thread.registers.instruction()) {

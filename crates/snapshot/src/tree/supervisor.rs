@@ -19,8 +19,9 @@ pub trait Supervisor: Sync {
     /// The processes that it has started, and that belong to it though they have lost their parents.
     fn orphans(&self) -> Vec<i32>;
 
-    /// All members have stopped. Returns whether an image of this moment would do.
-    fn agrees_to_pause(&self) -> bool;
+    /// All members have stopped. Returns whether an image of this moment would do. It may ask which inodes they have
+    /// mapped for writing.
+    fn agrees_to_pause(&self, may_store_to: &dyn Fn(u64) -> bool) -> bool;
 
     /// Ahead of a restore that has members. The restored process is passed this descriptor after all others.
     fn start(&self) -> Option<RawFd>;

@@ -22,6 +22,8 @@ const VECTOR_REGISTERS: usize = 0x202;
 const MAX_VECTOR_BYTES: usize = 16 << 10;
 const AT_CALL: i32 = libc::SIGTRAP | 0x80;
 const INTERRUPTED: i32 = libc::SIGTRAP | libc::PTRACE_EVENT_STOP << 8;
+/// The last argument of a parked thread's call, which the kernel ignores.
+const PARKED: usize = 0x9e6c_63d0_676a_9a99;
 const SCRATCH_BYTES: usize = 64;
 /// A wait that blocks would never end if the thread were killed, or else would take the status from its parent.
 const QUICK_LOOKS: u32 = 60;
@@ -142,6 +144,28 @@ impl Tracee {
     /// For one that was left stopped.
     pub fn release(id: i32) {
         _ = mem::ManuallyDrop::new(Tracee::traced(id)).tell(libc::PTRACE_DETACH, 0);
+    }
+
+    /// Once it is let go of it waits for nothing, until some tracer calls [`Tracee::unpark`].
+    pub fn park(&mut self, memory: &Memory) -> io::Result<()> {
+        let own = postcard::to_stdvec(&(self.registers, self.mask)).map_err(io::Error::other)?;
+        let arguments = [self.lend(memory, &own)?, 0, 0, 0, own.len(), PARKED];
+        (self.registers, self.mask) = (self.about_to_call(memory, libc::SYS_ppoll, &arguments), u64::MAX);
+        Ok(())
+    }
+
+    pub fn unpark(&mut self, memory: &Memory) -> io::Result<()> {
+        let [at, 0, 0, 0, bytes, PARKED] = self.registers.arguments() else { return Ok(()) };
+        (self.registers, self.mask) = postcard::from_bytes(&memory.read(at, bytes)?).map_err(io::Error::other)?;
+        self.call(memory, libc::SYS_munmap, &[at, bytes]).map(drop)
+    }
+
+    /// Puts them in a new mapping of its process.
+    pub fn lend(&self, memory: &Memory, bytes: &[u8]) -> io::Result<usize> {
+        let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let at =
+            self.call(memory, libc::SYS_mmap, &[0, bytes.len(), protection as usize, flags as usize, usize::MAX])?;
+        memory.write(at, bytes).map(|()| at)
     }
 
     /// Lets it run for a moment.

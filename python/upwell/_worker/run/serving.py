@@ -16,6 +16,7 @@ from upwell._core.recording import Excuse, told
 from upwell._core.submission import unpack
 from upwell._native import (
     Checkpoint,
+    ChildMaps,
     Leftovers,
     Nondeterminism,
     ObjectRef,
@@ -261,6 +262,8 @@ class Worker:
                 else:
                     assert process.actor is not None
                     function = process.actor.method(label)
+                    if maps.of_children:
+                        ChildMaps.pass_input()
                     if maps.paths:
                         maps.begin_call()
                     if process.actor.recovered:

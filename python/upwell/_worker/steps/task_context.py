@@ -16,9 +16,10 @@ from upwell._core.process import process
 from upwell._core.recording import site_of
 from upwell._core.serialization import detached, dumps
 from upwell._core.submission import unpack
-from upwell._native import Recorder
+from upwell._native import ChildMaps, Recorder
 from upwell._remote.extras import Manner
 from upwell._worker.effects import nondeterminism
+from upwell._worker.effects.files import maps
 from upwell._worker.replay import appends
 from upwell._worker.steps import failures
 from upwell._worker.steps.items import SavedItems, Streamed
@@ -69,6 +70,8 @@ class TaskRun:
         """A retry is the same step going on, so what it submits is new, and a replay repeats every attempt."""
         if appends.has_threads:
             appends.note_step()
+        if maps.of_children:
+            ChildMaps.pass_input()
         if failed := next(filter(errors.is_error, [self._args, *self._needed]), None):
             return [errors.inherited(self.label, failed)] * self._returns, FAILED
         retries = self.manner.retries

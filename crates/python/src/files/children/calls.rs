@@ -121,13 +121,6 @@ pub fn translate_group(call: &HeldCall) -> Option<usize> {
     Some(transfer(call, SYS_process_vm_writev, address, &mut upwell_snapshot::ids::present(known).to_ne_bytes()))
 }
 
-/// The file that it maps for writing.
-pub fn mapped_file(call: &HeldCall) -> Option<PathBuf> {
-    let [_, _, access, _, descriptor, _] = call.arguments.map(|it| it as c_int);
-    (call.number == SYS_mmap && access & PROT_WRITE != 0).then_some(())?;
-    fs::read_link(format!("/proc/{}/fd/{descriptor}", call.thread)).ok().filter(|it| it.is_file())
-}
-
 /// Whether it reaches a server. The C library tries for some that are seldom there.
 pub fn connects(call: &HeldCall) -> bool {
     let place = match call.number {

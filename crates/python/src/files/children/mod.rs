@@ -5,6 +5,7 @@ mod calls;
 mod changes;
 mod copiers;
 mod growing;
+pub mod maps;
 mod scratch;
 mod serving;
 mod signals;
@@ -198,7 +199,8 @@ impl upwell_snapshot::Supervisor for Hooks {
         upwell_link::leftovers::orphans()
     }
 
-    fn agrees_to_pause(&self) -> bool {
+    fn agrees_to_pause(&self, may_store_to: &dyn Fn(u64) -> bool) -> bool {
+        maps::note_pause(may_store_to);
         !is_linked() || serving::note_pause()
     }
 
@@ -255,6 +257,7 @@ pub fn note_copy() {
 }
 
 pub fn end_task() {
+    maps::end_task();
     is_linked().then(serving::end_task);
     [&HAS_CHANGES, &HAVE_CONNECTED, &IS_LISTENING, &MAY_BE_BEHIND, &MAY_BE_DISPLACED]
         .iter()

@@ -18,9 +18,10 @@ use upwell_link::supervisor::{Answer, HeldCall, Link};
 use upwell_snapshot::incarnation;
 
 use super::calls::{self, Kind, PathCall, WriteCall};
-use super::changes::{Change, Deed, Sign, is_work_items};
+use super::changes::{Change, Deed, Sign};
 use super::copiers::{Copiers, is_copier};
 use super::growing::Growing;
+use super::maps::{self, Subject};
 use super::scratch::Scratch;
 use crate::files::cutting::{self, Outcome};
 use crate::files::held;
@@ -169,11 +170,13 @@ pub fn serve() {
                 super::signals::expect(&call, signal, || _ = super::has_changes().then(leave_to_history));
                 _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
             }
-            Ok(Step::Maps(call)) => {
-                // Its stores are not seen. An earlier cut would repeat them in silence, where a replay warns.
-                super::note_stores();
-                leave_to_history();
-                _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
+            Ok(Step::Maps(call, subject)) => {
+                let give =
+                    |answer| with_state(|_| life == incarnation() && link.answer(&call, &answer).unwrap_or(false));
+                match cover_map(&call, &subject).is_some_and(give) {
+                    true => maps::withdraw_permit(),
+                    false => preferred = call.thread,
+                }
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => await_call(link),
             // Somebody has killed the supervisor, so the children can write no more. The work item is recovered.
@@ -195,7 +198,28 @@ enum Step {
     /// A copier's files have gone without a cut for long enough.
     Overdue,
     Signals(HeldCall, i32),
-    Maps(HeldCall),
+    Maps(HeldCall, Subject),
+}
+
+/// Returns the call's answer, unless it has had a cut, and so is about to be made again.
+fn cover_map(call: &HeldCall, subject: &Subject) -> Option<Answer> {
+    if let Some(answer) = maps::permitted(call) {
+        return Some(answer);
+    }
+    if cutting::is_possible() && cutting::begin() && maps::prepare(call, subject) {
+        super::HAS_CHANGES.store(true, SeqCst);
+        match take_cut() {
+            Outcome::Taken => return None,
+            Outcome::Superseded => return Some(Answer::Return(-libc::EIO as i64)),
+            Outcome::Refused => leave_to_history(),
+        }
+    }
+    // An earlier cut would repeat its stores in silence. A replay warns, or has a copy of what a fork inherits.
+    if let Subject::File(_) = subject {
+        super::note_stores();
+        leave_to_history();
+    }
+    Some(Answer::Pass)
 }
 
 fn leave_to_history() {
@@ -208,10 +232,7 @@ fn cover() {
         with_state(|state| state.copiers.note_cut(false));
         return super::note_lack_of_cut();
     }
-    let _covering = held::Covering::begin();
-    let (life, outcome) = (incarnation(), held::take_cut(None));
-    with_state(|state| (life == incarnation()).then(|| state.note_cut(matches!(outcome, Outcome::Taken))));
-    match outcome {
+    match take_cut() {
         Outcome::Taken => {}
         Outcome::Refused => {
             leave_to_history();
@@ -219,6 +240,13 @@ fn cover() {
         }
         Outcome::Superseded => with_state(|state| state.is_superseded = true),
     }
+}
+
+fn take_cut() -> Outcome {
+    let _covering = held::Covering::begin();
+    let (life, outcome) = (incarnation(), held::take_cut(None));
+    with_state(|state| (life == incarnation()).then(|| state.note_cut(matches!(outcome, Outcome::Taken))));
+    outcome
 }
 
 impl State {
@@ -263,8 +291,8 @@ impl State {
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
             return Ok(Step::NeedsCut(call.thread));
         }
-        if calls::mapped_file(call).is_some_and(|it| is_work_items(&it)) {
-            return Ok(Step::Maps(*call));
+        if let Some(subject) = Subject::of(call) {
+            return Ok(Step::Maps(*call, subject));
         }
         calls::translate_group(call);
         let (mut by_path, write) = (PathCall::of(call), WriteCall::of(call));

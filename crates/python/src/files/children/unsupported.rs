@@ -5,6 +5,30 @@ use std::{ffi::OsString, io, os::fd::OwnedFd};
 pub use self::{end_task as expect_displacement, end_task as listen_for_change, end_task as note_copy};
 pub use self::{is_linked as has_changes, is_linked as have_connected, supervise as settle_in};
 
+pub mod maps {
+    use std::{ffi::OsString, io, path::PathBuf};
+
+    use upwell_snapshot::Options;
+
+    pub use super::{end_task as announce_fork, end_task as pass_input, end_task as pass_result, end_task as publish};
+
+    pub fn paths() -> Vec<OsString> {
+        Vec::new()
+    }
+
+    pub fn go_on(_rebuilt: &[PathBuf]) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn table() -> io::Result<Vec<u8>> {
+        std::fs::read("/proc/self/maps")
+    }
+
+    pub fn capture<T>(options: &Options, take: impl FnOnce(&Options) -> T) -> T {
+        take(options)
+    }
+}
+
 pub fn install(_launch: Vec<OsString>, _listener: impl Fn(bool)) {}
 pub fn come_back(_link: &OwnedFd) {}
 pub fn end_task() {}

@@ -15,7 +15,7 @@ use super::blocks::{Identity, Map, MappedFile, Originals, PAGE_BYTES};
 use super::{IS_OPEN, STATE, State, admit, faults, lock, spans, this_thread, with_state};
 use crate::files::calls::{self, ByDescriptor};
 use crate::files::input_log::fill;
-use crate::files::{cutting, held, native, opened};
+use crate::files::{children, cutting, held, native, opened};
 
 const MAX_PIECES: usize = 1024;
 const MAX_YIELDS: usize = 10_000;
@@ -31,6 +31,7 @@ static HAS_STORED: AtomicBool = AtomicBool::new(false);
 
 pub fn go_ahead_of(call: &Syscall) -> Option<i64> {
     let [first, second, third, fourth, fifth, _] = call.arguments;
+    children::maps::go_ahead_of(call);
     match call.number {
         faults::REPORT if second == faults::OF_STORE => return Some(begin_store(first)),
         faults::REPORT if second == faults::OF_STEP => return Some(end_step()),
@@ -187,12 +188,10 @@ fn cover_release(call: &Syscall) {
     }
 }
 
-/// The lost attempt made no store after this one with no cut. But a replay's child makes its stores again, and so does
-/// a fork that was admitted as a store.
+/// The lost attempt made no store after this one with no cut. But a replay's child makes its stores again.
 fn prepare_fork() {
     with_state(|state| {
-        let is_admitted = state.forking.take_if(|it| *it == this_thread()).is_some();
-        (state.has_restored_views && !is_admitted).then(|| state.end_restored_views());
+        state.has_restored_views.then(|| state.end_restored_views());
         state.files.values_mut().for_each(MappedFile::lend_views);
     });
 }
@@ -225,8 +224,10 @@ pub fn makes_map(call: &Syscall) -> bool {
         return false;
     }
     let is_wanted = |path: PathBuf| {
-        let is_programs =
-            !call.is_claimed && native::is_for_input_log(&path) && path.is_file() && !is_beside_lock(&path);
+        let is_programs = !call.is_claimed
+            && native::is_for_input_log(&path)
+            && path.is_file()
+            && !is_beside_lock(&path, "/proc/thread-self");
         with_state(|state| state.watched.contains(&path)) || is_programs
     };
     match protection {
@@ -236,11 +237,12 @@ pub fn makes_map(call: &Syscall) -> bool {
     }
 }
 
-/// Such a map is a database's table of locks, which all its users change at any time, or else is guarded by one.
-fn is_beside_lock(path: &Path) -> bool {
-    let mut open = fs::read_dir("/proc/thread-self/fd").into_iter().flatten().flatten();
+/// Such a map is a database's table of locks, which all its users change at any time, or else is guarded by one. The
+/// `process` is known by its folder.
+pub fn is_beside_lock(path: &Path, process: &str) -> bool {
+    let mut open = fs::read_dir(Path::new(process).join("fd")).into_iter().flatten().flatten();
     open.any(|it| {
-        let about = || fs::read_to_string(Path::new("/proc/thread-self/fdinfo").join(it.file_name()));
+        let about = || fs::read_to_string(Path::new(process).join("fdinfo").join(it.file_name()));
         fs::read_link(it.path()).is_ok_and(|it| it.parent() == path.parent())
             && about().is_ok_and(|it| it.contains("\nlock:"))
     })

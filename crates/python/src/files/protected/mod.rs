@@ -30,13 +30,13 @@ use upwell_files::entries::{Entry, Outcome};
 use upwell_snapshot::Declined;
 
 use self::blocks::{Identity, MappedFile, Originals};
-pub use self::calls::{makes_map, note_map};
-pub use self::fence::fence_fork;
+pub use self::calls::{is_beside_lock, makes_map, note_map};
+pub use self::fence::{await_lease, fence_fork};
 pub use self::preemption::handle_wait;
 pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
 use super::input_log::{InputLog, fill};
-use super::{held, loans, repeats};
+use super::{children, held, loans, repeats};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Blocks stay open for so long after a cut, or for so many times as long as that took.
@@ -56,8 +56,6 @@ struct State {
     waiting: Vec<pthread_t>,
     /// The one of those that takes the interpreter back from its cut. A request for that would outlast the opening.
     resuming: Option<pthread_t>,
-    /// The one whose fork counts as a store, until that has been made.
-    forking: Option<pthread_t>,
     /// In a restored process: those that have yet to get as far as the lost attempt may have.
     behind: Vec<pthread_t>,
     has_restored_views: bool,
@@ -101,7 +99,7 @@ impl State {
         if IS_OPEN.swap(false, SeqCst) {
             self.files.values().for_each(MappedFile::close);
             self.fence.remove();
-            self.storing.retain(|it| self.waiting.contains(it) || self.forking == Some(*it));
+            self.storing.retain(|it| self.waiting.contains(it));
         }
     }
 
@@ -122,7 +120,7 @@ impl State {
 }
 
 /// Returns whether this process can protect maps.
-fn prepare() -> bool {
+pub fn prepare() -> bool {
     static ONCE: Once = Once::new();
     if !upwell_interpose::is_up() || crate::inputs::session().is_none() || spans::is_in_fork() {
         return false;
@@ -166,6 +164,16 @@ pub fn doom(path: &Path) -> Option<held::Doomed> {
     is_mapped.then(|| held::Doomed::begin(path.into()))
 }
 
+pub fn is_protected(path: &Path) -> bool {
+    spans::has_any() && path.metadata().is_ok_and(|it| spans::has_inode(it.ino()))
+}
+
+/// Whether a thread may store with no further save, or is about to be let.
+pub fn may_be_storing() -> bool {
+    let is_any_waiting = || STATE.try_lock().map_or(true, |it| it.as_ref().is_some_and(|it| !it.waiting.is_empty()));
+    IS_OPEN.load(SeqCst) || is_any_waiting()
+}
+
 /// Whether a replay would read any of them as it is then, and not as it was.
 pub fn has_uncopied() -> bool {
     spans::has_any() && with_state(|state| state.files.values().any(|it| !matches!(it.originals, Originals::Copied(_))))
@@ -187,13 +195,6 @@ pub fn close_for_copy() {
             state.has_opened_since_copy = Some(false);
         });
     }
-}
-
-/// Ahead of a fork, which may store anywhere in this map.
-pub fn admit_fork(span: Range<usize>) {
-    close();
-    with_state(|state| state.forking = Some(this_thread()));
-    admit(span);
 }
 
 /// Lets the calling thread store there. Returns false if none of it is in a map.
@@ -331,7 +332,7 @@ fn recall(input_log: InputLog, site: Site) -> Vec<(usize, Vec<u8>)> {
     std::iter::from_fn(|| input_log.recall(site)).filter_map(fetch).collect()
 }
 
-fn begin_thread() {
+pub fn begin_thread() {
     upwell_interpose::adopt_thread();
     block_signals();
 }
@@ -359,7 +360,7 @@ fn tick() {
             if pages == 0 || in_doubt_for > opening * TIMEOUT_RATIO {
                 state.end_restored_views();
             }
-        } else if state.open_for > opening && state.rests_on_cut {
+        } else if state.open_for > opening && state.rests_on_cut && !children::maps::has_views() {
             in_doubt = 0;
             state.close();
         }

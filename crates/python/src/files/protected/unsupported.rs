@@ -30,4 +30,3 @@ pub fn capture<T>(take: impl FnOnce() -> T) -> T {
 pub fn handle_wait(has_timed_out: bool, _is_engines: impl FnOnce() -> bool) -> bool {
     has_timed_out
 }
-pub fn admit_fork(_span: std::ops::Range<usize>) {}

@@ -55,6 +55,7 @@ from upwell._worker.checkpoint.image.writing import CHAIN_TAG, Declined, Header
 from upwell._worker.effects import nondeterminism
 from upwell._worker.effects.files import maps
 from upwell._worker.effects.identity import locations
+from upwell._worker.effects.processes import child_maps
 from upwell._worker.effects.processes.leftovers import Forks
 from upwell._worker.replay import made, moments, outside, unwinding
 from upwell._worker.replay.contents import NO_STEP
@@ -148,7 +149,7 @@ class Cuts:
         strays.close_in_forks(self._lock, lambda: self._attachment)
         process.begin_cuts = functools.partial(self.begin, is_precaution=True)
         process.end_cuts, process.resume_cuts = self.end_script, self._arm_again
-        maps.has_cuts = self.cover_outputs
+        maps.has_cuts, maps.may_have_cuts = self.cover_outputs, self._is_allowed
 
     def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
         """From now on the outputs of this process's work item wait for cuts, if it may have any. Unless that
@@ -524,6 +525,7 @@ class Cuts:
             self._obstacles.warn()
             self._header = None
             self._requirements = self._cutter.requirements or b""
+            child_maps.go_on()
             _native.release_restored_threads()
         except BaseException:
             nondeterminism.trace(f"No restore: {traceback.format_exc()}")

@@ -20,13 +20,12 @@ from typing import Any, NamedTuple
 from upwell._core import script_files
 from upwell._core.process import process
 from upwell._native import (
-    ChildChanges,
+    ChildMaps,
     CoveredChanges,
     Nondeterminism,
     OwnFiles,
     memory_file,
     open_descriptors,
-    read_without_yielding,
 )
 from upwell._worker.checkpoint.image import locked_files, open_files
 from upwell._worker.checkpoint.image.locked_files import Identity, Lock
@@ -156,7 +155,7 @@ def _nameless_inodes() -> list[int]:
 
 
 def _writable_maps() -> list[tuple[str, tuple[int, int]]]:
-    regions = _WRITABLE_MAP.findall(read_without_yielding("/proc/self/maps"))
+    regions = _WRITABLE_MAP.findall(ChildMaps.table())
     return [(os.fsdecode(name), (int(start, 16), int(end, 16))) for start, end, name in regions]
 
 
@@ -170,7 +169,6 @@ class HeldFiles:
     """As they are for one cut. Call `end` once that has been taken, or could not be."""
 
     def __init__(self, is_awaited: Callable[[], bool]) -> None:
-        self._forked_at = maps.await_fork()
         connections = open_databases.hold(is_awaited)
         token, self._released = CoveredChanges.begin_cut()
         # Without the net, nothing would go ahead of the next change.
@@ -183,6 +181,8 @@ class HeldFiles:
             made.note_open(self.written)
         CoveredChanges.watch_for_reads([it.inode for it in self.written.values() if it])
         self.mapped = set(open_files.writable_maps() if Nondeterminism.has_net() and maps.has_any() else ())
+        maps.of_children = ChildMaps.paths()
+        self.mapped |= set(maps.of_children)
         self.mapped -= {it.path for it in self._doomed}
         updated = {it.path for it in self._files if it.is_updated} | self.mapped
         mapped = [it for it in _writable_maps() if it[0] in updated] if updated else []
@@ -230,8 +230,6 @@ class HeldFiles:
 
     def prefers_replay(self) -> bool:
         """What native code stores to its own map after the cut would be stored again, where a replay has a copy."""
-        if maps.overlapping.has_living_fork() and not ChildChanges.has_any():
-            return True
         if not self._stored or all(handles.find(it.descriptor) for it in self._files if it.path in self._stored):
             return False
         return not self._stored <= maps.paths
@@ -251,8 +249,6 @@ class HeldFiles:
 
     def secure(self) -> None:
         """Once it has been taken. Other threads have run between the listing and the pause."""
-        if maps.has_forked_since(self._forked_at):
-            raise InterruptedError("a thread was giving its maps to a fork")
         if not self._has_kept_changes_out and OwnFiles.carried():
             raise InterruptedError("a thread was changing a file")
         for file in self._files:

@@ -46,7 +46,7 @@ from upwell._worker.effects import nondeterminism
 from upwell._worker.effects.files import changes, large_files
 from upwell._worker.effects.identity import locations, thread_ids
 from upwell._worker.effects.network import conversations
-from upwell._worker.effects.processes import commands, leftovers, wandb_runs
+from upwell._worker.effects.processes import child_maps, commands, leftovers, wandb_runs
 from upwell._worker.replay import contents, made, moments, native_reads
 from upwell._worker.replay.contents import NO_STEP
 
@@ -508,6 +508,7 @@ class Snapshotter:
             self.cuts.begin_again()
             signals.restore_timers(timers)
             _native.Leftovers.release_restored()
+            child_maps.go_on()
             _native.release_restored_threads()
         elif is_rehearsal:
             os.close(outcome[0].file)

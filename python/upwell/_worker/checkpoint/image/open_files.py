@@ -19,7 +19,7 @@ from typing import NamedTuple
 from upwell._core import script_files
 from upwell._core.process import process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import ProtectedMaps
+from upwell._native import ChildMaps, ProtectedMaps
 from upwell._worker.checkpoint.image import locked_files
 from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 from upwell._worker.effects.files import handles, maps
@@ -47,8 +47,7 @@ class _File(NamedTuple):
 
 
 def _regions() -> list[tuple[bytes, bytes, bytes, bytes]]:
-    with io.FileIO("/proc/self/maps") as table:
-        regions = _WRITABLE_MAP.findall(table.readall())
+    regions = _WRITABLE_MAP.findall(ChildMaps.table())
     aliases = {alias for _, _, alias in ProtectedMaps.all()}
     _mapped_files.intersection_update(file for _, _, file, _ in regions)
     _mapped_files.update(file for start, _, file, name in regions if int(start, 16) in aliases or _STAND_IN in name)

@@ -16,21 +16,19 @@ from __future__ import annotations
 import ctypes
 import functools
 import io
-import math
 import mmap
 import os
 import pickle
 import threading
-import time
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 from upwell._core.process import process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded, with_excused_methods
-from upwell._native import ChildChanges, Nondeterminism, ProtectedMaps, Recorder, Session, TaskContext, memory_file
+from upwell._native import ChildMaps, Nondeterminism, ProtectedMaps, Recorder, Session, TaskContext, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import fresh_maps
-from upwell._worker.replay import children, disks, entropy, outside
+from upwell._worker.replay import entropy, notices, outside
 from upwell._worker.replay.spawning import here
 
 MAX_BYTES = 8 << 20
@@ -38,13 +36,10 @@ MAX_BYTES = 8 << 20
 MAX_SEARCHED_BYTES = 32 << 20
 """A task's is copied once, and then searched for changes at each wait. So is that of an actor with threads."""
 _COMPLETED, _PASSED, _STRETCH = site_of("maps completed"), site_of("maps passed"), site_of("stretch")
-_FORK = site_of("fork after a cut")
+_FORK = site_of("dates at a fork")
 _BLOCK_BYTES = 256 << 10
 _WORD_BYTES = 8
 _FIXED, _UNRESERVED, _SYNCHRONOUSLY = 0x10, 0x4000, 0x4
-_CATCH_UP_S = 5.0
-"""As in `files/protected/lent_views.rs`."""
-_FORKING_S, _FORK_TIMEOUT_S = 0.1, 2.0
 _MAX_SLEEPS = 100
 """A re-run that sleeps this often may be waiting for another's write, which its view would never show."""
 
@@ -52,9 +47,12 @@ paths: set[str] = set()
 """Of the files that may be mapped."""
 put_back: set[str] = set()
 """Those that hold just what the checkpoint had. A replay must write there all over again, so they have no view."""
+of_children: list[str] = []
+"""Those that child processes may store to, as the last cut found them."""
 
 has_cuts: Callable[[], bool] = bool
 """Whether the work item's outputs go with cuts."""
+may_have_cuts: Callable[[], bool] = bool
 descriptor_methods: list[tuple[type, str]] = []
 """The methods that write to a file, or lock it, by its descriptor."""
 
@@ -74,10 +72,6 @@ _saved: dict[tuple[str, int], bytearray] = {}
 _call: tuple[int, bool] | None = None
 """The thread of the running call, and whether an earlier attempt had finished that."""
 _sleeps = 0
-_forked_at = -math.inf
-"""When the small maps were last given to a fork, while no other had them."""
-_forking: int | None = None
-"""The thread that is about to make that fork."""
 _after_wait: Callable[[], object] = bool
 
 
@@ -99,8 +93,6 @@ class _View:
         self._present = mmap.mmap(self._memory.fileno(), region.size_bytes, access=mmap.ACCESS_READ)
         """The code may close its own map at any time."""
         self._file = io.FileIO(region.path, "r+")
-        self.is_lent = False
-        """A fork has it too."""
         map_at(region.address, region.size_bytes, self._memory, 0)
 
     def beneath(self, region: _Region) -> _Region:
@@ -133,32 +125,6 @@ class _View:
                 if (it := self.beneath(region)) is not region:
                     map_at(it.address, it.size_bytes, self._file, it.offset)
             self.publish()  # Another thread may have written meanwhile.
-
-    def lend(self) -> None:
-        with unrecorded():
-            self.is_lent, self._lent_at, self._filed = True, time.monotonic(), bytearray(self._read_file())
-
-    def is_in_fork(self) -> bool:
-        self.is_lent = self.is_lent and children.has_any_mapped(os.fstat(self._memory.fileno()).st_ino)
-        return self.is_lent
-
-    def exchange(self) -> None:
-        """Gives the file what has been stored here, and takes what others have stored there. What that held when the
-        view was lent may be the lost attempt's, which the fork has yet to store again."""
-        self.publish()
-        disks.sync(self._file.fileno())
-        with unrecorded():
-            is_in_doubt = time.monotonic() - self._lent_at < _CATCH_UP_S
-        for at, page in _changed_pages(self._content, self._read_file()).items():
-            known = (self._filed if is_in_doubt else self._content)[at : at + len(page)]
-            for start, end in _differences(known, page):
-                for first, last in _differences(self._content[at + start : at + end], page[start:end]):
-                    words, place = page[start + first : start + last], at + start + first
-                    os.pwrite(self._memory.fileno(), words, place)
-                    self._content[place : place + len(words)] = words
-
-    def _read_file(self) -> bytes:
-        return os.pread(self._file.fileno(), self.size_bytes, self.region.offset).ljust(self.size_bytes, b"\0")
 
 
 def _changed_pages(old: bytearray, new: Any) -> dict[int, bytes]:
@@ -230,8 +196,7 @@ def note_segment(path: str, *, is_afresh: bool) -> None:
 
 def regions_with(access: bytes) -> list[_Region]:
     """As the program has made them. The kernel lists a protected one in pieces, but its alias whole."""
-    with io.FileIO("/proc/self/maps") as table:
-        text = table.readall()
+    text = ChildMaps.table()
     outside.touch(len(text))
     regions = []
     for line in text.splitlines():
@@ -302,56 +267,29 @@ def begin_call() -> None:
 def prepare_fork() -> list[str]:
     """Returns the paths of the maps that the child inherits. A replay's child makes its stores again, and so needs a
     view. But one whose file is still open has begun no stretch."""
-    global _forked_at, _forking
     regions = _all_mapped()
-    if (regions or _private) and process.actor and process.actor.background and not _call:
-        overlapping.prepare_fork()
-        return [it.path for it in _all_mapped()]
     is_new = not {it.address for it in _mapped().values()} <= {it.address for it in (_in_stretch if _call else ())}
-    if regions:  # A process that goes on from a cut has the file itself.
-        is_new |= replayed(_FORK, lambda: has_cuts() and not Recorder.is_replaying())
-    is_first = bool(regions and _mapped()) and not _has_fork()
-    is_main = threading.current_thread() is threading.main_thread()
-    if is_new and (_is_in_call() or (not _call and is_main)):
-        restores = outside.restores
+    if is_new and (_is_in_call() or (not _call and threading.current_thread() is threading.main_thread())):
         begin_call()
-        for key, region in _mapped().items() if outside.restores != restores else ():
-            if key in _saved and region.path not in put_back:
-                ProtectedMaps.begin_copied(region.address, bytes(_saved[key]), was_completed=False)
-    elif is_first and not is_main:
-        for region in _mapped().values() if has_cuts() else ():
-            ProtectedMaps.admit_fork(region.address, region.size_bytes)
-    if is_first and (has_cuts() or not is_main):
-        with unrecorded():
-            _forked_at, _forking = time.monotonic(), threading.get_ident()
+    if (regions or _private) and not may_have_cuts() and Recorder.is_recording():
+        _compare_dates()
     return [it.path for it in regions]
 
 
-def note_fork() -> None:
-    """Once it has been made, which may have taken any time."""
-    global _forked_at, _forking
-    if _forking == threading.get_ident():
-        with unrecorded():
-            _forked_at, _forking = time.monotonic(), None
-
-
-def _has_fork() -> bool:
-    return any(children.has_any_mapped(it.inode) for it in _mapped().values())
-
-
-def await_fork() -> float:
-    """Ahead of a cut. A fork would make its later stores again from there, and most are soon over.
-
-    Returns when the last was made."""
-    while (age_s := time.monotonic() - _forked_at) < _FORK_TIMEOUT_S and not ChildChanges.has_any():
-        if age_s > _FORKING_S and not _has_fork():
-            break
-        time.sleep(_FORKING_S / 10)
-    return _forked_at
-
-
-def has_forked_since(forked_at: float) -> bool:
-    return _forked_at != forked_at
+def _compare_dates() -> None:
+    """Of the files that a fork is given as they are now, since a replay has no copy of them."""
+    has_copies = _is_in_call() or overlapping.is_in_use
+    bare = _mapped(are_large=True) if has_copies else _mapped(are_large=True) | _mapped()
+    if not bare and not _private:
+        return
+    _sync(bare)  # Only a store to a clean page leaves a date.
+    with unrecorded():
+        dates = {path: os.stat(path).st_mtime_ns for path, _ in bare if path not in fresh_maps.put_back | put_back}
+    if not (past := recall(_FORK)):
+        record(_FORK, dates)
+        return outside.save("")
+    for path in (path for path, date_ns in dates.items() if past[0].get(path, date_ns) != date_ns):
+        notices.refuse("maps", f"its child processes may have stored to {path} since that was saved")
 
 
 def end_call() -> None:
@@ -371,6 +309,10 @@ def end_call() -> None:
             put_back.clear()
     elif paths:
         ProtectedMaps.catch_up(is_news=True) if process.actor is None else ProtectedMaps.rest()
+    if of_children:
+        ChildMaps.publish()
+        if process.actor is None:
+            of_children.clear()
 
 
 def _end_stretch() -> tuple[int, tuple[Any] | None]:
@@ -511,13 +453,8 @@ def _content_of(region: _Region) -> Any:
 
 
 def _end_views(*, is_news: bool) -> None:
-    """One that a living fork shares has to stay, or the two would be parted."""
-    for view in _views[::-1]:
-        if view.is_in_fork():
-            view.exchange() if is_news else view.settle()
-        elif view in _views:
-            _views.remove(view)
-            view.end(is_news=is_news)
+    while _views:
+        _views.pop().end(is_news=is_news)
 
 
 def _is_in_call() -> bool:
@@ -545,33 +482,8 @@ class _Overlapping:
 
     def __init__(self) -> None:
         self.is_in_use = False
-        self._has_forked = False
-        """No protection sees a fork's stores, so from then on an actor with cuts has copies too."""
-        self._restores_at_fork: int | None = None
         self._link = 0
         self._addresses: dict[tuple[str, int], int] = {}
-
-    def prepare_fork(self) -> None:
-        """A process may go on from a cut in the middle of a turn, so a fork begins a stretch of its own."""
-        self._has_forked |= bool(process.actor and process.actor.may_have_cuts())
-        if self._has_forked:
-            self._restores_at_fork = None if self.has_living_fork() else outside.restores
-            self.look(_FORK)
-
-    def finish_fork(self) -> None:
-        """Just ahead of it. A process that has gone on from a cut since the copy may find its child's stores."""
-        while self._restores_at_fork not in (None, outside.restores):
-            self._restores_at_fork = outside.restores
-            _show_saved(self._list())
-        self._restores_at_fork = None
-        for view in _views if self._has_forked else ():
-            view.lend()
-
-    def has_living_fork(self) -> bool:
-        """One with a map of which the log has a copy. From a cut it would make its later stores again."""
-        return self._has_forked and any(
-            children.has_any_mapped(it.inode) for key, it in _mapped().items() if key in _saved
-        )
 
     def look(self, point: object = None, *, is_coroutine: bool = False) -> None:
         """`point` tells a thread's turns apart, since one may have been taken before there was a map."""
@@ -584,15 +496,14 @@ class _Overlapping:
             return
         self.is_in_use = True
         _intercept()
-        site = site_of("forked maps" if self._has_forked else "overlapping maps", point)
-        was_pinned = bool(logical_thread and logical_thread.is_pinned)
+        site, was_pinned = site_of("overlapping maps", point), bool(logical_thread and logical_thread.is_pinned)
         try:
             if logical_thread:
                 logical_thread.is_pinned = True
             if past := recall(site):
                 self._look_again(*past[0])
             elif (is_background or not (run and run.finished)) and not (point and self._is_scripted()):
-                self._look_now(site, is_fork=point == _FORK)
+                self._look_now(site)
             elif not (_views or _private or point):
                 self._spare_files()
             ProtectedMaps.note_copies([self._addresses[key] for key in _saved.keys() & self._addresses.keys()])
@@ -608,8 +519,6 @@ class _Overlapping:
             self._link = link
             for key, entry in entries.items():
                 _load(key, entry)
-            if self._has_forked:
-                _share_again()
             _show_saved(self._list())
 
     def _list(self) -> dict[tuple[str, int], _Region]:
@@ -626,18 +535,17 @@ class _Overlapping:
             if process.actor:
                 process.actor.warn("maps", f"is being replayed, and reads its map of {region.path} as that is now.")
 
-    def _look_now(self, site: int, *, is_fork: bool) -> None:
-        """While a logical thread is in the middle of its code, or a fork lives, a replay could not tell which of its
-        writes had been made."""
+    def _look_now(self, site: int) -> None:
+        """While a logical thread is in the middle of its code, a replay could not tell which of its writes had been
+        made."""
         _end_views(is_news=True)
         _share_again()
-        if (can_protect() and not self._has_forked) or not (mapped := self._list()):
+        if can_protect() or not (mapped := self._list()):
             return _saved.clear()
         if not Recorder.input_stream() and any(it.size_bytes > Recorder.room_bytes() for it in _unsaved(mapped)):
             return None  # A thread of no step has no room for a whole copy.
         entries, previous = {}, self._link
-        is_at_rest = is_fork or not any(it.preempted_at for it in list(self._turns().logical_threads.values()))
-        if is_at_rest and not self.has_living_fork():
+        if not any(it.preempted_at for it in list(self._turns().logical_threads.values())):
             entries = {key: _save(key, region) for key, region in mapped.items()}
             if any(_is_left_out(it) for _, it in entries.values()):
                 _saved.clear()  # The chain begins again.
@@ -653,7 +561,7 @@ class _Overlapping:
 
     def end_call(self) -> None:
         self.publish()
-        if thread.run and not thread.run.finished and (self._has_forked or not can_protect()):
+        if thread.run and not thread.run.finished and not can_protect():
             _sync(_mapped())
 
     def end_turn(self) -> None:
@@ -703,8 +611,6 @@ def _intercept() -> None:
             _after_wait()
             if stretch:
                 _begin_stretch(*stretch)
-            elif any(view.is_lent for view in _views):
-                overlapping.end_turn()
 
     def by_descriptor(request: Callable[..., Any], handle: Any, *args: Any) -> Any:
         """No view would show what that writes, or what others have before it takes their lock."""

@@ -1,4 +1,4 @@
-"""Writable maps in a worker's forks, where no store is seen."""
+"""Writable maps in a worker's forks, where no store is seen: see `crates/python/src/files/children/maps`."""
 
 from __future__ import annotations
 
@@ -9,31 +9,40 @@ from typing import Any
 
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
-from upwell._native import ProtectedMaps
+from upwell._native import ChildMaps, ProtectedMaps
 from upwell._worker.effects.files import maps
-from upwell._worker.replay import disks
+from upwell._worker.replay import disks, owned
 
-_is_workers = _has_maps = _is_listening = False
+_is_workers = _has_maps = _inherits_maps = _is_listening = False
 
 
 def install() -> None:
-    os.register_at_fork(before=_before_fork, after_in_parent=maps.note_fork, after_in_child=_in_child)
+    os.register_at_fork(before=_before_fork, after_in_child=_in_child)
 
 
 def _before_fork() -> None:
-    global _is_workers, _has_maps
+    global _is_workers, _has_maps, _inherits_maps
+    _inherits_maps = False
     if process.is_worker:
-        _is_workers, _has_maps = True, any(map(_may_be_shared, maps.prepare_fork()))
-        maps.overlapping.finish_fork()
+        paths = maps.prepare_fork()
+        _is_workers, _has_maps = True, any(map(_may_be_shared, paths))
+        _inherits_maps = bool(paths or ProtectedMaps.all())
 
 
 def _in_child() -> None:
     global _is_listening
+    if _inherits_maps:
+        ChildMaps.announce_fork()
     if _has_maps:
         ProtectedMaps.fence_fork()
     elif _is_workers and not _is_listening:
         _is_listening = True
         sys.addaudithook(_look_for_map)
+
+
+def go_on() -> None:
+    """In a restored process, whose children stand still until this has looked at their files."""
+    ChildMaps.go_on(list(owned.rebuilt))
 
 
 def _may_be_shared(path: str) -> bool:

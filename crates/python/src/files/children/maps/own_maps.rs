@@ -1,0 +1,149 @@
+//! The engine's own mappings of the files and their views. Neither the program nor its forks are to notice them.
+
+use std::ffi::OsStr;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+use std::{fs, io, ptr, str};
+
+use super::PAGE_BYTES;
+
+/// Each with the descriptor that goes with it, if any.
+type Spans = Vec<(Range<usize>, Option<RawFd>)>;
+
+static SPANS: Mutex<Spans> = Mutex::new(Vec::new());
+
+fn spans() -> MutexGuard<'static, Spans> {
+    SPANS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn release((span, descriptor): (Range<usize>, Option<RawFd>)) {
+    // SAFETY: they are this module's, and their owner has gone.
+    unsafe {
+        libc::munmap(ptr::with_exposed_provenance_mut(span.start), span.len());
+        descriptor.map(|it| libc::close(it));
+    }
+}
+
+extern "C" fn release_in_fork() {
+    _ = SPANS.try_lock().map(|mut spans| spans.drain(..).for_each(release));
+}
+
+pub struct OwnMap {
+    pub address: usize,
+    size_bytes: usize,
+}
+
+impl OwnMap {
+    /// If it `takes_descriptor`, that is closed with it.
+    pub fn of(descriptor: RawFd, size_bytes: usize, takes_descriptor: bool) -> io::Result<Self> {
+        static ONCE: Once = Once::new();
+        let access = libc::PROT_READ | libc::PROT_WRITE;
+        // SAFETY: the handler waits for nothing, and the map replaces nothing.
+        let made = unsafe {
+            ONCE.call_once(|| _ = libc::pthread_atfork(None, None, Some(release_in_fork)));
+            libc::mmap(ptr::null_mut(), size_bytes, access, libc::MAP_SHARED, descriptor, 0)
+        };
+        let address = address_of(made)?;
+        spans().push((address..address + size_bytes, takes_descriptor.then_some(descriptor)));
+        Ok(OwnMap { address, size_bytes })
+    }
+
+    pub fn resize(&mut self, size_bytes: usize) -> io::Result<()> {
+        let (mut spans, old) = (spans(), ptr::with_exposed_provenance_mut(self.address));
+        // SAFETY: nothing borrows it.
+        let address = address_of(unsafe { libc::mremap(old, self.size_bytes, size_bytes, libc::MREMAP_MAYMOVE) })?;
+        spans.iter_mut().filter(|it| it.0.start == self.address).for_each(|it| it.0 = address..address + size_bytes);
+        (self.address, self.size_bytes) = (address, size_bytes);
+        Ok(())
+    }
+
+    /// Zeros, if it lies beyond the end of the file.
+    pub fn page_at(&self, at: usize) -> [u8; PAGE_BYTES] {
+        let mut page = [0; PAGE_BYTES];
+        upwell_interpose::read_memory(self.address + at, &mut page);
+        page
+    }
+
+    /// Nothing is written beyond the end of the file.
+    pub fn write(&self, at: usize, bytes: &[u8]) {
+        assert!(at % PAGE_BYTES + bytes.len() <= PAGE_BYTES && at < self.size_bytes);
+        if upwell_interpose::read_memory(self.address + at, &mut [0]) > 0 {
+            // SAFETY: they lie in one page of this map, which its file has.
+            unsafe { crate::files::input_log::fill(self.address + at, bytes) };
+        }
+    }
+}
+
+impl Drop for OwnMap {
+    fn drop(&mut self) {
+        spans().extract_if(.., |it| it.0.start == self.address).for_each(release);
+    }
+}
+
+fn address_of(made: *mut libc::c_void) -> io::Result<usize> {
+    if made == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(made.expose_provenance()) }
+}
+
+/// A line of the kernel's list of a process's mappings.
+pub struct Listed {
+    pub span: Range<usize>,
+    is_shared_and_writable: bool,
+    pub inode: u64,
+    pub path: PathBuf,
+    /// The text up to its device, and from there on.
+    head: Vec<u8>,
+    tail: Vec<u8>,
+}
+
+pub fn list(process: &str) -> Vec<Listed> {
+    let parse = |line: &[u8]| {
+        let fields = Vec::from_iter(line.splitn(6, |byte| *byte == b' '));
+        let (start, end) = str::from_utf8(fields[0]).ok()?.split_once('-')?;
+        let (head, tail) = line.split_at(fields.get(..3)?.iter().map(|it| it.len() + 1).sum());
+        Some(Listed {
+            span: usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?,
+            is_shared_and_writable: fields[1] == b"rw-s",
+            inode: str::from_utf8(fields.get(4)?).ok()?.parse().ok()?,
+            path: OsStr::from_bytes(fields.get(5)?.trim_ascii_start()).into(),
+            head: head.into(),
+            tail: tail.into(),
+        })
+    };
+    fs::read(format!("/proc/{process}/maps")).unwrap_or_default().split(|it| *it == b'\n').filter_map(parse).collect()
+}
+
+/// The inodes that this process may store to.
+pub fn inodes_in(process: i32) -> impl Iterator<Item = u64> {
+    list(&process.to_string()).into_iter().filter(|it| it.is_shared_and_writable).map(|it| it.inode)
+}
+
+/// The files of the worker's protected maps that this fork of it has too.
+pub fn writable_in(fork: i32) -> Vec<PathBuf> {
+    let listed = list(&fork.to_string()).into_iter().filter(|it| it.is_shared_and_writable);
+    let mut paths = super::with_state(|state| {
+        let viewed = |inode| state.files.iter().find(|it| it.view.as_ref().is_some_and(|it| it.inode == inode));
+        Vec::from_iter(listed.map(|it| viewed(it.inode).map_or(it.path, |file| file.path.clone())))
+    });
+    paths.retain(|it| it.is_file() && (super::is_work_items(it) || crate::files::protected::is_protected(it)));
+    paths.dedup();
+    paths
+}
+
+/// The kernel's list for this process, as it would be without these and without views.
+pub fn table() -> io::Result<Vec<u8>> {
+    if !super::has_any() {
+        return fs::read("/proc/self/maps");
+    }
+    Ok(super::with_state(|state| {
+        let (listed, own) = (list("self"), spans().clone());
+        let beneath = |line: &Listed| {
+            let file = state.files.iter().find(|it| it.view.as_ref().is_some_and(|it| it.inode == line.inode))?;
+            listed.iter().find(|it| it.span.contains(&file.alias.address))
+        };
+        let programs = listed.iter().filter(|line| !own.iter().any(|(span, _)| span.contains(&line.span.start)));
+        programs.flat_map(|it| [&it.head[..], &beneath(it).unwrap_or(it).tail, b"\n"].concat()).collect()
+    }))
+}
