@@ -16,7 +16,10 @@
 | A listing | By its place in the same folder, or in any if it was at the end |
 | A submitted script as its parent | The pipes of its output are carried |
 
-**Still open.** A connection to the outside, other rights or namespaces, a database's table of locks, a child that a signal has stopped, and any child where `ptrace` or `pidfd_getfd` is refused, as Docker does the latter by default.
+**A connection to the outside** comes back reset, as the worker's own does, once a child has made a change that would show twice (`listed/child_with_a_connection_appends_twice.py`).
+One that has only written files afresh, as `curl -o` does, is still started again, since a reset would make it fail where a second run succeeds.
+
+**Still open** (`listed/child_with_a_database_starts_again.py`). Other rights or namespaces, a database's table of locks, a child that a signal has stopped, and any child where `ptrace` or `pidfd_getfd` is refused, as Docker does the latter by default.
 To bring a stopped child back stopped would be easy, but one that a freeze of its machine had stopped would then never go on.
 Descriptors could be passed over a socket instead. Under Yama a daemon cannot be traced.
 

@@ -51,8 +51,13 @@ So two choices are limits, and no longer bugs.
 - **The user's own `os.getpid()`** is a plain N, by which programs kill a worker or notice a recovery. The `int` that libraries get would mend a comparison, but break the second use, and `yaml.safe_dump` refuses it.
 - **A native library with a pool of keys** is told N, and takes a restore for a fork. We thought that the reuse of keys forced this. It does not: a cut ahead of every write to a socket would make O safe, at a great cost.
 
+## A bare number in a command
+
+Upwell replaces it in a command's text only after `/proc/`, `--pid`, `--parent`, or the `-p` of `ps` and its kin, since elsewhere it may be a count. But a child's signals are held anyway, so one by a former PID that no process has is now sent to the worker (`files/children/former_pids.rs`).
+If the code has asked for its PID, or the command's text has that number, the child's paths and its signal 0 are held too. That slows only the commands of recovered work, and was not measured.
+The tests are `command_is_given_old_pid.py` and `commands_use_a_replayed_pid.py`.
+
 ## Still open
 
-- **A bare number in the job's own command** is stale: `command_is_given_old_pid.py`. Upwell replaces it only after `/proc/`, `--pid`, `--parent`, or the `-p` of `ps` and its kin, since elsewhere it may be a count.
-  That was taken for a proof, and is none: the command's own system calls could be translated, as a restored child's are.
+- **A number that a stranger has by now** may mean either, so a command's signal by it fails with `EPERM` (`stranger_has_the_old_pid.py`). Calls other than signals and paths, such as `sched_setaffinity`, are not translated.
 - **A module that names a file by the PID,** as joblib does for each entry of its cache, makes no noise by asking for it. If it also shows the number, its replay differs.

@@ -503,6 +503,10 @@ class ChildChanges:
     @staticmethod
     def has_any() -> bool: ...
     @staticmethod
+    def has_lasting() -> bool:
+        """Whether any has made a change that would show twice if it were started again."""
+
+    @staticmethod
     def have_connected() -> bool:
         """Whether any has reached a server."""
 
@@ -513,6 +517,10 @@ class ChildChanges:
     @staticmethod
     def expect_displacement() -> None:
         """The work item's children from now on will follow its files, if those are displaced."""
+
+    @staticmethod
+    def expect_former_pids(pids: list[int], may_be_given: bool) -> None:
+        """In a child's signals these stand for the worker. If it `may_be_given` one, so they do in its paths."""
 
     @staticmethod
     def name_command(command: int | None) -> None:
@@ -535,7 +543,7 @@ class ChildMaps:
     def paths() -> list[str]: ...
     @staticmethod
     def pass_input() -> None:
-        """The worker has been given a call or a result. It waits for a cut, and before that for restored children to catch up."""
+        """The worker has been given a call or a result. It waits for restored children to catch up, and for a cut."""
 
     @staticmethod
     def publish() -> None:

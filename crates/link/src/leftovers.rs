@@ -141,6 +141,10 @@ pub fn orphans() -> Vec<i32> {
     orphans
 }
 
+pub fn is_descendant(pid: i32) -> bool {
+    Pid::from_raw(pid).is_some_and(|it| descends_from(getpid(), it))
+}
+
 pub(crate) fn descends_from(worker: Pid, pid: Pid) -> bool {
     std::iter::successors(parent_of(pid), |it| parent_of(*it)).any(|it| it == worker)
 }

@@ -1,7 +1,6 @@
-# Bug L7: open.
-# Symptom: "got False, expected"
-"""An actor has kept its PID. Restored from an image, it has a command signal that bare number, and the process is gone.
-It should reach itself."""
+# Bug L7: fixed.
+"""An actor has kept its PID. Restored from an image, it has a command signal that bare number, and the process was
+gone. Right: it reaches itself."""
 
 import ctypes
 

@@ -46,6 +46,11 @@ impl ChildChanges {
     }
 
     #[staticmethod]
+    fn has_lasting() -> bool {
+        children::has_lasting_changes()
+    }
+
+    #[staticmethod]
     fn have_connected() -> bool {
         children::have_connected()
     }
@@ -58,6 +63,11 @@ impl ChildChanges {
     #[staticmethod]
     fn expect_displacement() {
         children::expect_displacement();
+    }
+
+    #[staticmethod]
+    fn expect_former_pids(pids: Vec<i32>, may_be_given: bool) {
+        children::expect_former_pids(pids, may_be_given);
     }
 
     #[staticmethod]

@@ -8,7 +8,7 @@ mod child_waits;
 mod draws;
 pub mod excuses;
 mod flags;
-mod former_pids;
+pub mod former_pids;
 pub mod guard;
 mod ids;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]

@@ -80,7 +80,8 @@ const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
     (SYS_utimensat, Kind::Repeatable, &[Folder, Name, TIMES]),
 ];
 
-/// The first holds only changes. The second holds all uses of paths, for a work item whose files may be displaced.
+/// The first holds only changes. The second holds all uses of paths, for a work item whose files may be displaced
+/// or whose former PID may be given to a command.
 /// The third holds only signals, where nothing is saved.
 pub static FILTERS: LazyLock<[Filter; 3]> = LazyLock::new(|| {
     let changes = BY_PATH.iter().filter(|(_, kind, _)| *kind != Kind::Repeatable).map(|(number, _, arguments)| {
@@ -97,7 +98,8 @@ pub static FILTERS: LazyLock<[Filter; 3]> = LazyLock::new(|| {
         (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
         (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
     ];
-    [Filter::new(changes.chain(others)), Filter::new(uses.chain(others)), Filter::for_signals()]
+    let probes = [(SYS_kill, Condition::Always)];
+    [Filter::new(changes.chain(others)), Filter::new(uses.chain(others).chain(probes)), Filter::for_signals()]
 });
 
 /// An `openat2` is known by the `openat` that does the same, if it is allowed to.

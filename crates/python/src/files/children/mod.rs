@@ -4,6 +4,7 @@
 mod calls;
 mod changes;
 mod copiers;
+mod former_pids;
 mod growing;
 pub mod maps;
 mod scratch;
@@ -47,6 +48,8 @@ static IS_LISTENING: AtomicBool = AtomicBool::new(false);
 /// The children have come from a snapshot that is no cut, and the listener has yet to hear that.
 static MAY_BE_BEHIND: AtomicBool = AtomicBool::new(false);
 static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
+/// Some of those would show twice if the children were started again.
+static HAS_LASTING_CHANGES: AtomicBool = AtomicBool::new(false);
 static HAVE_CONNECTED: AtomicBool = AtomicBool::new(false);
 /// There is no cluster, so only commands that are named are followed, and only for their signals.
 static SAVES_NOTHING: AtomicBool = AtomicBool::new(false);
@@ -258,8 +261,9 @@ pub fn note_copy() {
 
 pub fn end_task() {
     maps::end_task();
+    is_linked().then(|| former_pids::told().clear());
     is_linked().then(serving::end_task);
-    [&HAS_CHANGES, &HAVE_CONNECTED, &IS_LISTENING, &MAY_BE_BEHIND, &MAY_BE_DISPLACED]
+    [&HAS_CHANGES, &HAS_LASTING_CHANGES, &HAVE_CONNECTED, &IS_LISTENING, &MAY_BE_BEHIND, &MAY_BE_DISPLACED]
         .iter()
         .filter(|it| it.load(SeqCst))
         .for_each(|it| it.store(false, SeqCst));
@@ -267,6 +271,10 @@ pub fn end_task() {
 
 pub fn has_changes() -> bool {
     HAS_CHANGES.load(SeqCst)
+}
+
+pub fn has_lasting_changes() -> bool {
+    HAS_LASTING_CHANGES.load(SeqCst)
 }
 
 /// Of the command that is about to be the work item's only child. None once that has ended.
@@ -280,6 +288,12 @@ pub fn set_scratch_token(token: Option<u64>) {
 
 pub fn have_connected() -> bool {
     HAVE_CONNECTED.load(SeqCst)
+}
+
+/// Ahead of a command. Unless it `may_be_given` one, only the signals that it sends are looked at.
+pub fn expect_former_pids(pids: Vec<i32>, may_be_given: bool) {
+    *former_pids::told() = pids;
+    may_be_given.then(expect_displacement);
 }
 
 pub fn expect_displacement() {

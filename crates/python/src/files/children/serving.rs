@@ -3,7 +3,7 @@
 //! It looks at a call and answers it in one step, during which there is no pause. So a cut has each child either ahead
 //! of its call, with all that is known of that, or past it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -20,6 +20,7 @@ use upwell_snapshot::incarnation;
 use super::calls::{self, Kind, PathCall, WriteCall};
 use super::changes::{Change, Deed, Sign};
 use super::copiers::{Copiers, is_copier};
+use super::former_pids;
 use super::growing::Growing;
 use super::maps::{self, Subject};
 use super::scratch::Scratch;
@@ -51,6 +52,8 @@ pub struct State {
     /// Those that have been made, and whose children have yet to hear their results.
     made: Vec<(Change, i64)>,
     growing: Growing,
+    /// The files that children have begun afresh.
+    emptied: BTreeSet<PathBuf>,
     copiers: Copiers,
     pub scratch: Scratch,
     is_superseded: bool,
@@ -71,6 +74,7 @@ const NEW: State = State {
     covered_signal: None,
     made: Vec::new(),
     growing: Growing::new(),
+    emptied: BTreeSet::new(),
     copiers: Copiers::new(),
     scratch: Scratch::new(),
     is_superseded: false,
@@ -168,7 +172,7 @@ pub fn serve() {
                 // Restored from a cut, it would only do so again. One that is started anew may find a marker that it
                 // has left.
                 super::signals::expect(&call, signal, || _ = super::has_changes().then(leave_to_history));
-                _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
+                _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &send_signal(&call))));
             }
             Ok(Step::Maps(call, subject)) => {
                 let give =
@@ -207,7 +211,7 @@ fn cover_map(call: &HeldCall, subject: &Subject) -> Option<Answer> {
         return Some(answer);
     }
     if cutting::is_possible() && cutting::begin() && maps::prepare(call, subject) {
-        super::HAS_CHANGES.store(true, SeqCst);
+        [&super::HAS_CHANGES, &super::HAS_LASTING_CHANGES].iter().for_each(|it| it.store(true, SeqCst));
         match take_cut() {
             Outcome::Taken => return None,
             Outcome::Superseded => return Some(Answer::Return(-libc::EIO as i64)),
@@ -220,6 +224,10 @@ fn cover_map(call: &HeldCall, subject: &Subject) -> Option<Answer> {
         leave_to_history();
     }
     Some(Answer::Pass)
+}
+
+fn send_signal(call: &HeldCall) -> Answer {
+    former_pids::answer(call).unwrap_or(Answer::Pass)
 }
 
 fn leave_to_history() {
@@ -275,17 +283,20 @@ impl State {
             self.covered_signal = Some((signal, held::this_process()));
             return Ok(Step::NeedsCut(call.thread));
         };
-        let answer = if target == held::this_process() { Answer::Pass } else { Answer::Return(0) };
+        let answer = if target == held::this_process() { send_signal(call) } else { Answer::Return(0) };
         link.answer(call, &answer).map(|_| Step::Answered)
     }
 
     fn handle(&mut self, link: Link, call: &HeldCall) -> io::Result<Step> {
-        if let Some(signal) = super::signals::for_worker(call) {
+        if let Some(signal) = super::signals::for_worker(&former_pids::translated(*call)) {
             return if self.has_lost_map && cutting::has_begun() {
                 self.signal_once(link, call, signal)
             } else {
                 Ok(Step::Signals(*call, signal))
             };
+        }
+        if let Some(answer) = former_pids::answer(call) {
+            return link.answer(call, &answer).map(|_| Step::Answered);
         }
         // No cut from before that may be the last, or a restore would not know that it may have.
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
@@ -298,7 +309,7 @@ impl State {
         let (mut by_path, write) = (PathCall::of(call), WriteCall::of(call));
         let mut is_displaced = false;
         for path in by_path.iter_mut().flat_map(|it| &mut it.paths) {
-            let place = super::place_of(path);
+            let place = former_pids::present_path(path).unwrap_or_else(|| super::place_of(path));
             is_displaced |= std::mem::replace(path, place) != *path;
         }
         let change = match (&by_path, &write) {
@@ -326,11 +337,13 @@ impl State {
         let is_admitted = (made.is_none() && self.scratch.admits(&change, is_secretive))
             || (is_new_file && self.copiers.admit(call.thread, &change.path))
             || write.as_ref().is_some_and(|write| self.growing.admits(&change.path, write));
+        let flags = by_path.as_ref().filter(|it| it.kind == Kind::Open).map_or(0, |it| it.open_flags);
         let permit = self.permitted.take_if(|(it, _)| made.is_none() && *it == change);
         if made.is_none() && permit.is_none() && !is_admitted {
             if let Some(folder) = change.path.ancestors().nth(is_new_file.into()).filter(|_| is_new) {
                 self.copiers.begin_batch(call.thread, folder, !is_new_file);
             }
+            super::HAS_LASTING_CHANGES.fetch_or(!self.is_repeatable(&change, flags), SeqCst);
             self.scratch.prepare_for_cut();
             self.permitted = Some((change.clone(), change.sign()));
             let losing = if change.deed == Deed::Remove { Some(&change.path) } else { change.target() };
@@ -342,7 +355,6 @@ impl State {
         for path in [&change.path].into_iter().chain(change.target()) {
             self.recent.entry(path.clone()).or_insert_with(|| stamp_of(path));
         }
-        let flags = by_path.as_ref().filter(|it| it.kind == Kind::Open).map_or(0, |it| it.open_flags);
         (made.is_none() && write.is_some_and(|it| it.is_locked)).then(|| upwell_snapshot::mark_change(&change.path));
         let answer = match made {
             Some(result) => Change::answer_as_made(by_path, result),
@@ -360,6 +372,14 @@ impl State {
             (false, Answer::Give { .. }) => self.made.push((change, 0)),
         }
         Ok(Step::Answered)
+    }
+
+    /// Whether a child that was started again would only write over it, as a download does.
+    fn is_repeatable(&mut self, change: &Change, open_flags: i32) -> bool {
+        if open_flags & (libc::O_TRUNC | libc::O_EXCL) == libc::O_TRUNC {
+            self.emptied.insert(change.path.clone());
+        }
+        self.emptied.contains(&change.path) && !matches!(change.deed, Deed::Remove | Deed::Move { .. })
     }
 
     fn note(&mut self, command: u64, change: &Change, open_flags: i32) {

@@ -26,7 +26,7 @@ pub fn for_worker(call: &HeldCall) -> Option<c_int> {
         SYS_kill if target == 0 => group_of(call.thread) == group_of(0),
         _ => target == own || target == -group_of(0),
     };
-    is_for_worker.then_some(call.arguments[*place] as c_int)
+    Some(call.arguments[*place] as c_int).filter(|signal| is_for_worker && *signal != 0)
 }
 
 /// Just before that is made. `before_end` is called if it will end the process.

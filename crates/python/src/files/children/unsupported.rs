@@ -3,7 +3,9 @@
 use std::{ffi::OsString, io, os::fd::OwnedFd};
 
 pub use self::{end_task as expect_displacement, end_task as listen_for_change, end_task as note_copy};
-pub use self::{is_linked as has_changes, is_linked as have_connected, supervise as settle_in};
+pub use self::{
+    is_linked as has_changes, is_linked as has_lasting_changes, is_linked as have_connected, supervise as settle_in,
+};
 
 pub mod maps {
     use std::{ffi::OsString, io, path::PathBuf};
@@ -33,6 +35,7 @@ pub fn install(_launch: Vec<OsString>, _listener: impl Fn(bool)) {}
 pub fn come_back(_link: &OwnedFd) {}
 pub fn end_task() {}
 pub fn set_scratch_token(_token: Option<u64>) {}
+pub fn expect_former_pids(_pids: Vec<i32>, _may_be_given: bool) {}
 pub fn name_command(_command: Option<u64>) {}
 
 pub fn supervise() -> io::Result<()> {

@@ -453,7 +453,7 @@ class Cuts:
         if CoveredChanges.threads() and CoveredChanges.has_any() and Nondeterminism.has_drawn():
             self._has_unlogged_draw = True
         self._is_reserve = (
-            (self._is_reserve and not CoveredChanges.has_any())
+            (self._is_reserve and not CoveredChanges.has_any() and not ChildChanges.has_lasting())
             or (bool(self._obstacles.left_out) and not self._has_unlogged_draw)
             or self._held.prefers_replay()
             or bool(process.script and process.script.coming_runs)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from upwell import _native
-from upwell._native import Nondeterminism, SnapshotDeclined
+from upwell._native import ChildChanges, Nondeterminism, SnapshotDeclined
 from upwell._worker.replay import notices
 
 
@@ -41,7 +41,9 @@ class Obstacles:
     def get_past(self, refusal: SnapshotDeclined, options: dict[str, Any]) -> bool:
         """Returns whether it has changed the options of the capture."""
         number, target = getattr(refusal, "descriptor", None) or (-1, "")
-        if target.startswith("socket:") and _set(options, "carries_sockets"):
+        # A child that has only written files afresh does better by starting again than with its connection reset.
+        is_childs = "a child process has socket:" in str(refusal) and ChildChanges.has_lasting()
+        if (target.startswith("socket:") or is_childs) and _set(options, "carries_sockets"):
             return True
         if target.endswith(" (deleted)") and _add(options, "removed_files", os.fstat(number).st_ino):
             return True

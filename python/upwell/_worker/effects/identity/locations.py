@@ -11,7 +11,7 @@ from typing import Any
 
 from upwell._core import recording
 from upwell._core.recording import locate, told
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import ChildChanges, Nondeterminism, Recorder
 from upwell._worker.effects.identity import pids, thread_ids
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -72,15 +72,21 @@ def present_path(path: str) -> str:
 
 
 def present_command(command: Any) -> Any:
-    """Only where a number can be nothing but a PID. One that is given to `kill` stays, or the replay would die too."""
+    """Only where a number can be nothing but a PID. Any other is translated in the command's system calls."""
     command = owned.follow_in_command(command)
-    if not any(kind == "getpid" and pid != _real_pid() for kind, pid in told.copy()):
+    if not (former := [pid for kind, pid in told.copy() if kind == "getpid" and pid != _real_pid()]):
         return command
+    is_named = any(str(pid) in str(command) for pid in former)
+    ChildChanges.expect_former_pids(former, is_named or "getpid" in recording._ever_told)
+    return _with_present_pids(command)
+
+
+def _with_present_pids(command: Any) -> Any:
     if isinstance(command, str):
         return _IN_A_COMMAND.sub(lambda found: f"{found[1]}{present_pid(int(found[2]))}", command)
     if not isinstance(command, list | tuple) or not all(isinstance(it, str | os.PathLike) for it in command):
         return command
-    return present_command("\0".join(map(os.fsdecode, command))).split("\0")
+    return _with_present_pids("\0".join(map(os.fsdecode, command))).split("\0")
 
 
 def _record(name: str, module: Any) -> None:
