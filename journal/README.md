@@ -232,7 +232,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F2850](bugs/F2850-append-passes-for-anothers.md): an appended line was lost if another's had the same bytes.
 - [F2851](bugs/F2851-equal-line-in-the-write.md): an equal line passes for one whose write was cut short. **Still open, in whole or in part.**
 - [F2900](bugs/F2900-forks-store-twice-after-a-blackout.md): an async actor's forks stored twice after a blackout.
-- [F2852](bugs/F2852-closed-file-has-another-inode.md): a rebuilt file that was not open is taken for another. **Still open, in whole or in part.**
+- [F2852](bugs/F2852-closed-file-has-another-inode.md): a rebuilt file that was not open is taken for another.
 - [F2401](bugs/F2401-rewritten-file-begins-from-nothing.md): a replay was told that a file which it had read and rewritten did not exist.
 - [F2402](bugs/F2402-remounted-folder-loses-lines.md): a replay put a command's logs back over the very same files.
 - [F2114](bugs/F2114-neighbours-share-a-local-file.md): two actors that take turns at one local file lose updates when their machine dies. **Still open, in whole or in part.**

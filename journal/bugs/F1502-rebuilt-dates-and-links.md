@@ -18,3 +18,5 @@ The test then still failed now and then. A checkpoint marked every file as the j
 It failed once more in a whole run. Linux dates a file that has been looked at by the fine clock, which the coarse one may trail by more than a tick. At a load of 120, 500 plain files had one tie with a wait for the next tick, and none with the present wait for the coarse clock to pass the fine one.
 
 A second cause needed no lost disk. After a restore, a replay marked each of its files again, and so dated them in the order of their making. A file that has its mark now keeps it (`moves/order_of_dates_outlasts_each_recovery.py`).
+
+**Read back.** Since those failures had no cause that was proved, a restore now reads the dates back (`checkpoint/dates.py`). If they are out of order it sets them again, and after three tries it fails, naming the file (`tests/recovery/test_dates.py`). That costs one `lstat` for each file.

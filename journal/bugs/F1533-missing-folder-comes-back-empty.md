@@ -6,8 +6,11 @@
 
 **Cause.** A replay, a pickle and an image each make the working folder again, since it may be scratch that a later call leaves. None knew whether others had files there.
 
-**Fix.** `chdir` logs up to 32 of their names. A folder that a recovery makes has an attribute. A new listing there that is empty, and would have shown one of those, raises `FileNotFoundError` until another has put a file there (`replay/lost_folders.py`).
-At first every listing did. That broke an actor which looks only for its own files there (`moves/moved_actor_cannot_list_its_own_files.py`).
+**Fix.** `chdir` logs up to 256 of their names, and whether there were more. A folder that a recovery makes has an attribute. Until one of those names is back, these raise `FileNotFoundError` for that folder (`replay/lost_folders.py`):
+a new listing or walk that could have shown one, a question whether one exists, and any command of the user's that starts there.
+
+At first every listing raised. That broke an actor which looks only for its own files there (`moves/moved_actor_cannot_list_its_own_files.py`), as would refusing every use of the folder.
+Then only an empty listing did, which left the rest silent (`moves/lost_folder_is_listed_in_part.py`, `moves/command_finds_a_lost_folder_empty.py` and `moves/lost_folder_answers_other_questions.py`).
 
 **Tests.** `moves/missing_folder_comes_back_empty.py` and `moves/missing_folder_is_missed_after_a_checkpoint.py`.
 
@@ -17,7 +20,11 @@ At first every listing did. That broke an actor which looks only for its own fil
 
 **Fix.** The first worker to see a volume gives its top folder a random label. One that cannot be labelled is known by its machine, as a root is.
 
-**Test.** `moves/cloned_disk_passes_for_the_same.py`.
+A clone of a labelled volume still passed for it. So each machine and each boot adds a label, and a volume is the one that a log means if it has had that label. A restored image also forgets the labels that it knew.
+
+**Tried.** To know every local disk by its machine alone. A volume that had really moved was then taken for lost, and a row that its database already had was inserted again: 3 rows for 2.
+
+**Tests.** `moves/cloned_disk_passes_for_the_same.py`, and `moves/clone_of_a_used_volume_passes_for_it.py`, which has that database too.
 
 ## Names that two actors come to later
 
@@ -29,8 +36,7 @@ To part them only at an overwrite made all three right, but would still split a 
 
 ## Left
 
-Those names. A listing of the new folder that has the actor's own files, and any by native code or a command (`moves/command_finds_a_lost_folder_empty.py`). An image that is taken of a volume with a label has that label.
+Those names. A listing by native code or a fork. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
 
 **Dangling links** under the lost names were tried, so that any listing would show those and any use would fail by name. The command's program was then right.
 But `cp` refuses to write through such a link and `mkdir -p` fails on one, so the user could not put the files back, and other programs would meet them. That was not kept.
-A listing that has the actor's own files is `moves/lost_folder_is_listed_in_part.py`.

@@ -13,4 +13,4 @@ Like machines have the same device numbers and much the same inodes, so an unrel
 
 **Cost.** For those two inodes, native code, `DirEntry.inode` and other processes have other numbers than the work item has.
 
-**Left.** [F2852](F2852-closed-file-has-another-inode.md).
+A file that is closed is [F2852](F2852-closed-file-has-another-inode.md).

@@ -6,6 +6,10 @@
 
 **Cause.** The replay is told the lost file's inode, and a later `stat` the rebuilt one's.
 
-**Still open,** with no attempt in code. F2706's fix has a descriptor to tie the two together. Here a checkpoint would have to carry the inode of each file that it may rebuild.
+**Fix.** A status of one of the work item's own files is remembered by its real inode, so it follows a rename. A checkpoint has those of the files that it carries. A restore, and a replay that is given a logged status of a rebuilt file, then use [F2706's exchange](F2706-rebuilt-file-has-another-inode.md).
 
-**Test.** `moves/closed_file_has_another_inode.py`.
+**Rejected.** To exchange the inode of every rebuilt file: Python and native code would then disagree about files whose inodes nobody had asked for.
+
+**Cost.** Once it has asked for one, each checkpoint makes an `lstat` of each file that it carries. Only the latest 4,096 are remembered.
+
+**Tests.** `moves/closed_file_has_another_inode.py` and `moves/checkpoint_forgets_a_closed_files_inode.py`.

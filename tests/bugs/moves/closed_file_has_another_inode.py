@@ -1,5 +1,4 @@
-# Bug F2852: open.
-# Symptom: "got False, expected True"
+# Bug F2852: fixed.
 """A task notes the status of a file that it has written and closed, and its machine dies. The rebuilt file is taken for
 another. Right: it is the same."""
 

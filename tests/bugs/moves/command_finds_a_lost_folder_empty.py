@@ -1,5 +1,4 @@
-# Bug F1533: open, now and then.
-# Symptom: "its shards are []"
+# Bug F1533: fixed.
 """An actor enters a folder of data on its machine's disk, and is recovered on a machine that lacks it. Its
 command finds an empty one. Right: an error that names the folder."""
 

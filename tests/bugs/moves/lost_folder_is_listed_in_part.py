@@ -1,9 +1,8 @@
-# Bug F1533: open, now and then.
-# Symptom: "got [['index'], "
+# Bug F1533: fixed.
 """Actors with pickles or snapshots enter folders on their machine's disk, write there, and are recovered on a machine
 that lacks those. Right: a folder that had the files of others is missed by name, until they are put back. One that had
-only the actor's own, or that the actor had emptied, is listed as before. But a listing that has one of the
-actor's own files raises nothing."""
+only the actor's own, or that the actor had emptied, is listed as before. A listing that had one of the
+actor's own files raised nothing."""
 
 from _tools import *
 

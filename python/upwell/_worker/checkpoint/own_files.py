@@ -19,9 +19,19 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._core.recording import unrecorded
 from upwell._native import ObjectRef, OwnFiles, adopt
-from upwell._worker.effects.files import handles, maps
+from upwell._worker.checkpoint import dates
+from upwell._worker.effects.files import former_inodes, handles, maps
 from upwell._worker.effects.processes import child_changes, segments
-from upwell._worker.replay import contents, disks, logs, lost_folders, native_reads, owned, rebuilding, twins
+from upwell._worker.replay import (
+    contents,
+    contested_files,
+    disks,
+    logs,
+    lost_folders,
+    native_reads,
+    owned,
+    twins,
+)
 
 if TYPE_CHECKING:
     from upwell._native import FileEntry
@@ -35,7 +45,7 @@ _WASTE_RATIO = 3
 _MEMBERS_TRUSTED_S = 10.0
 _NO_ROOM_REST_S = 600.0
 _MAX_FORMER_FILES = 4096
-_DISTINCT_DATES, _DISTINCT_MARKS = 1000, 16
+_DISTINCT_MARKS = 16
 
 _Stamp = tuple[int, int, int, int]
 """A file's inode, birth, size and date."""
@@ -66,6 +76,10 @@ class Saved(NamedTuple):
     """See `lost_folders.stocked`."""
     working_folder: str = ""
     """If it is, or lies in, one of those."""
+    inodes: dict[str, former_inodes.Identity] | None = None
+    """What the work item has been told of those that are carried."""
+    contested: dict[str, disks.Disk] | None = None
+    """See `contested_files.known`."""
 
 
 class Outcome(NamedTuple):
@@ -129,6 +143,8 @@ _former: list[_Stamp] = []
 """What the work item has left on other disks. It may come back to one."""
 _mounts: dict[str, disks.Disk] = {}
 """As of the last checkpoint."""
+_inodes: dict[str, former_inodes.Identity] = {}
+"""Likewise."""
 _refused: tuple[int, float] | None = None
 """The size of the last files that found no room, and until when that is taken to hold."""
 _is_alone: tuple[bool, float] | None = None
@@ -138,6 +154,7 @@ def end_task() -> None:
     global _chain, _refused
     _chain = _refused = None
     _former.clear()
+    _inodes.clear()
 
 
 def refs() -> list[ObjectRef[bytes]]:
@@ -146,8 +163,9 @@ def refs() -> list[ObjectRef[bytes]]:
 
 
 def save() -> Saved | None:
-    global _chain, _mounts
+    global _chain, _mounts, _inodes
     with unrecorded(), native_reads.unseen():
+        _inodes = {}
         if OwnFiles.is_empty() and not owned.folders and logs.is_empty() and not lost_folders.stocked:
             _chain = None
             return None
@@ -173,6 +191,7 @@ def save() -> Saved | None:
         chain.marked, owned.life = carried, owned.life or os.urandom(4).hex()
         _chain, links = chain, [link.ref._id for link in chain.links]
         paths = {path: is_tree for path, is_tree in OwnFiles.paths() if path in carried}
+        _inodes = former_inodes.told_of(carried)
         return Saved(
             work_item=chain.work_item,
             links=links,
@@ -191,6 +210,8 @@ def save() -> Saved | None:
             listed={path: it for path, it in twins.listed.copy().items() if path in carried},
             stocked=stocked,
             working_folder=lost_folders.working_folder_within(stocked),
+            inodes=_inodes,
+            contested=dict(contested_files.known),
         )
 
 
@@ -204,17 +225,8 @@ def _mark(work_item: str, paths: set[str]) -> None:
                 owned.is_adopted(path) or owned.is_marked(path, work_item)
             ):
                 unmarked.append((status.st_ctime_ns, path))
-    for path in _a_tick_apart(unmarked, _DISTINCT_MARKS):
+    for path in dates.a_tick_apart(unmarked, _DISTINCT_MARKS):
         owned.mark(path, work_item)
-
-
-def _a_tick_apart(dated: list[tuple[int, str]], count: int) -> Iterator[str]:
-    """In order. The `count` oldest and newest each wait for the clock, and neighbours among the rest may tie."""
-    alike = [[path for _, path in it] for _, it in itertools.groupby(sorted(dated), lambda it: it[0])]
-    for rank, paths in enumerate(alike):
-        if rank and min(rank, len(alike) - rank) <= count:
-            rebuilding.await_later_date()
-        yield from paths
 
 
 def _extend(chain: _Chain) -> None:
@@ -289,6 +301,8 @@ def put_back(saved: Saved) -> Outcome:
             logs.load(saved.logs or {})
             lost_folders.load(saved.stocked or {}, saved.working_folder)
             owned.life = saved.life
+            _inodes.update(saved.inodes or {})
+            contested_files.known.update(saved.contested or {})
             twins.listed.update(saved.listed or {})
             owned.folders.update(dict.fromkeys(saved.folders))
             return outcome
@@ -462,15 +476,16 @@ class _Restore:
                 owned.set_aside(place, self._saved.work_item)
 
     def _set_dates(self) -> None:
-        """That of a last change cannot be set. So they are changed in the order that they had, a tick apart."""
-        dated = [(self._listing[path].changed_ns, path) for path in self._made.keys() - self._in_place]
-        for path in _a_tick_apart(dated, _DISTINCT_DATES):
-            place, entry = self._made[path], self._listing[path]
-            if stat.S_ISDIR(entry.mode):
+        entries = {self._made[path]: self._listing[path] for path in self._made.keys() - self._in_place}
+
+        def change(place: str) -> None:
+            if stat.S_ISDIR((entry := entries[place]).mode):
                 owned.mark(place, self._saved.work_item)
             os.utime(place, ns=(entry.modified_ns, entry.modified_ns), follow_symlinks=False)
             if not stat.S_ISLNK(entry.mode):
                 os.chmod(place, stat.S_IMODE(entry.mode))
+
+        dates.change_in_order([(entry.changed_ns, place) for place, entry in entries.items()], change)
 
 
 def _names_in(folder: str) -> list[str]:
@@ -531,6 +546,10 @@ def go_on(outcome: Outcome | None) -> None:
         owned.rebuilt.update(outcome.rebuilt)
         owned.displaced.update(outcome.displaced)
         owned.appended.update(outcome.appended)
+        for path, told in _inodes.items():
+            with contextlib.suppress(OSError):
+                if (place := owned.find(path)) in outcome.in_place:
+                    former_inodes.keep(told, os.lstat(place))
         logs.go_on()
         for path, size_bytes in _sizes_of_logs():  # Its last attempt may have added more than the checkpoint knows of.
             owned.appended[path] = max(owned.appended.get(path, 0), size_bytes - handles.appended_bytes(path))

@@ -42,6 +42,7 @@ _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _MAX_CREATIONS = 4096
 _PUT_BACK = "user.upwell.put_back"
 _LABEL = "user.upwell.disk"
+_MAX_FORMER_LABELS = 64
 _CLOCK_OF_FILES = 5
 """CLOCK_REALTIME_COARSE."""
 _FAILURES_TO_WRITE = errno.EIO, errno.ENOSPC, errno.EDQUOT
@@ -55,6 +56,8 @@ _creations: dict[str, tuple[int, bool, bytes | None]] = {}
 _remade: dict[str, str] = {}
 """Each with its flag."""
 _put_back: set[str] = set()
+_former_labels: dict[int, list[int]] = {}
+"""Of each volume, by its present one."""
 
 
 @excused
@@ -84,11 +87,27 @@ def _label_at(point: str, number: int) -> tuple[int, int]:
     with unrecorded(), native_reads.unseen():
         with contextlib.suppress(OSError, ValueError):
             if statvfs(point).f_fsid == number:  # It may have been mounted since the table was read.
-                with contextlib.suppress(OSError):
-                    os.setxattr(point, _LABEL, os.urandom(7).hex().encode(), os.XATTR_CREATE)
-                    flush(point)
-                return (label := int(os.getxattr(point, _LABEL), 16)), label
+                *former, label = _renew_labels(point)
+                _former_labels[label] = former
+                return label, label
         return _whereabouts()
+
+
+def _renew_labels(point: str) -> list[int]:
+    """A volume is given another label on each machine and at each boot, so its clones part as they are mounted.
+
+    Workers that do this together write the same.
+    """
+    mounting = f"{site_of(_whereabouts()[0], stat(point).st_dev):x}"
+    with contextlib.suppress(FileExistsError):
+        os.setxattr(point, _LABEL, f"{mounting} {os.urandom(7).hex()}".encode(), os.XATTR_CREATE)
+        flush(point)
+    last_mounting, *labels = os.getxattr(point, _LABEL).decode().split()
+    if last_mounting != mounting:
+        labels = [*labels[-_MAX_FORMER_LABELS:], f"{site_of(labels[-1:], mounting) >> 8:x}"]
+        os.setxattr(point, _LABEL, " ".join([mounting, *labels]).encode())
+        flush(point)
+    return [int(it, 16) for it in labels]
 
 
 def _whereabouts() -> tuple[int, int]:
@@ -221,6 +240,7 @@ def is_another(path: str, disk: Disk) -> bool:
     present = disk_of(path)
     # Formats 35 and 36 have no labels.
     is_elsewhere = any(disk[1:3]) and len(present) > 1 and disk[1] != present[1] and disk[2] != present[2]
+    is_elsewhere = is_elsewhere and disk[1] not in _former_labels.get(present[1], ())
     is_elsewhere |= any(then != now for then, now in zip(disk[3:], present[3:], strict=False))
     # `upwell replay` shows what the failed run saw, whatever disks it has.
     return not is_debugging() and (disk[:1] != present[:1] or is_elsewhere)
@@ -349,6 +369,7 @@ def descriptor_of(status: os.stat_result) -> int | None:
 def note_restore(put_back: list[str]) -> None:
     """For a process that has been restored from an image, which had to make these files and folders."""
     _disk.cache_clear()
+    _label_at.cache_clear()
     _sources.cache_clear()
     _put_back.clear()
     note_put_back(put_back)

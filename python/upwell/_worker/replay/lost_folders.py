@@ -1,7 +1,7 @@
 """A recovery makes a folder that this machine lacks, to stand in it or to put the work item's own files there.
 
-If the lost one had the files of others, the new one must not pass for it. So a new listing that is empty for
-lack of those fails, until somebody else has put a file there.
+If the lost one had the files of others, the new one must not pass for it. So a new question that one of those
+would have answered fails, as does a new command in that folder, until somebody has put one of them back.
 """
 
 from __future__ import annotations
@@ -13,12 +13,16 @@ import itertools
 import os
 from collections.abc import Iterable
 from pathlib import PurePath
+from typing import Any
 
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._worker.replay import disks, owned
 
 _SUBSTITUTE = "user.upwell.substitute"
-_MAX_FOLDERS, _MAX_NAMES = 4096, 32
+_MAX_FOLDERS, _MAX_NAMES = 4096, 256
+_MORE = ""
+"""Among a folder's names, it stands for any beyond the most that are kept."""
+_REASON = "Its files were on a disk that is lost"
 
 Stock = tuple[disks.Disk, dict[str, bool]]
 """Some names in a folder, each with whether it is a folder too."""
@@ -56,12 +60,15 @@ def note_removal(path: str) -> None:
 def _stock_of(folder: str) -> Stock | None:
     if disk := disks.disk_of(os.path.join(folder, "*")):
         with contextlib.suppress(OSError, ValueError), os.scandir(folder) as entries:
-            others = (
-                it for it in entries if not (owned.has(it.path) or ".upwell-" in it.name or _is_substitute(it.path))
-            )
+            others = (it for it in entries if _is_anothers(it.path))
             names = {it.name: it.is_dir() for it in itertools.islice(others, _MAX_NAMES)}
+            names.update({_MORE: True} if next(others, None) else {})
             return (disk, names) if names else None
     return None
+
+
+def _is_anothers(path: str) -> bool:
+    return not (owned.has(path) or ".upwell-" in os.path.basename(path) or _is_substitute(path))
 
 
 def _is_substitute(path: str) -> bool:
@@ -71,19 +78,41 @@ def _is_substitute(path: str) -> bool:
 
 
 def require(pattern: str) -> None:
-    """For a new listing that has come out empty."""
+    """For a new listing, or a question about a file that has not been found."""
     if not stocked:
         return
     with unrecorded():
         for folder in map(str, (whole := PurePath(disks.place_of(pattern))).parents):
-            disk, names = stocked.get(folder, ((), {}))
-            if not any(_may_match(whole.relative_to(folder).parts, *it) for it in names.items()):
-                continue
-            if disks.is_another(os.path.join(folder, "*"), disk) and _is_substitute(folder) and not _stock_of(folder):
-                raise FileNotFoundError(errno.ENOENT, "Its files were on a disk that is lost", folder)
+            if any(_may_match(whole.relative_to(folder).parts, *it) for it in _lost_from(folder).items()):
+                raise FileNotFoundError(errno.ENOENT, _REASON, folder)
+
+
+def require_for_command(folder: Any) -> None:
+    """Nothing tells what it will look for. `folder` is where it is to run, if that is not the working one."""
+    if stocked:
+        with unrecorded(), contextlib.suppress(TypeError):
+            require(os.path.join(os.path.realpath(os.fsdecode(folder or os.curdir)), "**", "*"))
+
+
+def raise_if_lost(error: OSError) -> None:
+    """For `os.walk`, which passes over any folder that it cannot list."""
+    if error.strerror == _REASON:
+        raise error
+
+
+def _lost_from(folder: str) -> dict[str, bool]:
+    disk, names = stocked.get(folder, ((), {}))
+    if not (names and _is_substitute(folder) and disks.is_another(os.path.join(folder, "*"), disk)):
+        return {}
+    present = {name for name in names if name and disks.exists(os.path.join(folder, name))}
+    if any(_is_anothers(os.path.join(folder, name)) for name in present):
+        return {}
+    return {name: is_folder for name, is_folder in names.items() if is_folder or name not in present}
 
 
 def _may_match(parts: tuple[str, ...], name: str, is_folder: bool) -> bool:
+    if name == _MORE:
+        return True
     if parts[0] == "**" and parts[1:]:
         return is_folder or _may_match(parts[1:], name, is_folder)
     return fnmatch.fnmatchcase(name, parts[0]) and (is_folder or not parts[1:])

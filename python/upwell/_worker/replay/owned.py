@@ -301,13 +301,15 @@ def is_lost(path: str, disk: disks.Disk) -> bool:
     """Whether a logged change to this path, which was then on that disk, is not there."""
     if is_rebuilt(path) or disks.is_lost(path, disk):
         return True
-    if not (starts_over and disk and disk in _rebuilt_disks()):
+    if not (starts_over and disk and _has_rebuilt_on(disk)):
         return False
     return not disks.exists(path) or has(path) or is_marked(path, work_item_name())
 
 
-def _rebuilt_disks() -> set[disks.Disk]:
-    return {disks.disk_of(folder + os.sep + "*") for folder in set(map(os.path.dirname, rebuilt.copy()))}
+def _has_rebuilt_on(disk: disks.Disk) -> bool:
+    return not all(
+        disks.is_another(folder + os.sep + "*", disk) for folder in set(map(os.path.dirname, rebuilt.copy()))
+    )
 
 
 def is_redone(path: str, disk: disks.Disk) -> bool:

@@ -39,7 +39,7 @@ from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, entropy, logs, lost_folders, made, outside, owned, rebuilding
+from upwell._worker.replay import contested_files, disks, entropy, logs, lost_folders, made, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request
 
 _USES = {
@@ -302,6 +302,8 @@ def open_descriptor(
     def act() -> int:
         if is_refused:
             raise exclusive_files.refusal(file)
+        if not flags & os.O_TRUNC:
+            contested_files.note_reading(path)
         descriptor = open_for_real(file, flags_now, mode, dir_fd=dir_fd)
         if flags_now & os.O_EXCL:
             exclusive_files.mark(descriptor, request.intent)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import glob
 import os
 import shutil
 import stat
@@ -34,6 +35,14 @@ _SYSTEM_FOLDERS = "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/"
 
 def install() -> None:
     replace_all(_QUESTIONS, _asking)
+    replace_all({"os": "walk"}, _walking)
+
+
+def _walking(real: Any, _name: str) -> Any:
+    def walk(top: Any, topdown: bool = True, onerror: Any = None, followlinks: bool = False) -> Any:
+        return real(top, topdown, onerror or lost_folders.raise_if_lost, followlinks)
+
+    return walk
 
 
 def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
@@ -103,10 +112,10 @@ def _asking(real: Any, name: str) -> Any:
         if name in _LISTINGS:
             return _each(site, ask, path) if is_lazy else _listing(site, ask, path)
         if is_status:
-            return outside.observe(site, lambda: former_inodes.correct(ask()), path)
+            return former_inodes.observe(site, ask, path, path)
         if name not in _OF_PRESENCE:
             return outside.observe(site, ask, path)
-        was_there, disk = outside.observe(site, lambda: (ask(), disks.disk_of(path)), path)
+        was_there, disk = outside.observe(site, lambda: (_is_there(ask, path), disks.disk_of(path)), path)
         is_within_move = asker[0].f_globals is vars(shutil)  # Its logged parts follow, so it must take the same branch.
         if was_there and disk and rewrites.note_presence(path):
             return was_there
@@ -118,11 +127,16 @@ def _asking(real: Any, name: str) -> Any:
     return call
 
 
+def _is_there(ask: Callable[[], bool], path: str) -> bool:
+    if not (answer := ask()) and lost_folders.stocked and not disks.exists(path):
+        lost_folders.require(glob.escape(path))
+    return answer
+
+
 def _list_visible(ask: Callable[[], Any], pattern: str, given: Any, followed: Any) -> list[Any]:
     """Paths begin as they were `given`, though the folder may be displaced."""
+    lost_folders.require(pattern)
     entries = [entry for entry in ask() if not owned.is_hidden(entry)]
-    if not entries:
-        lost_folders.require(pattern)
     return entries if given is followed else [owned.unfollow(entry, given) for entry in entries]
 
 
@@ -183,9 +197,9 @@ class _Entry:
     def stat(self, *, follow_symlinks: bool = True) -> os.stat_result:
         follows = follow_symlinks and self.is_symlink()
         if follows not in self._statuses:
-            site = site_of("entry", folders.path_in(self._folder, self.path), follows)
+            site = site_of("entry", path := folders.path_in(self._folder, self.path), follows)
             ask = functools.partial(os.stat, self.path, dir_fd=self._folder, follow_symlinks=follows)
-            self._statuses[follows] = outside.observe(site, lambda: former_inodes.correct(ask()))
+            self._statuses[follows] = former_inodes.observe(site, ask, path)
         return self._statuses[follows]
 
     def __fspath__(self) -> Any:

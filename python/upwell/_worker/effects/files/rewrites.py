@@ -12,6 +12,7 @@ import os
 from upwell._core.process import process, thread
 from upwell._core.recording import recall, record, site_of
 from upwell._native import Recorder
+from upwell._worker.replay import contested_files
 
 _MAX_FOUND = 4096
 
@@ -54,6 +55,7 @@ def note_read(path: str) -> None:
 
 def note_rewrite(path: str, *, is_logged: bool) -> None:
     """Just ahead of it. Formats 35 and 36 have no such entries."""
+    contested_files.note_rewrite(path, is_logged=is_logged)
     if _found and (found := _found.pop(key := _key_of(path), None)) and not found.is_logged:
         site = site_of("rewritten", key[-1])
         recall(site) if is_logged else record(site, found.is_read)

@@ -36,6 +36,7 @@ from upwell._worker.replay import (
     disks,
     entropy,
     input_streams,
+    lost_folders,
     made,
     markers,
     outside,
@@ -277,6 +278,8 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         was_under_way, restores = request.was_begun, outside.restores
 
         def run_and_watch() -> Any:
+            if asker[1] is sites.Author.USER:
+                lost_folders.require_for_command(options.get("cwd"))
             following = watch.begin()
             try:
                 if was_under_way or (outside.restores != restores and repeats.has_no_retries()):
@@ -364,6 +367,8 @@ class _Child:
                 child_changes.note_start()
 
             def start_for_real() -> None:
+                if not request.is_logged and asker[1] is sites.Author.USER:
+                    lost_folders.require_for_command(options.get("cwd"))
                 if was_under_way:
                     repeats.allow(_name_of(options))
                 if trace:
