@@ -189,9 +189,10 @@ class Checkpointer:
         return tag, pieces, [self._code._id, gpus.save(), preface, *buffers], refs
 
     def _may_do_without(self, pickler: StatePickler) -> bool:
-        """Hooks may open its descriptors again. And one with a GPU has no snapshots to turn to."""
+        """Hooks, or a cache that is filled afresh, may open its descriptors again. A GPU rules out snapshots."""
         has_hooks = self._saves_itself or self._knowledge.rebuilt or pickler.hooked
-        return bool(has_hooks or (process.actor and process.actor.uses_gpu))
+        has_cache = any(map(caches.holds_descriptors, self._dependencies.all_of(caches.CACHE)))
+        return bool(has_hooks or has_cache or (process.actor and process.actor.uses_gpu))
 
     def watch(self, instance: Any) -> replies.Watch | None:
         """Follows each `save` or `load`."""
