@@ -1,4 +1,4 @@
-# Bug F2114: open, now and then.
+# Bug F2114: open.
 # Symptom: "got [1, 2, 3, 4, "
 """Two actors of one machine take turns at one local file. Both are recovered on the same other machine."""
 

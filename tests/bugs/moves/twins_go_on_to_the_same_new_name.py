@@ -1,4 +1,4 @@
-# Bug F1533: open, now and then.
+# Bug F1533: open.
 # Symptom: "got [("
 """Trainers on two machines each save numbered checkpoints on their own disk. One is recovered beside the other, and
 both go on to the next number. They share that file. Right: each reads back its own."""
