@@ -8,5 +8,6 @@
 | `RAY_DEDUP_LOGS` | The same | Only `0` was false |
 | `RAY_IGNORE_UNHANDLED_ERRORS` | Any value is true | Only `1` was |
 | `CUDA_VISIBLE_DEVICES` in `env_vars` | The work's GPUs are picked from it | Passed over |
+| `RAY_ACCEL_ENV_VAR_OVERRIDE_ON_ZERO` | Work with no GPU sees none | Passed over |
 
 **Test.** `commands/rays_variables_are_misread.py`.

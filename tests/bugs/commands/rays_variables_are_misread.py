@@ -28,7 +28,10 @@ def devices_with(variables):
 def main():
     os.environ[LISTED] = "4,5"
     start(1, 2, "--gpus", 2)
-    return differs([devices_with(variables) for variables, _ in CASES], [expected for _, expected in CASES])
+    hiding = {"env_vars": {"RAY_ACCEL_ENV_VAR_OVERRIDE_ON_ZERO": "1"}}
+    hidden = Rank.options(num_gpus=0, num_cpus=0, runtime_env=hiding).remote()
+    found = [get(hidden.devices.remote()), *(devices_with(variables) for variables, _ in CASES)]
+    return differs(found, ["", *(expected for _, expected in CASES)])
 
 
 run(main)

@@ -76,7 +76,8 @@ def show(variables: Container[str]) -> None:
             _order.clear()
         # As on Ray, it has all of a list that is too short.
         process.gpu_ids = _names(_given) if max(_given) < len(_devices) else [*_devices]
-    if process.gpu_ids and not is_on(f"RAY_EXPERIMENTAL_NOSET_{_VARIABLE}"):
+    is_limited = process.gpu_ids or is_on("RAY_ACCEL_ENV_VAR_OVERRIDE_ON_ZERO")
+    if is_limited and not is_on(f"RAY_EXPERIMENTAL_NOSET_{_VARIABLE}"):
         os.environ[_VARIABLE] = ",".join(map(str, process.gpu_ids))
     elif _order:
         os.environ[_VARIABLE] = ",".join(map(str, _names(_order)))
