@@ -167,9 +167,9 @@ class Checkpointer:
         if not self._saves_itself and (change := self._library_globals.first_change(self._dependencies.patches)):
             pickler.release()
             raise HiddenStateError(*change)
-        numbers = raw_descriptors.left_out(pickler.outside) if self._dependencies.opens_descriptors else []
+        numbers = raw_descriptors.opened() if self._dependencies.sees_descriptors else []
         if numbers and not self._may_do_without(pickler):
-            raw_descriptors.refuse_own(numbers)
+            raw_descriptors.refuse_own(numbers, pickler.outside)
         for kind in pickler.hooked.keys() - self._tried:
             trust.try_round_trip(pickler.hooked[kind], self._copy, ())
             self._tried.add(kind)
@@ -249,6 +249,7 @@ class Checkpointer:
             stack.enter_context(_safe_recursion())
             while True:
                 pickler = StatePickler(self._knowledge, shared, addresses)
+                pickler.keeps_numbers = self._dependencies.sees_descriptors
                 try:
                     pickler.add(value)
                     return pickler, self._knowledge.spotter.take_spotted()

@@ -99,7 +99,14 @@ class Dependencies:
 
     def _extent(self) -> tuple[Any, ...]:
         variables = sum(map(len, self._globals.values())), self._named_count
-        return variables, len(self.patches), self.takes_addresses, self.opens_descriptors, self.resizes
+        return (
+            variables,
+            len(self.patches),
+            self.takes_addresses,
+            self.opens_descriptors,
+            self.sees_descriptors,
+            self.resizes,
+        )
 
     def _reach(self, variables: dict[str, Any], names: set[str]) -> None:
         reached = self._globals.setdefault(id(variables), set())
@@ -173,6 +180,10 @@ class Dependencies:
     @property
     def opens_descriptors(self) -> bool:
         return not self.names.isdisjoint(_OPENERS)
+
+    @property
+    def sees_descriptors(self) -> bool:
+        return self.opens_descriptors or "fileno" in self.names
 
     @property
     def registrar(self) -> tuple[str, str] | None:

@@ -21,6 +21,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, address_of, digest
+from upwell._worker.checkpoint.pickle.raw_descriptors import move_back
 from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import segments
 from upwell._worker.replay import contents, disks, owned
@@ -41,7 +42,7 @@ _DIALECT = (
 )
 
 
-def reduce_binary(file: Any) -> tuple[Any, ...]:
+def reduce_binary(file: Any, *, keeps_number: bool = False) -> tuple[Any, ...]:
     if type(file) is not io.FileIO:
         if file.closed:
             return _closed, (file.name, file.mode)
@@ -50,18 +51,19 @@ def reduce_binary(file: Any) -> tuple[Any, ...]:
     if file.closed:
         return _closed, (file.name, file.mode)
     saved, descriptor = _leave_copy(file), handles.real_fileno(file)
+    number = (descriptor,) if keeps_number else ()
     status, link = os.fstat(descriptor), f"/proc/self/fd/{descriptor}"
     path, flags = os.readlink(link), fcntl.fcntl(descriptor, fcntl.F_GETFL) & _KEPT_FLAGS
     if not stat.S_ISREG(status.st_mode) and path != os.devnull:
         raise pickle.PicklingError(f"it has {path} open, which is not a file")
     if status.st_nlink == 0:  # A temporary file, which ends with this process.
         with open(link, "rb") as whole:
-            return _temporary, (whole.read(), file.mode, flags, file.tell())
+            return _temporary, (whole.read(), file.mode, flags, file.tell(), *number)
     is_read = stat.S_ISREG(status.st_mode) and not file.writable()
     if stat.S_ISREG(status.st_mode) and file.writable():
         os.fdatasync(descriptor)
     read = contents.of(descriptor) if is_read else None
-    return _reopen_recorded, (saved, path, file.name, file.mode, flags, file.tell(), status.st_size, read)
+    return _reopen_recorded, (saved, path, file.name, file.mode, flags, file.tell(), status.st_size, read, *number)
 
 
 def _leave_copy(raw: Any) -> Any:
@@ -78,14 +80,15 @@ def _reopen_recorded(
     position: int,
     size_bytes: int,
     read: contents.Contents | None,
+    number: int | None = None,
 ) -> Any:
     """One that has gone may have been closed and removed by a call that is about to be replayed."""
     path = owned.find(path)
     is_elsewhere = flags & os.O_ACCMODE == os.O_WRONLY and not os.path.isdir(os.path.dirname(path))
     if is_real := saved is None or read is not None or is_elsewhere or os.path.exists(path):
-        file = _reopen(path, name, mode, flags, position, size_bytes, read)
+        file = _reopen(path, name, mode, flags, position, size_bytes, read, number)
     else:
-        file = io.FileIO(handles.placeholder(size_bytes), mode)
+        file = io.FileIO(move_back(handles.placeholder(size_bytes), number), mode)
         file.name = name if type(name) is not int else file.fileno()
         file.seek(position)
     if saved is not None:
@@ -94,7 +97,14 @@ def _reopen_recorded(
 
 
 def _reopen(
-    path: str, name: Any, mode: str, flags: int, position: int, size_bytes: int, read: contents.Contents | None
+    path: str,
+    name: Any,
+    mode: str,
+    flags: int,
+    position: int,
+    size_bytes: int,
+    read: contents.Contents | None,
+    number: int | None,
 ) -> io.FileIO:
     is_only_written = flags & os.O_ACCMODE == os.O_WRONLY
     is_shared_log = owned.is_log(flags) and not owned.has(path)
@@ -102,7 +112,8 @@ def _reopen(
     if is_only_written:  # As a log is. Its reader may not mind which machine has which part.
         os.makedirs(os.path.dirname(path), exist_ok=True)
     flags |= os.O_CREAT if is_only_written else 0
-    file = io.FileIO(contents.reopen(path, read, flags) if read else os.open(path, flags, 0o666), mode)
+    descriptor = contents.reopen(path, read, flags) if read else os.open(path, flags, 0o666)
+    file = io.FileIO(move_back(descriptor, number), mode)
     disks.note_put_back(put_back)
     file.name = name if type(name) is not int else file.fileno()
     if (found_bytes := os.fstat(file.fileno()).st_size) < min(position, size_bytes):
@@ -118,11 +129,11 @@ shortened: list[str] = []
 """The files that a restore has gone on writing, although what had been written to them was not there."""
 
 
-def _temporary(data: bytes, mode: str, flags: int, position: int) -> io.FileIO:
+def _temporary(data: bytes, mode: str, flags: int, position: int, number: int | None = None) -> io.FileIO:
     with tempfile.TemporaryFile() as draft:
         draft.write(data)
         draft.flush()
-        file = io.FileIO(os.open(f"/proc/self/fd/{draft.fileno()}", flags), mode)
+        file = io.FileIO(move_back(os.open(f"/proc/self/fd/{draft.fileno()}", flags), number), mode)
     file.seek(position)
     return file
 

@@ -90,6 +90,9 @@ class StateUnpickler(pickle.Unpickler):
 
 
 class StatePickler(Pickler):
+    keeps_numbers = False
+    """Those of open files. They are left out of a digest, which another process must match."""
+
     def __init__(
         self,
         knowledge: Knowledge,
@@ -184,6 +187,8 @@ class StatePickler(Pickler):
 
     def _reduce_outside(self, opened: Any) -> Any:
         self.outside.append(opened)
+        if self.keeps_numbers and type(opened) is io.FileIO:
+            return files.reduce_binary(opened, keeps_number=True)
         return _REDUCERS[type(opened)](opened)
 
     def _reduce_segment(self, segment: Any) -> Any:

@@ -13,16 +13,18 @@ from upwell._native import open_descriptors
 from upwell._worker.checkpoint.pickle import cleanups
 from upwell._worker.effects.files import descriptors, handles
 
+_reserved: set[int] = set()
 
-def left_out(pickled: Iterable[Any]) -> list[int]:
-    """Those that the actor has opened, and that none of these objects would open again."""
+
+def opened() -> list[int]:
+    """By the actor."""
+    return sorted({it.number for it in open_descriptors()} - cleanups.engines_descriptors)
+
+
+def refuse_own(numbers: list[int], pickled: Iterable[Any]) -> None:
+    """One that the user's code has opened, and that none of these objects would open again, may be kept anywhere."""
     files = {handles.real_fileno(it) for it in pickled if type(it) is io.FileIO and not it.closed}
-    return sorted({it.number for it in open_descriptors()} - cleanups.engines_descriptors - files)
-
-
-def refuse_own(numbers: list[int]) -> None:
-    """One that the user's code has opened, and not closed, may be kept anywhere."""
-    for number in descriptors.still_open().intersection(numbers):
+    for number in descriptors.still_open().intersection(numbers) - files:
         if not ((handle := handles.find(number)) and handle.has_object):
             path = os.readlink(f"/proc/self/fd/{number}")
             raise pickle.PicklingError(f"it has {path} open by a file descriptor: keep os.fdopen() of it")
@@ -30,7 +32,18 @@ def refuse_own(numbers: list[int]) -> None:
 
 def reserve(numbers: list[int]) -> None:
     """Using one then gives `EBADF`, where it would have stood for the next file to be opened."""
-    for number in set(numbers) - {it.number for it in open_descriptors()}:
+    _reserved.update(set(numbers) - {it.number for it in open_descriptors()} if numbers else ())
+    for number in _reserved:
         if (placeholder := posix.open(os.devnull, os.O_PATH)) != number:
             posix.dup2(placeholder, number, inheritable=False)
             posix.close(placeholder)
+
+
+def move_back(descriptor: int, number: int | None) -> int:
+    """Gives a file that has been opened again the number that it had, which the actor may have kept."""
+    if number is None or number not in _reserved:
+        return descriptor
+    _reserved.remove(number)
+    posix.dup2(descriptor, number, inheritable=False)
+    posix.close(descriptor)
+    return number
