@@ -248,3 +248,24 @@ def test_it_works_inside_a_batch_job(tmp_path, flags):
 def test_several_tasks_on_a_machine_are_refused_with_advice(srun, capfd):
     assert srun("--nodes 1 --ntasks 2", "main.py").wait(PATIENCE_S) == 1
     assert "--ntasks-per-node 1" in capfd.readouterr().err
+
+
+def test_a_signal_by_scancel_reaches_the_script_once_and_spares_its_actors(srun):
+    source = """
+        import os, signal, upwell
+        from support import Counter, until
+
+        counters = [Counter.options(max_restarts=0, scheduling_strategy="SPREAD").remote() for _ in range(3)]
+        upwell.get([counter.add.remote() for counter in counters])
+        heard = []
+        for each in signal.SIGHUP, signal.SIGINT, signal.SIGALRM:
+            signal.signal(each, lambda number, _: heard.append(number))
+        for count in range(3):
+            print(os.environ["SLURM_JOB_ID"], flush=True)
+            until(lambda: len(heard) > count)
+        print(*upwell.get([counter.add.remote() for counter in counters]), *heard)
+    """
+    job = srun("--nodes 3 --cpus-per-task 1", "main.py", source=source)
+    for name in "HUP", "INT", "ALRM":
+        sh("scancel", f"--signal={name}", job.stdout.readline().strip())
+    assert (job.communicate(timeout=PATIENCE_S)[0].split(), job.returncode) == (["2", "2", "2", "1", "2", "14"], 0)
