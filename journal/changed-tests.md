@@ -255,3 +255,5 @@ These could not be restored, since the first check was wrong.
 | `own_files_follow_their_actor.py` | No image holds a database on a machine's own disk, and since K4 an actor has pickles only if it asks | The case `Database pickle` must have a checkpoint |
 
 [C2459's fix is undone](bugs/C2459-tasks-ignore-chdir.md#undone), so its two programs and two cases of `test_callers_code.py` now demand the directory of `init`, as in 0.2.0 and Ray. They also read each later folder by its path.
+
+`childs_call_is_made_twice.py` demands what it did. Its expected failure is now strict, and is the error with the item there once.

@@ -19,8 +19,26 @@
 | An inherited generator used the parent's session | It uses the child's | `fork_cannot_read_a_generator.py` |
 | A spawned child could not unpickle a ref until it had connected | That counts as its first use, and it has its parent's settings ahead of its arguments | `spawned_childs_enum_differs_in_workers.py` |
 
-## Still open
+## A ref in a global
 
-A ref that a fork has only from a global expires if its parent drops it before the child's first use (`forks_global_expires_under_it.py`). To hold every ref for every fork would let a pool's idle processes keep each actor, with its GPUs, that their parent drops. That was not tried.
+The search now follows the user's functions and classes to the variables that they name, and a worker makes it too (`_core/reachable_refs.py`, `forks_global_expires_under_it.py`).
 
-A worker's child is a driver of its own, with no history. If its parent dies while it runs, it is started again and repeats its calls (`childs_call_is_made_twice.py`). In one trial an earlier child of that task then did too. No fix has been tried.
+**Given up** for a pool, whose functions come after its forks. To hold every ref for every fork would let its idle processes keep each actor, with its GPUs, that their parent drops: a program that makes another then waits for ever. The child's use raises, so no answer is wrong.
+
+## A child that outlives its parent's attempt
+
+A worker's child is a driver of its own, with no history, so it repeated its calls in silence (`childs_call_is_made_twice.py`).
+
+| Option | Outcome |
+|---|---|
+| Give the child its parent's history | Only the worker's session writes to that, and children run side by side, in no recorded order. Not built |
+| Refuse any child that has connected | It would fail the loaders that only read. Not built |
+| **A note ahead of its first call** | Chosen. The parent logs a token for each child, which the fork's wait for the log saves. A replay that finds a note with it turns to a snapshot in reserve, or raises |
+
+A child that comes back from a snapshot is never started, so it looks for its own note, and raises. At first the note held random bytes, and a restored fork drew the same again. It now holds the ID of the child's session.
+
+A child that had only submitted tasks is run again with a warning, as a command is, since most such tasks only compute. The hook is a descriptor that only such a child installs, so no other call pays for it.
+
+**Tests.** `tests/test_childrens_calls.py`.
+
+**Still open:** the right answer, in place of the error; and the children of a bare `os.fork`, or of a thread that runs no step, which have no token.

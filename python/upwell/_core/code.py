@@ -10,7 +10,7 @@ import sys
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._core import class_marks, environments, ray_libraries, upcalls
+from upwell._core import child_notes, class_marks, environments, ray_libraries, upcalls
 from upwell._core.canonical.forms import Reduced, compared_as
 from upwell._core.directories import planters
 from upwell._core.errors import value_of
@@ -53,6 +53,7 @@ class Code:
         stored, revisions, revision = self._stored or {}, self._revisions or {}, storing.revision
         if (ref := stored.get(program.token)) is not None and revisions.get(program.token, 0) == revision:
             return ref
+        child_notes.leave(child_notes.TASKS)
         contents, codes = self._pickle() if ref is None else (_contents_of(*session.get([ref], None)), [])
         if not process.is_worker:
             program = program._replace(sources=storing.sources_for(attachment, map(text_of, codes)))

@@ -10,7 +10,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell._core import base, environments, heritage, marks, node_labels, upcalls
+from upwell._core import base, child_notes, environments, heritage, marks, node_labels, upcalls
 from upwell._core.directories import planters
 from upwell._core.process import Attachment, Environment, Program, attached, process
 from upwell._core.sources import importer, storing
@@ -19,6 +19,7 @@ from upwell._driver.embedded import EmbeddedNode, Size
 from upwell._driver.printing import Printer
 from upwell._native import Session, running_here
 from upwell._remote import option_parsing
+from upwell._remote.method import ActorMethod
 from upwell.exceptions import SessionLost
 from upwell.job_config import JobConfig
 
@@ -249,6 +250,8 @@ def init(
         program = program.changed(environment=environment._replace(key=0), on_divergence=on_divergence, mark=mark)
         _driver, process.attachment = driver, Attachment(session, program)
         process.address = driver["address"]
+        if child_notes.is_workers_child():
+            ActorMethod.before_next_call(lambda: child_notes.leave(child_notes.CALLS))
         heritage.pass_on(importlib.import_module("multiprocessing.process"))
         settings = {
             "namespace": namespace,

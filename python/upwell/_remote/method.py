@@ -43,6 +43,16 @@ class ActorMethod(Remote):
         """A recipe holds its actor, so none is kept for a handle that must not."""
         return None if isinstance(self._actor, WeakRef) else self._make_recipe()
 
+    @classmethod
+    def before_next_call(cls, hook: Callable[[], None]) -> None:
+        """Of any method, until the hook has returned. It costs other processes' calls nothing."""
+
+        def call_hook(_: ActorMethod) -> None:
+            hook()
+            cls._recipe = _RECIPE  # type: ignore[method-assign]
+
+        cls._recipe = property(call_hook)  # type: ignore[assignment]
+
     def _make_recipe(self) -> Recipe:
         _, options, is_generator = self._method
         recipe = process.engine.Recipe.call(
@@ -110,3 +120,6 @@ class LimitedMethod(ActorMethod):
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         return self._pending.admit(self._name, functools.partial(super().remote, *args, **kwargs))
+
+
+_RECIPE = vars(ActorMethod)["_recipe"]

@@ -1,7 +1,7 @@
-# Bug C1708: open, now and then.
-# Symptom: "got 2,"
-"""A task's forked child puts an item in a `Queue`, and is still running when the task is killed. It puts the item
-again. Right: that is there once."""
+# Bug C1708: open.
+# Symptom: "got ('NondeterminismError', 1),"
+"""A task's forked child puts an item in a `Queue`, and is still running when the task is killed. It put the item
+again, and now the task raises. Right: the task ends, and the item is there once."""
 
 from _tools import *
 import multiprocessing
@@ -29,8 +29,8 @@ def main():
     if not CONTROL:
         os.kill(int(Path(DIR, "pid").read_text()), signal.SIGKILL)
     GO.touch()
-    get(ref, 100)
-    return differs(queue.qsize(), 1)
+    ending = outcome(lambda: get(ref, 100), 110)
+    return differs((ending and ending.partition(":")[0], queue.qsize()), (None, 1))
 
 
 run(main)

@@ -1,7 +1,4 @@
-# Bug C1708: open.
-# Symptom: "ActorDiedError"
-# Symptom: "ObjectExpiredError"
-# Symptom: "no answer in"
+# Bug C1708: fixed.
 """A driver forks, and drops a handle that is in a global. The actor ends before the child has used it. The child's copy
 should keep it."""
 

@@ -25,7 +25,7 @@ from upwell._native import InputLog, Nondeterminism, Recorder, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import handles, native_files, opening
 from upwell._worker.effects.network import http_clients, responses
-from upwell._worker.effects.processes import child_changes, child_maps, commands, siblings
+from upwell._worker.effects.processes import child_changes, child_maps, cluster_children, commands, siblings
 from upwell._worker.effects.sqlite import databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -69,20 +69,25 @@ def _forget_parent() -> None:
 def _adapt_processes(module: Any) -> None:
     real = module.BaseProcess.start
 
+    def start_for_real(self: Any) -> None:
+        started = cluster_children.prepare(self)
+        real(self)
+        cluster_children.note_start(self._popen, started)
+
     def start(self: Any) -> None:
         child_changes.note_start()
         if made.on_delegation:
             made.on_delegation()
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
         if not is_users or not (input_stream := input_streams.start("process")):
-            return real(self)  # type: ignore[no-any-return]
+            return start_for_real(self)
         if input_streams.run_as(input_stream, recall, _HAS_JOINED_CLUSTER):
             repeats.doubt()  # The cut that followed its end may be in reserve.
         past, file = input_streams.run_as(input_stream, _recall), io.FileIO(memory_file("tape"))
         path = None if past else f"/proc/{os.getpid()}/fd/{file.fileno()}"
         self.run = functools.partial(_run, self, past, path, disks.remade())
         try:
-            real(self)
+            start_for_real(self)
             if others := [other for other in _children.copy() if other.returncode is None]:
                 _accompanied.update([*others, self._popen])
             _children.add(self._popen)
@@ -107,6 +112,8 @@ def _watch_ends(module: Any) -> None:
 
     def poll(self: Any, *args: Any, **keywords: Any) -> Any:
         status = real(self, *args, **keywords)
+        if status is not None:
+            cluster_children.note_end(self)
         if status is not None and (ended := _running.pop(self, None)):
             with ended[1] as file:
                 report = file.readall()
