@@ -122,6 +122,21 @@ static struct mmsghdr *bytewise(unsigned char *start) {
 static long if_right(long count, unsigned char *got) { return count > 0 && memcmp(got, pattern, count) ? 0 : count; }
 static void set_timeout(int socket, int option, int s) { setsockopt(socket, SOL_SOCKET, option, &(struct timeval){s, 500000}, 16); }
 
+/* With the last tenth of a message. */
+static int send_descriptor(int to) {
+    struct { struct cmsghdr header; int descriptor; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, to};
+    struct msghdr message = {0, 0, &(struct iovec){pattern + 900, 100}, 1, &control, sizeof control};
+    return sendmsg(to, &message, 0) != 100;
+}
+
+/* Counts the bytes, and the descriptor. */
+static long receive_descriptor(int from, unsigned char *room) {
+    long control[8];
+    struct msghdr message = {0, 0, thirds(room, 1000), 4, control, sizeof control};
+    long count = if_right(recvmsg(from, &message, MSG_WAITALL), room);
+    return count + (message.msg_controllen == CMSG_SPACE(sizeof(int)));
+}
+
 #define PIPE pipe(f)
 #define STREAM socketpair(AF_UNIX, SOCK_STREAM, 0, f)
 #define DATAGRAMS socketpair(AF_UNIX, SOCK_DGRAM, 0, f)
@@ -142,6 +157,7 @@ CHECK(sendfile, STREAM; pwrite(f[2] = memfd_create("sent", 0), pattern, BYTES, 0
 CHECK(sendmmsg, DATAGRAMS, sendmmsg(f[1], bytewise(pattern), MESSAGES, 0), MESSAGES, drain_messages(f[0]))
 CHECK(recv_all, STREAM, if_right(recv(f[0], room, 1000, MSG_WAITALL), room), 1000, feed(f[1], 10, 100))
 CHECK(recvmsg_all, STREAM, if_right(recvmsg(f[0], (MESSAGE(room, 1000)), MSG_WAITALL), room), 1000, feed(f[1], 10, 100))
+CHECK(recvmsg_descriptor, STREAM, receive_descriptor(f[0], room), 1001, feed(f[1], 9, 100) || send_descriptor(f[1]))
 CHECK(recvmmsg, DATAGRAMS, if_right(recvmmsg(f[0], bytewise(room), 10, 0, 0), room), 10, feed(f[1], 10, 1))
 CHECK(recv_part_in_time, STREAM; set_timeout(f[0], SO_RCVTIMEO, 1); write(f[1], "x", 1), recv(f[0], room, 2, MSG_WAITALL), 1, 0)
 CHECK(recv_in_vain, STREAM; set_timeout(f[0], SO_RCVTIMEO, 1), recv(f[0], room, 1, 0), -EAGAIN, 0)

@@ -1,5 +1,4 @@
-# Bug F1907: open, now and then.
-# Symptom: "got [2, 0], expected [4, 1]"
+# Bug F1907: fixed.
 """A child is halfway through `recvmsg(MSG_WAITALL)`, with room for descriptors, at its parent's snapshot. That returns
 early. Right: it has all four bytes, and the descriptor."""
 

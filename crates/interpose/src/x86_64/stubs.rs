@@ -56,6 +56,8 @@ pub struct Frame {
     /// What each argument was, if it has been changed for that. It is set only under [`CORRECT`].
     pub replaced: [Option<i64>; 6],
     pub progress: Progress,
+    /// It is set only for a call that has a [`control_room`](super::transfers::control_room).
+    pub control_bytes: usize,
 }
 
 impl Frame {

@@ -11,12 +11,13 @@ use libc::*;
 
 use super::stubs::{AGAIN, Frame, TRANSFERS};
 use super::sys::{address_mut, call, read_words, socket_option};
+use crate::Syscall;
 
 /// Of `/dev/zero` and `/dev/urandom`, which fill any buffer.
 const MEMORY_DEVICES: u32 = 1;
 
 /// It is set only under [`TRANSFERS`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Progress {
     /// Of the program's own call.
     number: i64,
@@ -24,6 +25,9 @@ pub struct Progress {
     moved: usize,
     last_asked: usize,
     is_cut_short: bool,
+    /// The `msghdr` and the `iovec` of a piece that has room for ancillary data.
+    message: [usize; 7],
+    buffer: [usize; 2],
 }
 
 /// A call that moves the next of what is left.
@@ -59,8 +63,6 @@ fn next_piece(number: i64, arguments: [usize; 6], moved: usize) -> Option<Piece>
         SYS_writev => of_vector(SYS_write, [second, third], 0),
         SYS_pwritev2 if fourth as i64 == -1 => of_vector(SYS_write, [second, third], 0),
         SYS_sendmsg => of_message(SYS_sendto),
-        // The kernel has overwritten the size of that room, and the rest would lose its ancillary data.
-        SYS_recvmsg if read_words(second + offset_of!(msghdr, msg_control))? != [0] => None,
         SYS_recvmsg if waits_for_all(third) => of_message(SYS_recvfrom),
         SYS_sendmmsg if !is_stream() => rest(1, 2, size_of::<mmsghdr>()),
         SYS_recvmmsg if fourth as c_int & MSG_WAITFORONE == 0 => {
@@ -94,11 +96,35 @@ fn is_memory_device(descriptor: usize) -> bool {
     status.st_mode & S_IFMT == S_IFCHR && major(status.st_rdev) == MEMORY_DEVICES
 }
 
+/// The room for ancillary data of a `recvmsg` that waits for all. The kernel overwrites that size as the call ends.
+pub fn control_room(call: &Syscall) -> Option<usize> {
+    control_of(call.number, call.arguments).map(|[_, room_bytes]| room_bytes)
+}
+
+fn control_of(number: i64, [_, message, flags, ..]: [usize; 6]) -> Option<[usize; 2]> {
+    (number == SYS_recvmsg && flags as c_int & MSG_WAITALL != 0).then_some(())?;
+    read_words(message + offset_of!(msghdr, msg_control)).filter(|[start, _]| *start != 0)
+}
+
+/// Tells the program what ancillary data the last piece has brought, and returns whether there is any.
+fn report_control(arguments: [usize; 6], progress: &Progress) -> bool {
+    let [.., used_bytes, flags] = progress.message;
+    let message = std::ptr::with_exposed_provenance_mut::<msghdr>(arguments[1]);
+    // SAFETY: the kernel has written to these two for the first piece.
+    unsafe {
+        if progress.last_asked > 0 {
+            (&raw mut (*message).msg_controllen).write_unaligned(used_bytes);
+            (&raw mut (*message).msg_flags).write_unaligned(flags as c_int);
+        }
+        (&raw const (*message).msg_controllen).read_unaligned() > 0
+    }
+}
+
 /// The signal has found the thread just behind a call whose result may be a count.
 pub fn note_interruption(frame: &mut Frame) {
     if frame.duties & TRANSFERS == 0 {
         frame.duties |= TRANSFERS;
-        frame.progress = Progress { number: frame.number, moved: 0, last_asked: 0, is_cut_short: false };
+        frame.progress = Progress { number: frame.number, ..Progress::default() };
     }
     frame.progress.is_cut_short = true;
 }
@@ -110,11 +136,19 @@ pub fn go_on(arguments: [usize; 6], frame: &mut Frame, registers: &mut [i64]) {
     let count = if has_only_polled { 0 } else { frame.result.max(0) as usize };
     progress.moved += count;
     let may_go_on = std::mem::take(&mut progress.is_cut_short) || has_only_polled || count == progress.last_asked;
-    let Some(piece) = may_go_on.then(|| next_piece(progress.number, arguments, progress.moved)).flatten() else {
+    let control = control_of(progress.number, arguments);
+    let may_go_on = !(control.is_some() && count > 0 && report_control(arguments, progress)) && may_go_on;
+    let Some(mut piece) = may_go_on.then(|| next_piece(progress.number, arguments, progress.moved)).flatten() else {
         (frame.number, frame.result) = (progress.number, progress.moved as i64);
         frame.duties &= !(TRANSFERS | AGAIN);
         return;
     };
+    if let (Some([start, _]), [descriptor, buffer, count, flags, ..]) = (control, piece.arguments) {
+        progress.buffer = [buffer, count];
+        progress.message = [0, 0, address_mut(&mut progress.buffer), 1, start, frame.control_bytes, 0];
+        (piece.number, piece.arguments) =
+            (SYS_recvmsg, [descriptor, address_mut(&mut progress.message), flags, 0, 0, 0]);
+    }
     (frame.number, progress.last_asked) = (piece.number, piece.count);
     piece.arguments.into_iter().enumerate().for_each(|(at, value)| frame.replace(registers, at, value as i64));
     frame.duties |= AGAIN;

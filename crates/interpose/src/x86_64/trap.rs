@@ -118,7 +118,11 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
         threads::handle_rest(thread, stack);
         duties |= WAKE;
     }
-    if deadlines::corrected(call, thread).is_some() || deadlines::countdown(call).is_some() || children::is_wait(call) {
+    if deadlines::corrected(call, thread).is_some()
+        || deadlines::countdown(call).is_some()
+        || children::is_wait(call)
+        || transfers::control_room(call).is_some()
+    {
         duties |= CORRECT;
     }
     Outcome::Stub(stubs::for_call(), duties | interruptions::stamp(call.number, call.arguments))
@@ -199,7 +203,7 @@ fn handle_unknown(call: &Syscall, effect: Effect, thread: &Thread) -> Duties {
 fn correct(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
     let place = frame.deadline.as_ptr().expose_provenance() as i64;
     let registers = &mut context.uc_mcontext.gregs;
-    frame.replaced = Default::default();
+    (frame.replaced, frame.control_bytes) = (Default::default(), transfers::control_room(&call).unwrap_or(0));
     if let Some((argument, deadline)) = deadlines::corrected(&call, Thread::current()) {
         frame.deadline = deadline;
         frame.replace(registers, argument, place);

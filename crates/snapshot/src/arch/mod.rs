@@ -53,4 +53,7 @@ pub struct SequelFrame {
     pub timeout: [i64; 2],
     pub poll: usize,
     pub message: [usize; 7],
+    /// The room that a `recvmsg` has for ancillary data, and where the program is told how much of that the rest used.
+    pub control_bytes: usize,
+    pub control_report: usize,
 }

@@ -31,7 +31,9 @@ global_asm!(
     // An error does not count once anything has been moved.
     "  mov r11, [rip + .Lsequel + {moved}]; test r11, r11; jz 2f; test rax, rax; js 3f",
     "2:add r11, rax",
-    "3:upwell_load_call {whole}",
+    "3:mov rdi, [rip + .Lsequel + {control_report}]; test rdi, rdi; jz 4f; test rax, rax; jle 4f",
+    "  mov rsi, [rip + .Lsequel + {used}]; mov [rdi], rsi; mov esi, [rip + .Lsequel + {used} + 8]; mov [rdi + 8], esi",
+    "4:upwell_load_call {whole}",
     "  mov rax, r11; xor ecx, ecx; xchg rcx, [rip + .Lsequel + {back}]; jmp rcx",
     "upwell_sequel_end:",
     ".popsection",
@@ -39,6 +41,8 @@ global_asm!(
     rest = const PAGE_BYTES + offset_of!(SequelFrame, rest),
     back = const PAGE_BYTES + offset_of!(SequelFrame, back),
     moved = const PAGE_BYTES + offset_of!(SequelFrame, moved),
+    control_report = const PAGE_BYTES + offset_of!(SequelFrame, control_report),
+    used = const PAGE_BYTES + offset_of!(SequelFrame, message) + offset_of!(libc::msghdr, msg_controllen),
     timed_out = const PAGE_BYTES + offset_of!(SequelFrame, timed_out),
 );
 

@@ -8,7 +8,7 @@
 
 use std::ffi::{c_int, c_long};
 use std::mem::offset_of;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::{fs, io, slice};
 
 use libc::*;
@@ -22,6 +22,7 @@ use crate::sys::{self, PAGE_BYTES};
 
 const VECTOR: usize = size_of::<SequelFrame>();
 const FRAME_BYTES: usize = (VECTOR + UIO_MAXIOV as usize * size_of::<iovec>()).next_multiple_of(PAGE_BYTES);
+const CONTROL: usize = offset_of!(msghdr, msg_control);
 const MARK_BYTES: usize = 8;
 /// Of `/dev/zero` and `/dev/urandom`, which fill any buffer.
 const MEMORY_DEVICES: u32 = 1;
@@ -140,6 +141,9 @@ impl<'a> Unfinished<'a> {
         };
         frame.moved += result.max(0) as usize;
         let began = thread.last_run.filter(|it| it.is_latest_of(thread.id));
+        if frame.control_bytes == 0 && began.is_some() {
+            frame.control_bytes = thread.control_bytes;
+        }
         Some(Unfinished { thread, memory, sequel, frame, began })
     }
 
@@ -165,7 +169,12 @@ impl<'a> Unfinished<'a> {
             }
             Shape::Vector if moved > 0 => (rest[2], rest[3]) = (vector, buffers.len()),
             Shape::Message if moved > 0 => {
-                self.frame.message = [0, 0, vector, buffers.len(), 0, 0, 0];
+                let mut control = [0; 2];
+                if number == SYS_recvmsg {
+                    control = [self.pairs_at(rest[2] + CONTROL, 1)?[0][0], self.frame.control_bytes];
+                    self.frame.control_report = rest[2] + offset_of!(msghdr, msg_controllen);
+                }
+                self.frame.message = [0, 0, vector, buffers.len(), control[0], control[1], 0];
                 rest[2] = sequel.address_of(offset_of!(SequelFrame, message));
             }
             Shape::Milliseconds(at) if rest[at] as c_int > 0 => {
@@ -198,7 +207,7 @@ impl<'a> Unfinished<'a> {
 
     /// Whether the call, which has moved some, would have gone on to its end.
     fn would_move_all(&self) -> io::Result<bool> {
-        let ([number, descriptor, second, third, fourth, _, sixth], id) = (self.frame.whole, self.thread.id);
+        let ([number, descriptor, _, third, fourth, _, sixth], id) = (self.frame.whole, self.thread.id);
         let flags = match number as c_long {
             SYS_getrandom => return Ok(true),
             SYS_sendmsg | SYS_recvmsg => third as c_int,
@@ -214,8 +223,7 @@ impl<'a> Unfinished<'a> {
         let is_stream = || self.socket_option(SO_TYPE) == Some([SOCK_STREAM as usize, 0]);
         Ok(match number as c_long {
             SYS_read | SYS_readv => file.file_type().is_char_device() && major(file.rdev()) == MEMORY_DEVICES,
-            // The kernel has overwritten the size of that room, and the rest would lose its ancillary data.
-            SYS_recvmsg if self.pairs_at(second + offset_of!(msghdr, msg_control), 1)?[0][0] != 0 => false,
+            SYS_recvmsg if !self.can_keep_control()? => false,
             SYS_recvfrom | SYS_recvmsg => flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL && is_stream(),
             SYS_sendmmsg => !is_stream(),
             // The kernel has kept the interruption as the socket's next error, which this takes.
@@ -224,6 +232,15 @@ impl<'a> Unfinished<'a> {
             SYS_sendfile => true,
             _ => !file.is_file() && !file.file_type().is_block_device(),
         })
+    }
+
+    /// Whether the rest of a `recvmsg` would lose no ancillary data, nor write over any.
+    fn can_keep_control(&self) -> io::Result<bool> {
+        let registers = self.thread.registers;
+        let [start, _] = self.pairs_at(self.frame.whole[2] + CONTROL, 1)?[0];
+        let has_just_returned = registers.call() == Some(SYS_recvmsg) && registers.result() > 0;
+        let has_some = has_just_returned && self.pairs_at(registers.arguments()[1] + CONTROL, 1)?[0][1] != 0;
+        Ok(start == 0 || (self.frame.control_bytes != 0 && !has_some))
     }
 
     /// The start and the size of each, for a call that has a vector of them.
@@ -270,6 +287,20 @@ impl<'a> Unfinished<'a> {
             self.thread.call_with(&self.memory, SYS_getsockopt, [0, 0, room_bytes], arguments).ok()?;
         Some(value)
     }
+}
+
+/// The room for ancillary data of the `recvmsg` in which a thread is waiting, or zero. A stop overwrites that size.
+pub fn control_room_of(thread: i32) -> usize {
+    let read = || {
+        let call = status::text_of(thread, "syscall").ok()?;
+        let mut words = call.split(' ');
+        (words.next()?.parse() == Ok(SYS_recvmsg)).then_some(())?;
+        let (message, mut room) = (u64::from_str_radix(words.nth(1)?.strip_prefix("0x")?, 16).ok()?, [0; 8]);
+        let memory = fs::File::open(format!("/proc/{thread}/mem")).ok()?;
+        memory.read_exact_at(&mut room, message + offset_of!(msghdr, msg_controllen) as u64).ok()?;
+        Some(usize::from_ne_bytes(room))
+    };
+    read().unwrap_or(0)
 }
 
 fn nanoseconds_of(seconds: usize, ns: usize) -> i64 {

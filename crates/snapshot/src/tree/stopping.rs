@@ -210,6 +210,10 @@ impl Living {
 }
 
 fn ask(id: i32) -> Result<Threads, Declined> {
+    // It could be given no sequel, so a stop would cut its calls short, and in vain.
+    if supervisor::has_other_filters(id) {
+        return Err(Declined::Holds("a child process with a seccomp filter of its own".into()));
+    }
     let main = Tracee::seize(id).map_err(|error| match Status::of(id) {
         Ok(status) if !status.stat.has_ended && !status.stat.is_ending() => {
             Declined::Holds(format!("a child process that it may not trace ({error})"))

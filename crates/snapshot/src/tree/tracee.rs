@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use std::{io, mem, slice, thread};
 
-use super::sequels::Unfinished;
+use super::sequels::{self, Unfinished};
 use super::sleeps::LastRun;
 use super::supervisor::{self, SUPERVISOR};
 use crate::arch::{self, Registers};
@@ -78,6 +78,8 @@ pub struct Tracee {
     pub was_nudged: bool,
     is_stopped: bool,
     pub last_run: Option<LastRun>,
+    /// As [`sequels::control_room_of`] found it.
+    pub control_bytes: usize,
 }
 
 impl Tracee {
@@ -87,12 +89,20 @@ impl Tracee {
         // SAFETY: it touches no memory.
         unsafe { syscall(libc::SYS_ptrace, [libc::PTRACE_SEIZE as usize, id as usize, 0, options]) }?;
         let mut tracee = Tracee::traced(id);
-        tracee.last_run = LastRun::of(id);
+        (tracee.last_run, tracee.control_bytes) = (LastRun::of(id), sequels::control_room_of(id));
         tracee.tell(libc::PTRACE_INTERRUPT, 0).map(|()| tracee)
     }
 
     fn traced(id: i32) -> Self {
-        Tracee { id, registers: Registers::default(), mask: 0, was_nudged: false, is_stopped: false, last_run: None }
+        Tracee {
+            id,
+            registers: Registers::default(),
+            mask: 0,
+            was_nudged: false,
+            is_stopped: false,
+            last_run: None,
+            control_bytes: 0,
+        }
     }
 
     /// Waits until it has stopped. From then on no signal reaches it.
