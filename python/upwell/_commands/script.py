@@ -97,7 +97,7 @@ class SubmittedScript:
         namespace = vars(sys.modules["__main__"])
         # Frames that never return lead to the script's globals, so Python would not let go of them by itself.
         _on_finalising = weakref.ref(sys.modules["__main__"], lambda _: _release(namespace))
-        script.end_in_order(_execute(path, source, argv, namespace))
+        script.end_in_order(_execute(path, source, argv, namespace), namespace)
 
 
 class Script:
@@ -143,7 +143,7 @@ class Script:
         if Spooler.has_default_action(number) and not Spooler.has_heard_stranger():
             self.end(_SIGNALLED + number, is_orderly=False)
 
-    def end_in_order(self, status: int) -> NoReturn:
+    def end_in_order(self, status: int, namespace: dict[str, Any]) -> NoReturn:
         if not process.is_script:  # The script has forked, and this is the child.
             ctypes.pythonapi.Py_Exit(status)
         # Python would do these two itself, but they may still use the cluster, and run for long.
@@ -151,6 +151,9 @@ class Script:
         atexit._run_exitfuncs()
         for wait in before_exit:
             wait()
+        # No cut can be taken once the interpreter is ending. But only that would stop a daemon from using these.
+        if not any(it.daemon and not it.name.startswith(("upwell-", "Dummy-")) for it in threading.enumerate()):
+            _release_data(namespace)
         if process.actor and process.actor.background:
             from upwell._worker.replay.spawning import leave_turns
 
@@ -440,10 +443,14 @@ def _report(error: BaseException) -> None:
 
 def _release(namespace: dict[str, Any]) -> None:
     """The latest first, and code and constants last, so that each finaliser finds what it uses."""
+    _release_data(namespace)
+    for name in list(reversed(namespace)):
+        namespace.pop(name, None)
+
+
+def _release_data(namespace: dict[str, Any]) -> None:
     code = types.ModuleType, types.FunctionType, types.BuiltinFunctionType, type, int, float, str
     for name in list(reversed(namespace)):
         if not issubclass(type(namespace.get(name)), code):
             namespace.pop(name, None)
     gc.collect()
-    for name in list(reversed(namespace)):
-        namespace.pop(name, None)

@@ -10,7 +10,7 @@
 use std::fs;
 use std::os::fd::RawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use libc::*;
@@ -88,14 +88,10 @@ impl Change {
 
     /// Waits for a cut, and returns what makes the change. None if the work item is left to its history.
     fn cover<'a>(&'a self, call: &'a Syscall) -> Option<impl Fn() -> i64 + use<'a>> {
-        if matches!(self, Change::Naming(_))
-            && (crate::nondeterminism::output_gate::has_drawn()
-                || crate::nondeterminism::races::Races::has_any()
-                || unlogged::has_read())
-        {
+        if matches!(self, Change::Naming(_)) && may_differ() {
             held::note_changes(); // A replay would come to another name, or to other contents.
         }
-        let may_cut = cutting::is_possible() && self.close_gate();
+        let may_cut = cutting::is_possible() && self.close_gate(call);
         let unsaved = self.note(call);
         let (sign, restores) = (self.sign(), held::restores());
         let released = if let Change::Release(descriptor) = self { Some(*descriptor) } else { None };
@@ -117,8 +113,9 @@ impl Change {
 
     /// Only a current cut keeps the note of a change from being saved ahead of that change's own cut. A replay would
     /// then fail for a change that was never made. Returns false if cuts are refused.
-    fn close_gate(&self) -> bool {
-        let is_fatal = matches!(self, Change::Placed(it) | Change::Append(it) if !opened::is_log(*it));
+    fn close_gate(&self, call: &Syscall) -> bool {
+        let is_fatal = self.folder_of_new_name(call).is_some()
+            || matches!(self, Change::Placed(it) | Change::Append(it) if !opened::is_log(*it));
         let is_closed = held::has_changes() && cutting::gate().is_some_and(|it| it.is_covered());
         !is_fatal || is_closed || (held::note_changes(), !matches!(held::take_cut(None), Outcome::Refused)).1
     }
@@ -141,8 +138,15 @@ impl Change {
                 path.map(|path| repeats::note_change(&path, write_mode)).unwrap_or_default()
             }
             (Change::Naming(source), Some((ByPath::Move, _))) => repeats::note_change(source, WriteMode::Afresh),
+            _ if let Some(folder) = self.folder_of_new_name(call) => repeats::note_change(folder, WriteMode::InPlace),
             _ => Vec::new(),
         }
+    }
+
+    /// That stands for a name which may be another in a replay.
+    fn folder_of_new_name(&self, call: &Syscall) -> Option<&Path> {
+        let (Change::Naming(path), Some((ByPath::Make, _))) = (self, calls::by_path(call)) else { return None };
+        path.parent().filter(|_| may_differ() && cutting::is_possible())
     }
 
     /// What shows later whether it has been made.
@@ -169,6 +173,12 @@ impl Change {
             Change::Placed(_) | Change::Release(_) => None,
         }
     }
+}
+
+/// Whether a replay could come to other changes.
+fn may_differ() -> bool {
+    use crate::nondeterminism::{output_gate, races::Races};
+    output_gate::has_drawn() || Races::has_any() || unlogged::has_read()
 }
 
 /// Whether it is a log that Python's threads append to. A replay leaves out what they have written there.
