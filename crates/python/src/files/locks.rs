@@ -62,9 +62,13 @@ fn handle_taken(call: &Syscall, session: Option<u64>) -> i64 {
     let (request, descriptor) = (calls::request_of(call), call.arguments[0] as RawFd);
     let (scope, _) = scope_of(request, descriptor);
     let let_go = || _ = calls::try_lock(undoing(request), descriptor);
-    while let Finding::Yielded { is_held } = reservations::look(descriptor, scope, session.is_none(), let_go) {
-        if is_held && calls::by_descriptor(call) == (ByDescriptor::Lock { waits: false }) {
-            return -i64::from(EWOULDBLOCK);
+    let waits = calls::by_descriptor(call) != (ByDescriptor::Lock { waits: false });
+    loop {
+        match reservations::look(descriptor, scope, session.is_none(), let_go) {
+            Finding::Free | Finding::Orphaned => break,
+            Finding::Overdue => return -i64::from(ENOLCK),
+            Finding::Yielded { is_held: true } if !waits => return -i64::from(EWOULDBLOCK),
+            Finding::Yielded { .. } => {}
         }
         let take = || cutting::without_interpreter(|| calls::perform(call));
         if let Some(error @ ..0) = std::iter::repeat_with(take).find(|result| *result != -i64::from(EINTR)) {

@@ -114,6 +114,10 @@ pub fn warn(driver: CallerId, text: String) {
     crate::inputs::session().map(|session| session.warn_once(driver, Warning { key: text.clone(), text }));
 }
 
+pub fn warn_running_steps(text: String) {
+    InputLog::of_running_steps().iter().filter_map(|it| it.driver()).for_each(|driver| warn(driver, text.clone()));
+}
+
 fn warn_of_repeat(driver: CallerId, path: &Path) {
     let text = "A task or actor was recovered after a failure, with no cut of its latest changes to";
     warn(driver, format!("{text} {}. It may make some of them twice.", path.display()));

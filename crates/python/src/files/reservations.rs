@@ -18,7 +18,7 @@ use upwell_client::{Plain, Recorder, Worker};
 use upwell_protocol::ObjectId;
 
 use super::input_log::InputLog;
-use super::{cutting, held, opened, sessions};
+use super::{cutting, held, opened, repeats, sessions};
 
 const PREFIX: &str = "user.upwell.lock.";
 const MAX_NAMES_BYTES: usize = 64 << 10;
@@ -26,7 +26,8 @@ const MAX_NAMES_BYTES: usize = 64 << 10;
 const QUIET_WAIT: Duration = Duration::from_millis(200);
 
 const ROUND: Duration = Duration::from_secs(1);
-/// For a file on one machine's own disk, whose holder may have gone on elsewhere with a copy.
+const NOTABLE_WAIT: Duration = Duration::from_secs(10);
+/// On one machine's own disk the request then fails, since the holder may have gone on elsewhere with a copy.
 const LOCAL_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What a lock covers.
@@ -272,6 +273,8 @@ pub enum Finding {
     Yielded {
         is_held: bool,
     },
+    /// The thread has let go of it, and has waited for as long as it may.
+    Overdue,
 }
 
 /// Call it once a lock has been taken. The engine takes those of a work item that it restores, and so `may_be_own`.
@@ -286,10 +289,22 @@ pub fn look(descriptor: RawFd, scope: Scope, may_be_own: bool, let_go: impl FnOn
         {
             continue;
         }
-        if !is_own && !is_void(descriptor, found) {
+        if !is_own && !is_void(found) {
             let_go();
-            await_holder(descriptor, scope, found);
-            return Finding::Yielded { is_held: !is_void(descriptor, found) };
+            let Some(waited) = await_holder(descriptor, scope, found) else {
+                return Finding::Yielded { is_held: !is_void(found) };
+            };
+            let link = opened::link_to(descriptor);
+            let is_overdue = waited > LOCAL_TIMEOUT && !sessions::is_served(&link);
+            if let Some(path) = std::fs::read_link(link).ok().filter(|_| waited >= NOTABLE_WAIT) {
+                let fate = if is_overdue { "is refused" } else { "waits for" };
+                let reason = "another has died with that, and needs the file as it was";
+                repeats::warn_running_steps(format!(
+                    "A task or actor {fate} a lock on {}, since {reason}.",
+                    path.display()
+                ));
+            }
+            return if is_overdue { Finding::Overdue } else { Finding::Yielded { is_held: true } };
         }
         found.remove(descriptor, scope);
         finding = Finding::Orphaned;
@@ -305,13 +320,13 @@ fn waits() -> MutexGuard<'static, BTreeMap<ObjectId, Option<Duration>>> {
     WAITS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn is_void(descriptor: RawFd, reservation: Reservation) -> bool {
-    let is_left = |waited| waited > LOCAL_TIMEOUT && !sessions::is_served(&opened::link_to(descriptor));
-    waits().get(&reservation.until).is_some_and(|waited| waited.is_none_or(is_left))
+fn is_void(reservation: Reservation) -> bool {
+    waits().get(&reservation.until).is_some_and(Option::is_none)
 }
 
 /// It returns after a while in any case, since the work item may be back by now, and hold the lock for good.
-fn await_holder(descriptor: RawFd, scope: Scope, reservation: Reservation) {
+/// If the reservation still stands, it gives the length of all the waits for that.
+fn await_holder(descriptor: RawFd, scope: Scope, reservation: Reservation) -> Option<Duration> {
     let (began, is_gone) = (Instant::now(), || Reservation::read(descriptor, scope) != Some(reservation));
     let _covering = held::Covering::begin();
     Recorder::note_unrecorded();
@@ -324,7 +339,9 @@ fn await_holder(descriptor: RawFd, scope: Scope, reservation: Reservation) {
         !is_gone() && crate::inputs::session().and_then(ask).unwrap_or(true)
     });
     let waited = waits().remove(&reservation.until).flatten().unwrap_or_default() + ROUND;
-    (!is_gone()).then(|| waits().insert(reservation.until, (!has_ended).then_some(waited)));
+    let waited = (!is_gone()).then_some((!has_ended).then_some(waited))?;
+    waits().insert(reservation.until, waited);
+    waited
 }
 
 /// A lock has been refused, so its holder is alive.

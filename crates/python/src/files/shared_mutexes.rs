@@ -129,6 +129,7 @@ unsafe fn lock(mutex: *mut pthread_mutex_t, descriptor: RawFd, scope: Scope, tak
         exempt(held::await_locks);
         match finding {
             Finding::Yielded { .. } => continue,
+            Finding::Overdue => return libc::ENOLCK,
             Finding::Free => {}
             Finding::Orphaned => {
                 // SAFETY: the thread holds the mutex, and leaves it as the C library does after such a death.
