@@ -630,6 +630,9 @@ class CoveredChanges:
         """Waits for a cut, just before or after a commit that no input log has. A replay that repeats it warns."""
 
     @staticmethod
+    def end_cuts() -> None:
+        """The work item is to be asked again whether it may have any."""
+    @staticmethod
     def end_cut() -> None:
         """Until then no thread of a restored process changes a file or a lock."""
 
@@ -1291,6 +1294,12 @@ class Gate:
 
     def pass_inexact(self, reason: str) -> None:
         """Lets out all that is held with no cut. If that has an output, its node saves the reason and warns."""
+    def forgo_cut(self, reason: str) -> bool:
+        """Whether all that is held can do without the cut which has failed. If so, nothing waits for that any more."""
+    def report_obstacle(self, reason: str) -> None:
+        """The node fails the steps that are running, and then ends this worker."""
+    def is_quiet(self) -> bool:
+        """Whether a step is running, and a cut of this moment would go with no call, item or reply."""
     def give_up(self) -> None:
         """On the cut that has been taken, if any. Its outputs go on waiting."""
 
@@ -1457,6 +1466,7 @@ class TaskContext:
 
     def expect_farewell(self) -> None: ...
     def report_outdated(self) -> None: ...
+    def report_stale_look(self) -> None: ...
     def retire(self) -> None: ...
 
 @final
@@ -1691,6 +1701,8 @@ class SnapshotDeclined(RuntimeError):
 
     is_passing: bool
     """Whether it was only a mishap, so that another attempt may well succeed."""
+    is_final: bool
+    """Whether the machine or a GPU rules out every image."""
     mapping: str | None
     """The name of the one that was in the way."""
 

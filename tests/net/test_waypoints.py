@@ -3,12 +3,13 @@
 import ctypes
 import functools
 import os
+import time
 
 import pytest
 
 import upwell
 from net import matrix
-from upwell.exceptions import ActorDiedError, WorkerCrashedError
+from upwell.exceptions import NondeterminismError
 
 
 def crash_once(marker):
@@ -20,6 +21,15 @@ def crash_once(marker):
 def crash_once_natively(marker):
     if ctypes.CDLL(None).mkdir(bytes(marker), 0o700) == 0:
         os.kill(os.getpid(), 9)
+
+
+def crash_once_slowly(marker):
+    """A snapshot falls between its look and its change, and another between that and its end."""
+    if not marker.exists():
+        time.sleep(0.2)
+        marker.mkdir()
+        time.sleep(0.2)
+        os._exit(1)
 
 
 def step(source, crash, folder, ledger, number):
@@ -41,17 +51,14 @@ def run(runner, crash, folder, ledger, source=matrix.from_entropy):
 
 
 @pytest.mark.program(seconds=4)
-@pytest.mark.parametrize("crash", [crash_once, crash_once_natively])
+@pytest.mark.parametrize("crash", [crash_once, crash_once_natively, crash_once_slowly])
 @pytest.mark.parametrize("runner", ["task", "actor", "threaded_actor", "async_actor"])
 def test_it_ends_with_the_keys_that_it_has_shown(testbed, folder, runner, crash, matrix_by_value):
-    try:
-        keys = run(runner, crash, folder, ledger := matrix.Ledger.remote())
-    except ActorDiedError as error:
-        if runner == "threaded_actor" and "was run again after a failure" in str(error) and testbed.warnings():
-            pytest.xfail("R1908 is a known issue: on a busy machine the actor loses its snapshots, and dies")
-        raise
+    keys = run(runner, crash, folder, ledger := matrix.Ledger.remote())
     assert len(keys) == matrix.KEYS and keys == matrix.told(folder, ledger) == matrix.lines(folder, ledger)
-    assert [it for it in testbed.warnings() if crash is crash_once or "earlier output snapshot" not in it] == []
+    assert [
+        it for it in testbed.warnings() if crash is not crash_once_natively or "earlier output snapshot" not in it
+    ] == []
 
 
 def test_one_that_always_crashes_still_fails(testbed, folder, matrix_by_value):
@@ -59,7 +66,7 @@ def test_one_that_always_crashes_still_fails(testbed, folder, matrix_by_value):
         ctypes.CDLL(None).mkdir(bytes(marker), 0o700)
         os._exit(1)
 
-    with pytest.raises(WorkerCrashedError):
+    with pytest.raises(NondeterminismError, match="call number 1, to add, was different"):
         run("task", crash, folder, ledger := matrix.Ledger.remote(), matrix.from_race)
     assert len(matrix.told(folder, ledger)) == 2
     assert any("earlier output snapshot" in it for it in testbed.warnings())

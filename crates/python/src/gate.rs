@@ -105,6 +105,18 @@ impl Gate {
         self.client().pass_inexact(reason, false).or_raise()
     }
 
+    fn forgo_cut(&self, reason: &str) -> PyResult<bool> {
+        self.client().forgo_cut(reason, false).or_raise()
+    }
+
+    fn report_obstacle(&self, reason: &str) -> PyResult<()> {
+        self.client().report_obstacle(reason).or_raise()
+    }
+
+    fn is_quiet(&self) -> PyResult<bool> {
+        self.client().is_quiet().or_raise()
+    }
+
     fn give_up(&self) -> PyResult<()> {
         let sealed = self.sealed.lock().take();
         sealed.map_or(Ok(()), |sealed| self.client().give_up(sealed)).or_raise()

@@ -29,6 +29,7 @@ pub fn declined(py: Python, why: Declined) -> PyErr {
     let described =
         value.setattr("is_passing", matches!(why, Declined::Failed(_))).and(value.setattr("descriptor", descriptor));
     let mapping = if let Declined::Mapping { path, .. } = &why { Some(path.as_str()) } else { None };
+    let described = described.and(value.setattr("is_final", matches!(why, Declined::Platform(_) | Declined::Gpu(_))));
     described.and(value.setattr("mapping", mapping)).err().unwrap_or(error)
 }
 

@@ -181,6 +181,10 @@ impl TaskContext {
         self.client().expect_farewell().or_raise()
     }
 
+    fn report_stale_look(&self) -> PyResult<()> {
+        self.client().report_stale_look().or_raise()
+    }
+
     fn report_outdated(&self) -> PyResult<()> {
         self.client().report_outdated().or_raise()
     }

@@ -2,7 +2,8 @@
 //!
 //! The cut is taken with those requests still in memory, and the node logs it and them together. So a process that is
 //! restored from it has nothing to send again but its questions. Where there can be no cut, the node is told
-//! that the chain is behind, and that the work item's history is *inexact*.
+//! to fail the steps that are waiting. Only if the user has allowed it, or if the cut was a precaution, do their outputs
+//! leave all the same. The chain is then behind, and the work item's history is *inexact*.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
@@ -50,9 +51,14 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Checkpoint { state: Some(_), .. } => Class::Output,
         _ if op.is_output() => Class::Output,
         Op::Notify { .. } => Class::Print,
-        Op::Begin | Op::Dying | Op::Warn { .. } | Op::Cut(_) | Op::Uncover | Op::Inexact(_) | Op::AwaitSave => {
-            Class::Free
-        }
+        Op::Begin
+        | Op::Dying
+        | Op::Warn { .. }
+        | Op::Cut(_)
+        | Op::Uncover
+        | Op::Inexact(_)
+        | Op::Obstructed(_)
+        | Op::AwaitSave => Class::Free,
         _ => Class::Follower,
     }
 }
@@ -92,6 +98,8 @@ pub(crate) struct Gate {
     is_urgent: bool,
     changes: u64,
     has_chain: bool,
+    /// Nothing has left since the chain's last cut.
+    is_current: bool,
     is_in_reserve: bool,
     reserves_next: bool,
     is_abandoned: bool,
@@ -150,6 +158,7 @@ impl Gate {
     }
 
     pub fn handle_verdict(&mut self, is_kept: bool) {
+        self.is_current = is_kept && self.position == Position::Closed;
         (self.awaits_verdict, self.has_chain) = (false, is_kept);
     }
 
@@ -296,6 +305,7 @@ impl Gate {
             self.release(notice, self.held.len());
         }
         (self.position, self.is_due, self.has_printed_draw, self.riding_bytes) = (position, false, false, 0);
+        self.is_current = false;
     }
 
     fn pass_first(&mut self) {
@@ -363,6 +373,39 @@ impl<I: RecordedInputs> Session<I> {
             self.gate.release(Some((Op::Inexact(reason.into()), Vec::new())), 0);
         }
         self.uncover();
+    }
+
+    /// For a cut that could not be had. Returns whether what is held can do without it, and has been seen to. A chain
+    /// that is current stays so if nothing waits, and a reply that has a checkpoint needs no cut.
+    pub fn forgo_cut(&mut self, reason: &str, is_change: bool) -> bool {
+        self.sort_outputs();
+        let lacks_state = |(it, _): &(Request, _)| match &it.op {
+            Op::Finish(finish) => finish.checkpoint.is_none(),
+            Op::Flush | Op::Notify { .. } => true,
+            op => class_of(it) == Class::Output && !matches!(op, Op::Release(_) | Op::Checkpoint { .. }),
+        };
+        let needs_cut = is_change || self.gate.is_urgent || self.gate.held.iter().any(lacks_state);
+        if needs_cut && !self.work.may_diverge {
+            return false;
+        }
+        if !needs_cut && !self.gate.holds_any_output() && self.gate.is_current && self.gate.sealed.is_none() {
+            (self.gate.is_due, self.gate.is_stale) = (false, false);
+            self.gate.unseal();
+        } else {
+            self.pass_inexact(reason, is_change);
+        }
+        true
+    }
+
+    /// For one that has been waited for in vain. The node fails the steps that are running, and then ends the worker.
+    pub fn report_obstacle(&mut self, reason: &str) {
+        self.gate.release(Some((Op::Obstructed(reason.into()), Vec::new())), 0);
+    }
+
+    /// Whether a cut of this moment would go with no call, item or reply, so that a step could go back past it.
+    pub fn is_quiet(&mut self) -> bool {
+        self.sort_outputs();
+        !self.work.begun().is_empty() && self.gate.held.iter().all(|(request, _)| request.op.is_quiet())
     }
 
     /// Opens it for good. A cut that is under way is never sent.
@@ -606,7 +649,8 @@ impl<I: RecordedInputs> Session<I> {
         gate.released.clear();
         // Its cut is in reserve no more. Another in the same place would pass for progress, if it keeps crashing.
         (gate.is_in_reserve, gate.is_stale) = (false, false);
-        (gate.sealed, gate.opens_to, gate.awaits_verdict, gate.has_chain) = (None, None, false, true);
+        (gate.sealed, gate.opens_to, gate.awaits_verdict) = (None, None, false);
+        (gate.has_chain, gate.is_current) = (true, true);
         let on_lease = applied.iter().filter(|(request, _)| may_have_more && request.within.is_none());
         holds.extend(on_lease.flat_map(|(request, _)| made_by(request)));
 

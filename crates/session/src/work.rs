@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use upwell_protocol::session::{Backlog, DISPATCH_BATCH_LIFETIME, InputStream, Op, Run, Unwind};
-use upwell_protocol::{CallerId, Kind, Map, Spec, TaskId, Time};
+use upwell_protocol::{CallerId, Kind, Map, OnDivergence, Spec, TaskId, Time};
 
 use crate::{Context, Delivery};
 
@@ -97,6 +97,8 @@ pub struct Work {
     has_past_turns: bool,
     /// The actor is never replayed, so its lease holds all that it makes and reads.
     keeps_no_history: bool,
+    /// The user has asked for the work item to go on even if a replay of it differs.
+    pub(crate) may_diverge: bool,
     cancelled: BTreeSet<TaskId>,
     pub(crate) unwindings: Map<TaskId, Unwind>,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
@@ -219,6 +221,9 @@ impl Work {
         self.is_next_bundled = false;
         self.has_past_turns |= matches!(order, Order::Turns { .. });
         self.is_checkpoint_order_void = matches!(order, Order::Checkpoint(_)).then_some(false);
+        if let Some(demand) = order.spec().and_then(Spec::demand) {
+            self.may_diverge = demand.on_divergence == Some(OnDivergence::GoOn);
+        }
         if !order.is_task() {
             self.keeps_no_history |= matches!(&order, Order::Run(run, _) if run.spec.keeps_no_history());
             if let Some(actor) = order.spec().filter(|spec| spec.demand().is_some()) {

@@ -1,5 +1,4 @@
-# Bug R540: open, now and then.
-# Symptom: "], expected ["
+# Bug R540: fixed.
 """A task has a connection open, and logs a count that a race has decided. Its replay comes to another, and goes on for
 the sake of that connection. It should return what its log has."""
 

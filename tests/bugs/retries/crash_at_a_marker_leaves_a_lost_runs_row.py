@@ -1,6 +1,4 @@
-# Bug R1908: open, now and then.
-# Symptom: "), expected ("
-# Symptom: "table rows already exists"
+# Bug R1908: fixed.
 """A task crashes itself once, by a marker file. Its database keeps a row of the lost run in place of its own."""
 
 import sqlite3

@@ -1,6 +1,4 @@
-# Bug R1908: open, now and then.
-# Symptom: "got ActorDiedError"
-# Symptom: "got RayTaskError(FileExistsError)"
+# Bug R1908: fixed.
 """A threaded actor has replied with a key from native code. Its next call tells a ledger, leaves a marker and crashes
 once. The actor should go on."""
 

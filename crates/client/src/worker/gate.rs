@@ -143,6 +143,19 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().map(|mut state| state.session.pass_inexact(reason, is_change))
     }
 
+    /// As [`session::Session::forgo_cut`].
+    pub fn forgo_cut(self, reason: &str, is_change: bool) -> Result<bool, Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.forgo_cut(reason, is_change))
+    }
+
+    pub fn report_obstacle(self, reason: &str) -> Result<(), Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.report_obstacle(reason))
+    }
+
+    pub fn is_quiet(self) -> Result<bool, Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.is_quiet())
+    }
+
     /// For a change that only a replay knows how to settle. It does not wait.
     pub fn leave_behind(self) {
         if let Ok(mut state) = self.0.submitter.exchange.open() {

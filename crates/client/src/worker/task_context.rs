@@ -155,6 +155,10 @@ impl TaskContext<'_> {
         self.say_within_step(Op::Unsure)
     }
 
+    pub fn report_stale_look(self) -> Result<(), Error> {
+        self.say_within_step(Op::StaleLook)
+    }
+
     pub fn report_read_afresh(self) -> Result<(), Error> {
         self.say_within_step(Op::ReadAfresh)
     }

@@ -1,12 +1,12 @@
 //! Has a cut taken for a thread that stands in a system call, be that one of Python's or a library's own.
 //!
 //! A cut needs the interpreter. A thread that holds it lends it for the wait. Another may hold it while it waits for
-//! this very thread, so the wait is given up if that one cannot be made to lend it.
+//! this very thread, so the step fails in the end if that one cannot be made to lend it.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{mem, thread};
 
 use pyo3::{ffi, prelude::*};
 use upwell_client::{Error, Gate, Host, Recorder};
@@ -14,9 +14,12 @@ use upwell_client::{Error, Gate, Host, Recorder};
 pub use super::loans::without_interpreter;
 
 pub const TICK: Duration = Duration::from_micros(200);
-/// It is halved each time that it runs out, since a library that has once kept the interpreter will again.
-const TIMEOUT: Duration = Duration::from_secs(16);
-const MAX_HALVINGS: u32 = 11;
+/// For work that may go on without a cut it is halved each time, since a library that keeps the interpreter will again.
+const TIMEOUT: Duration = Duration::from_secs(40);
+const MAX_HALVINGS: u32 = 12;
+const NOTABLE_WAIT: Duration = Duration::from_secs(10);
+/// No tick counts for more, so that a pause of the whole process uses up nothing.
+const MAX_TICK: Duration = Duration::from_millis(100);
 const KEPT: &str = "another thread keeps the interpreter";
 
 /// Begins cuts, and returns whether the work item may have any. It returns `None` between two tasks.
@@ -42,6 +45,11 @@ pub fn end_task() {
     [&HAS_BEGUN, &IS_FORBIDDEN].iter().for_each(|flag| flag.store(false, SeqCst));
     TIMEOUTS.store(0, SeqCst);
     REFUSALS.store(0, SeqCst);
+}
+
+/// An actor that has asked for pickles may have cuts for the sake of a draw.
+pub fn note_draw() {
+    IS_FORBIDDEN.store(false, SeqCst);
 }
 
 pub fn gate() -> Option<Gate<'static>> {
@@ -75,16 +83,25 @@ pub fn has_begun() -> bool {
 
 /// Returns whether the work item's outputs now wait for cuts. Call it [`without_interpreter`].
 pub fn begin() -> bool {
-    HAS_BEGUN.load(SeqCst) || (reach_interpreter() && HAS_BEGUN.load(SeqCst))
+    while !HAS_BEGUN.load(SeqCst) && !reach_interpreter() && !may_do_without() {
+        thread::sleep(MAX_TICK);
+    }
+    HAS_BEGUN.load(SeqCst)
+}
+
+/// For a thread that has waited for the interpreter in vain. If it may not, its step is failed, and it must wait on.
+fn may_do_without() -> bool {
+    let Some(gate) = gate() else { return true };
+    let may_go_on = gate.forgo_cut(KEPT, true).unwrap_or(true);
+    TIMEOUTS.fetch_add(may_go_on.into(), SeqCst);
+    (!may_go_on).then(|| gate.report_obstacle(KEPT));
+    may_go_on
 }
 
 /// Call it [`without_interpreter`].
 pub fn take() -> Outcome {
     let Some(gate) = gate() else { return Outcome::Refused };
-    if !HAS_BEGUN.load(SeqCst) && !reach_interpreter() {
-        _ = gate.pass_inexact(KEPT, true);
-    }
-    if !HAS_BEGUN.load(SeqCst) {
+    if !begin() {
         return Outcome::Refused;
     }
     let cover = || gate.cover_change(&Waiter(Instant::now()));
@@ -96,8 +113,7 @@ pub fn take() -> Outcome {
     }
     match outcome {
         Ok(true) => (REFUSALS.store(0, SeqCst), Outcome::Taken).1,
-        Ok(false) => Outcome::Refused,
-        Err(Error::Interrupted(_)) => (gate.pass_inexact(KEPT, true), Outcome::Refused).1,
+        Ok(false) | Err(Error::Interrupted(_)) => Outcome::Refused,
         Err(_) => Outcome::Superseded,
     }
 }
@@ -129,12 +145,20 @@ fn is_interpreter_free() -> bool {
     {
         return (AWAITS_INTERPRETER.store(false, SeqCst), false).1;
     }
-    // Ticks are counted, so that a pause of the whole process uses up nothing.
-    let ticks = max_wait().div_duration_f32(TICK) as usize;
-    let mut watch = super::lending::watch();
-    let is_reached = (0..ticks).any(|_| (thread::sleep(TICK), watch(), !AWAITS_INTERPRETER.load(SeqCst)).2);
-    TIMEOUTS.fetch_add((!is_reached).into(), SeqCst);
-    is_reached
+    let (mut watch, mut waited, mut at) = (super::lending::watch(), Duration::ZERO, Instant::now());
+    while waited < max_wait() {
+        thread::sleep(TICK);
+        watch();
+        if !AWAITS_INTERPRETER.load(SeqCst) {
+            return true;
+        }
+        let tick = mem::replace(&mut at, Instant::now()).elapsed().min(MAX_TICK);
+        if (waited..waited + tick).contains(&NOTABLE_WAIT) {
+            super::repeats::warn_running_steps(format!("A task or actor waits for a snapshot, since {KEPT}."));
+        }
+        waited += tick;
+    }
+    false
 }
 
 fn max_wait() -> Duration {
@@ -160,7 +184,7 @@ impl Host for InSyscall {
 
     fn check_interrupt(&self) -> Result<(), Error> {
         if awaits_cut() && !super::held::is_unsettled() && !without_interpreter(is_interpreter_free) {
-            gate().inspect(|gate| _ = gate.pass_inexact(KEPT, true));
+            may_do_without();
         }
         Ok(())
     }
@@ -177,6 +201,6 @@ impl Host for Waiter {
     fn check_interrupt(&self) -> Result<(), Error> {
         const USUAL_WAIT: Duration = Duration::from_millis(90);
         let is_in_vain = self.0.elapsed() > USUAL_WAIT && !super::held::is_unsettled() && !reach_interpreter();
-        if is_in_vain { Err(Error::Interrupted(KEPT.into())) } else { Ok(()) }
+        if is_in_vain && may_do_without() { Err(Error::Interrupted(KEPT.into())) } else { Ok(()) }
     }
 }

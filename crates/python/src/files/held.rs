@@ -284,6 +284,12 @@ impl CoveredChanges {
     }
 
     #[staticmethod]
+    fn end_cuts() {
+        cutting::end_task();
+        HAS_CHANGES.store(false, SeqCst);
+    }
+
+    #[staticmethod]
     fn end_cut() {
         if is_unsettled() {
             crate::claims::resume();

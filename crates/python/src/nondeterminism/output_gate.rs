@@ -27,6 +27,7 @@ static PASSED_FORKS: AtomicU32 = AtomicU32::new(0);
 
 pub fn note_draw() {
     [&HAS_DRAWN, &IS_DRAW_NEW, &IS_DRAW_UNSENT, &IS_DRAW_UNPRINTED].iter().for_each(|flag| flag.store(true, SeqCst));
+    cutting::note_draw();
 }
 
 /// Gathers what the stubs and the net have seen.
@@ -97,6 +98,9 @@ pub fn hold(call: &Syscall, output: Output) {
     if output == Output::Print && may_cut && take_draw_for_print() {
         files::cover_send();
     }
+    if output == Output::Lasting && may_cut && has_drawn() && !cutting::is_unrecorded() {
+        begin_cuts();
+    }
     if output == Output::Lasting && may_cut && take_draw() && !files::cover_draw() {
         HAS_DRAWN.store(true, SeqCst);
     }
@@ -146,9 +150,14 @@ pub fn prepare_logged_change(host: Option<&impl Host>) -> Result<(), Error> {
     if has_drawn() && Recorder(Some(session)).is_recording() {
         IS_DRAW_NEW.store(false, SeqCst);
         doubt_new_change(host)?;
-        cutting::is_possible().then(|| cutting::without_interpreter(cutting::begin));
+        begin_cuts();
     }
     Ok(())
+}
+
+/// For a draw that has yet to be taken, since whether the work item may have cuts can depend on that.
+fn begin_cuts() {
+    (cutting::is_possible() && !cutting::has_begun()).then(|| cutting::without_interpreter(cutting::begin));
 }
 
 /// A replay that comes to a new change while logged ones lie ahead of it has gone another way, so it has its node turn

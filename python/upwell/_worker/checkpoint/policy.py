@@ -37,7 +37,8 @@ class CheckpointPolicy:
             checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
         if is_due and not run.finished:
             checkpoint = actor.save_for_reply()
-        if is_nondeterministic and checkpoint is None and not run.finished and actor.uses_pickles():
+        lacks_pickle = checkpoint is None and not run.finished
+        if (is_nondeterministic or actor.has_cuts_for_call) and lacks_pickle and actor.uses_pickles():
             actor.turn_to_cuts()
         if ref_futures.resolvers and ref_futures.are_any_awaited():
             self._snapshots.cuts.begin()  # Their callbacks will race with the next calls.
@@ -63,6 +64,7 @@ class CheckpointPolicy:
             is_nondeterministic = actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.can_be_had()
         return bool(
             needs_pickle
+            or actor.has_cuts_for_call
             or actor.settings.checkpoint == "every_call"
             or (is_nondeterministic and actor.is_due_for_nondeterminism(run))
             or (self._probe is not None and self._probe.wants_checkpoint(actor))

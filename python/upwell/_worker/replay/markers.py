@@ -45,6 +45,8 @@ class _Step:
         self.shown: str | None = None
         self.asked: set[str] = set()
         """Since the last change to anything else."""
+        self.restores_at_look: dict[str, int] = {}
+        """How often the process had gone on from a cut when it last looked at each of those."""
         self.changed: set[str] = set()
         self.spent: set[str] = set()
         """Each can be no marker, since other changes may rest on what was found there."""
@@ -136,12 +138,12 @@ def _listing_with(path: str) -> str:
     return os.path.dirname(os.path.normpath(path)) + os.sep
 
 
-def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool, appends: bool) -> bool:
+def note_request(path: str, restores: int, *, is_logged: bool, asks: bool, changes: bool, appends: bool) -> bool:
     """Returns whether this look has made a marker of it."""
     if not (step := _step()):
         return False
     if len(step.asked) + len(step.changed) + len(step.spent) >= _MAX_PATHS:
-        step.asked.clear()
+        step.asked, step.restores_at_look = set(), {}
         step.are_changes_known = False
         return False
     step.are_changes_known &= not is_logged
@@ -156,12 +158,21 @@ def note_request(path: str, *, is_logged: bool, asks: bool, changes: bool, appen
             step.ahead = None if name == step.ahead else step.ahead
     if asks:
         step.asked.add(path)
+        if not changes:
+            step.restores_at_look[path] = restores
     relied_on = step.since_marker if step.marker and not step.ahead else step.relied_on
     name = os.path.dirname(path) if appends else path
     while name not in relied_on:
         relied_on.add(name)
         name = os.path.dirname(name)
     return asks and not changes and path == step.tally and path not in step.spent and path != step.marker
+
+
+def is_look_stale(path: str, restores: int) -> bool:
+    """Whether the step knows this path only from a look that came before its process was restored."""
+    looks = step.restores_at_look if (step := _step()) else {}
+    names = os.path.normpath(path), _listing_with(path)
+    return max((looks[it] for it in names if it in looks), default=restores) != restores
 
 
 @contextlib.contextmanager
@@ -209,6 +220,7 @@ def note_change(path: str | None, *, is_done: bool) -> bool:
     own = (step.asked & {path} or step.asked & {_listing_with(path)}) if path else set()
     step.spent |= step.asked - own
     step.asked, step.tally = own, step.tally if step.tally == path else None
+    step.restores_at_look = {it: step.restores_at_look[it] for it in own & step.restores_at_look.keys()}
     if is_done or not step.ahead:  # Otherwise it is only writing again what it had before its marker.
         has_called, step.outputs = step.outputs != Recorder.count_outputs(), Recorder.count_outputs()
         if not own - step.spent and not step.ahead and not has_called and step.may_follow_marker_by(path):

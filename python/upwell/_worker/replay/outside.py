@@ -67,8 +67,6 @@ another goes on to change."""
 restores = 0
 """How often this process has gone on from a cut."""
 is_cut_in_reserve = False
-has_connections: Callable[[], bool] = bool
-"""Whether any is open that a replay makes again."""
 
 
 class _Begun(NamedTuple):
@@ -167,7 +165,9 @@ class Request:
             past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
         self.is_logged = past is not None
         self._outcome = past[0] if past else None
-        if path and markers.note_request(path, is_logged=self.is_logged, asks=asks, changes=changes, appends=appends):
+        if path and markers.note_request(
+            path, restores, is_logged=self.is_logged, asks=asks, changes=changes, appends=appends
+        ):
             save(path, waits=False)
 
     def outcome(self) -> Any:
@@ -182,6 +182,8 @@ class Request:
         if not self.was_begun:
             if has_raced() and not (self._path and disks.is_remade(self._path)):
                 Recorder.doubt_new_change()
+            if self._path and Recorder.has_changes_ahead() and not disks.is_remade(self._path):
+                _refuse_other_draws_change(self._path)
             self.was_begun, self.intent = True, intent
             for _ in range(2):  # The answer to a save may lie waiting while its machine is frozen.
                 began_at = time.monotonic()
@@ -203,6 +205,8 @@ class Request:
         return value
 
     def end(self, entry: Any) -> None:
+        if restores and self.was_begun and self._path and isinstance(entry, _Raised):
+            _report_if_stale(self._path)
         try:
             whole = pickle.dumps(entry)
         except Exception:  # It has a path of a class that only this process knows.
@@ -211,6 +215,13 @@ class Request:
         Recorder.record(self._site, pickle.dumps(_Large(kept)) if kept else whole)
         if self.was_begun:
             save(self._path, follows_up=True)
+
+
+def _report_if_stale(path: str) -> None:
+    """A change has failed. A process that has gone back to a waypoint may have met the lost run's marker."""
+    if markers.is_look_stale(path, restores):
+        TaskContext(attached().session).report_stale_look()
+        attached().session.flush()
 
 
 def raised(error: BaseException, depth: int = _MAX_CAUSES) -> _Raised:
@@ -282,22 +293,25 @@ def doubt_changes_ahead() -> None:
 def compare_written(site: int, checksum: int) -> None:
     """The same where it is known what was written."""
     is_other_draw = _has_drawn() and replayed(site_of("written", site), lambda: checksum) != checksum
-    is_other_race = _has_raced_as_task() and replayed_aside(site_of("written", site), checksum) != checksum
-    if is_other_race and has_connections() and not is_other_draw:  # A cut would find them reset.
-        notices.warn("written", "was recovered after a failure, and may go on with other values than it had written.")
-    elif is_other_race or is_other_draw:
-        TaskContext(attached().session).report_doubt()
-        attached().session.flush()  # Or its next change would race with its end.
+    if is_other_draw or (has_raced() and replayed_aside(site_of("written", site), checksum) != checksum):
+        _refuse_difference("it came to write other bytes to a file than it had written there")
+
+
+def _refuse_other_draws_change(path: str) -> None:
+    """The log lacks this change, and has others ahead."""
+    if Nondeterminism.has_drawn() and not children.is_child and not Recorder.sees_marker():
+        _refuse_difference(f"it came to a change to {path} in place of those that it had made")
+
+
+def _refuse_difference(reason: str) -> None:
+    """The last bits of a GPU's arithmetic are expected to differ."""
+    if not (process.actor and process.actor.uses_gpu):
+        notices.refuse("written", reason)
 
 
 def may_write_otherwise() -> bool:
     """Whether a replay may come to the same changes with other bytes."""
-    return _has_drawn() or _has_raced_as_task()
-
-
-def _has_raced_as_task() -> bool:
-    """An actor's threads take recorded turns."""
-    return not process.actor and has_raced()
+    return _has_drawn() or has_raced()
 
 
 def has_raced() -> bool:

@@ -62,6 +62,8 @@ class ActorInstance:
     """The last call that has asked for savepoints."""
     has_unsaved_nondeterminism = False
     """Its calls overlap, so the checkpoint goes with the next reply that is alone."""
+    has_cuts_for_call = False
+    """It has asked for pickles, and has turned to cuts only until one goes with the running call's reply."""
     is_replying = has_begun_hooks = has_turned_to_cuts = _has_named_cost = _expects_farewell = False
 
     def __init__(
@@ -271,7 +273,15 @@ class ActorInstance:
 
     def allow_cuts(self) -> None:
         """Though it may have asked for pickles. A class that saves itself may have a secret."""
-        self.has_turned_to_cuts = not hasattr(self.cls, "__upwell_save__")
+        self.has_turned_to_cuts, self.has_cuts_for_call = not hasattr(self.cls, "__upwell_save__"), False
+
+    def allow_cuts_for_call(self) -> None:
+        """The running call is about to show a draw, which no pickle could hold until its reply."""
+        if hasattr(self, "settings") and self._asks_for_pickles() and not self.has_turned_to_cuts:
+            self.allow_cuts()
+            self._stage.snapshots.cuts.begin(is_needed=True)
+            self.has_turned_to_cuts &= self._stage.snapshots.cuts.have_begun()
+            self.has_cuts_for_call = self.has_turned_to_cuts and self.background is None
 
     def _asks_for_pickles(self) -> bool:
         has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)

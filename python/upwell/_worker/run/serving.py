@@ -348,6 +348,9 @@ class Worker:
         if actor.background:
             actor.background.end_order()
         self.snapshots.cuts.gate.settle()
+        if actor.has_cuts_for_call and actor.background is None:
+            self.snapshots.cuts.end_call()
+            actor.has_turned_to_cuts = actor.has_cuts_for_call = False
 
     def _count_call(self, function: object, max_calls: int) -> None:
         if max_calls:

@@ -77,13 +77,17 @@ _LEAST_REST_S, _MAX_REST_S = 0.002, 10.0
 _LEAST_CHAIN_BYTES = 16 << 20
 _MAX_LINKS = 4000
 """A chain gets a new base once it is as large as that, or so long that it takes a second to restore."""
+_MAX_OVERRUN = 3
+"""That waits for a call, item or reply if it can, since a step which keeps crashing can go back past no base."""
 _MAX_FIRST_DELTA_BYTES = 4 << 20
 """Beyond that, the next task has a base of its own."""
 _MAX_STORED_LINKS, _MAX_INHERITED_DELTAS = 8, 64
 """A task with so few leaves its deltas to the next, until there are so many. That one then has little to compare."""
-_MEMORY_TICK_S, _NOTABLE_SHORTAGE_S = 0.2, 10.0
-_LASTING_SHORTAGE_S = 60.0
-"""A large process may never have room for an image in memory, which its secrets need."""
+_WAIT_TICK_S, _NOTABLE_WAIT_S = 0.2, 10.0
+_LASTING_OBSTACLE_S, _LASTING_SHORTAGE_S = 20.0, 60.0
+"""The steps that wait then fail, since the obstacle may be their own. So may the memory be."""
+_MAX_TRY_S = 5.0
+"""No try counts for more, so that a pause of the whole process uses up little."""
 _FORBIDDEN = "it may have no cuts"
 _NOT_KEPT = "its node has not kept the last one"
 _SHIM_PACKAGES = "upwell._worker.replay.", "upwell._worker.effects.", "upwell._worker.concurrency."
@@ -106,8 +110,8 @@ class _NotKept(_LeftToHistory):
 
 class Cuts:
     _held: HeldFiles
-    _short_s = 0.0
-    """For how long outputs have waited for memory since the last cut."""
+    _waited_s = 0.0
+    """For how long outputs have waited in vain since the last cut."""
 
     def __init__(self, session: Session, obstacle: Callable[[], str | None], at_rest: Collection[SnapshotHook]) -> None:
         """The hooks `at_rest` are only for a process whose threads all wait. What they would see to is declined."""
@@ -156,7 +160,8 @@ class Cuts:
         `is_needed`, a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always
         does.
 
-        For as long as it is only a precaution, the work item does without them rather than fail for lack of room.
+        It is only a precaution for as long as a replay would be exact. The work item then does without them rather than
+        fail for an obstacle, or for lack of room.
         """
         self._is_optional &= is_precaution
         self._is_needed |= is_needed
@@ -166,6 +171,9 @@ class Cuts:
                 self._servers = self._servers or Servers(self._cover)
             self.ident = self.ident or Borrowing.start_thread(THREAD_NAME, self._serve, ())
             self.gate.arm()
+
+    def have_begun(self) -> bool:
+        return self._attachment is not None
 
     def cover_outputs(self) -> bool:
         return self._attachment is not None and not self.is_refused
@@ -185,6 +193,8 @@ class Cuts:
 
     def begin_for_changes(self) -> bool | None:
         """Ahead of a change to a file that no input log has. Returns whether a cut may go ahead of that."""
+        if process.actor and Nondeterminism.has_drawn():
+            process.actor.allow_cuts_for_call()
         self.begin(is_needed=True, is_precaution=True)
         return self._attachment is not None if self.task or hasattr(process.actor, "settings") else None
 
@@ -212,6 +222,13 @@ class Cuts:
                     self._cutter.end()
         self.task, self._is_needed, self._is_optional = None, False, True
         Nondeterminism.forget_spelt_addresses()
+
+    def end_call(self) -> None:
+        """For an actor whose reply has left with a pickle. The next cut may still go on from the last."""
+        with Borrowing(), self._lock:
+            self._attachment, self._is_needed, self._is_optional = None, False, True
+            self.gate.open()
+        CoveredChanges.end_cuts()
 
     def end_script(self) -> None:
         """The thread that takes them ends with the interpreter. The machine may yet die before that has."""
@@ -259,27 +276,32 @@ class Cuts:
         with unrecorded(), contextlib.suppress(SessionLost):
             while True:
                 has_chain = self.gate.await_need(min(self._pause_s * _REST_RATIO, _MAX_RUN_S), delay_s)
-                self._pause_s, began_s = 0.0, time.thread_time()
+                self._pause_s, began_s, tried_at = 0.0, time.thread_time(), time.monotonic()
                 if obstacles is not self._obstacles:  # What was in an earlier task's way may have gone with that.
                     obstacles, failures, delay_s, lasting, rests_until_s = self._obstacles, 0, 0.0, "", 0.0
+                    self._waited_s = 0.0
                 if self.gate.pass_repeat():
                     lasting, rests_until_s = "", 0
                     continue
-                self._is_optional &= not Nondeterminism.has_served()
+                self._is_optional = self._is_optional and not _would_replay_differ()
                 if (self._is_optional or lasting == _NOT_KEPT) and time.monotonic() < rests_until_s:
                     self._leave_to_history(lasting)
                     continue
                 with self._lock:
                     refusal = self._try_cut(has_chain)
-                if not isinstance(refusal, _ShortOfMemory):
-                    self._short_s = 0.0 if refusal is None else self._short_s
-                elif self.gate.is_awaited() and self._short_s < _LASTING_SHORTAGE_S:
-                    self._await_memory()
-                    continue
+                if refusal is None:
+                    self._waited_s = 0.0
+                elif self.gate.is_awaited():
+                    self._waited_s += min(time.monotonic() - tried_at, _MAX_TRY_S)
+                    if isinstance(refusal, _ShortOfMemory) and self._waited_s < _LASTING_SHORTAGE_S:
+                        self._wait(refusal)
+                        continue
                 self.is_refused, failures = refusal is not None, failures + 1
                 if refusal is None:
                     failures, delay_s, lasting = 0, 0.0, ""
-                elif failures <= _retries_after(refusal) and str(refusal) != lasting:
+                elif (
+                    failures <= _retries_after(refusal) and str(refusal) != lasting and self._waited_s < _NOTABLE_WAIT_S
+                ):
                     time.sleep(_LEAST_REST_S * failures)
                 elif isinstance(refusal, _native.SnapshotDeclined) and not self._obstacles.are_lasting:
                     failures, self._obstacles.are_lasting = 0, True
@@ -289,18 +311,29 @@ class Cuts:
                     rests_until_s = time.monotonic() + delay_s if str(refusal) == lasting else 0
                     failures, lasting = 0, str(refusal)
                     if not isinstance(refusal, _NotKept):
-                        self._leave_to_history(lasting)
+                        self._handle_lasting(refusal)
 
-    def _await_memory(self) -> None:
-        if self._short_s >= _NOTABLE_SHORTAGE_S and (work_item := self.task or process.actor):
-            text = f"{self._subject()} waits, since its machine has too little free memory for a snapshot."
-            self._session.warn_once(work_item.driver, f"waiting:memory:{self._subject()}", text)
-        time.sleep(_MEMORY_TICK_S)
-        self._short_s += _MEMORY_TICK_S
+    def _handle_lasting(self, refusal: Exception) -> None:
+        """An output that needs a cut never leaves without one, unless no process here could have any."""
+        if self._is_optional or str(refusal) == _FORBIDDEN or getattr(refusal, "is_final", False):
+            self._leave_to_history(str(refusal))
+        elif not self.gate.forgo_cut(_legible(str(refusal))):
+            if self._waited_s >= _LASTING_OBSTACLE_S:
+                self.gate.report_obstacle(_legible(str(refusal)))
+            self._wait(refusal)
+
+    def _wait(self, refusal: Exception) -> None:
+        if self._waited_s >= _NOTABLE_WAIT_S and (work_item := self.task or process.actor):
+            topic, text = "snapshot", f"waits for a snapshot, since {_legible(str(refusal))}."
+            if isinstance(refusal, _ShortOfMemory):
+                topic, text = "memory", "waits, since its machine has too little free memory for a snapshot."
+            self._session.warn_once(work_item.driver, f"waiting:{topic}:{self._subject()}", f"{self._subject()} {text}")
+        time.sleep(_WAIT_TICK_S)
+        self._waited_s += _WAIT_TICK_S
 
     def _leave_to_history(self, reason: str) -> None:
         if reason != _FORBIDDEN:
-            self.gate.pass_inexact(reason.encode(errors="replace").decode())
+            self.gate.pass_inexact(_legible(reason))
         elif (
             process.script
             and not process.script.live_runs
@@ -346,10 +379,9 @@ class Cuts:
         self._is_reserve = self._prefers_replay(changes) and not ChildChanges.has_any()
         wanted = substitutes.wanted(self._held.written, [], self._held.mapped)
         header = headers.header_of(self._subject(), [], wanted, lists_made=True, files=own_files.save())
-        is_long = (
-            self._forks.call_for_base()
-            or self._cutter.chain_bytes > max(self._base_bytes, _LEAST_CHAIN_BYTES)
-            or self._links > _MAX_LINKS
+        fullness = max(self._cutter.chain_bytes / max(self._base_bytes, _LEAST_CHAIN_BYTES), self._links / _MAX_LINKS)
+        is_long = self._forks.call_for_base() or (
+            fullness > 1 and (fullness > _MAX_OVERRUN or not (has_chain and self.gate.is_quiet()))
         )
         has_chain &= self._stored is None or self._links > 0
         if has_chain and self._cutter.has_base and not is_long:
@@ -415,7 +447,7 @@ class Cuts:
 
     def _send_base(self, header: Header, changes: int) -> None:
         is_on_disk, is_secret = not memory.has_room_for_image(0), _has_secrets()
-        if is_on_disk and not memory.has_room_for_image_on_disk(0) and self._short_s < _NOTABLE_SHORTAGE_S:
+        if is_on_disk and not memory.has_room_for_image_on_disk(0) and self._waited_s < _NOTABLE_WAIT_S:
             raise _ShortOfMemory("its machine has too little free memory for an image of it")
         if is_on_disk and is_secret:
             raise _ShortOfMemory("its machine has too little free memory to keep an image of its secrets off the disk")
@@ -534,6 +566,16 @@ class Cuts:
 
 
 _FAULTS = {signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT, signal.SIGTRAP, signal.SIGSYS}
+
+
+def _would_replay_differ() -> bool:
+    has_unlogged_changes = CoveredChanges.has_any() or ChildChanges.has_lasting()
+    return has_unlogged_changes or Nondeterminism.has_served() or Nondeterminism.has_drawn()
+
+
+def _legible(reason: str) -> str:
+    """It may name a path that is not Unicode."""
+    return reason.encode(errors="replace").decode()
 
 
 def _has_secrets() -> bool:

@@ -306,6 +306,8 @@ class Snapshotter:
             if task.replaying and Recorder.is_replaying() and (self.obstacle() or Nondeterminism.must_read_afresh()):
                 self._task_context.report_read_afresh()
             return self.cuts.begin()
+        if actor and Nondeterminism.has_drawn() and not Recorder.is_replaying():
+            actor.allow_cuts_for_call()
         if not is_main or (actor and actor.background):
             return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin(is_needed=True)
         if run is None or run.deterministic or run.finished or (actor and not hasattr(actor, "settings")):

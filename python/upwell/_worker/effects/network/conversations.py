@@ -47,7 +47,6 @@ _raw = _socket.socket
 
 _open: dict[int, _Conversation] = {}
 """By the `id` of the socket."""
-outside.has_connections = lambda: bool(_open or _unfollowed)
 _listeners: weakref.WeakSet[Any] = weakref.WeakSet()
 _unfollowed: weakref.WeakSet[Any] = weakref.WeakSet()
 _asked = threading.local()
