@@ -1,5 +1,6 @@
 //! Finds the interpreter's objects by their classes. In Python that would be a third of a fork server's start.
 
+use std::collections::hash_map::Entry;
 use std::ffi::{c_int, c_void};
 
 use pyo3::{ffi, intern, prelude::*, types::PyType};
@@ -10,11 +11,11 @@ use upwell_protocol::{Map, Set};
 pub fn find_objects<'py>(is_wanted: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let (mut verdicts, mut wanted) = (Map::default(), Vec::new());
     for object in &all_objects(is_wanted.py())? {
-        let class = object.get_type_ptr() as usize;
-        if !verdicts.contains_key(&class) {
-            verdicts.insert(class, is_wanted.call1((object.get_type(),))?.is_truthy()?);
-        }
-        if verdicts[&class] {
+        let verdict = match verdicts.entry(object.get_type_ptr() as usize) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(is_wanted.call1((object.get_type(),))?.is_truthy()?),
+        };
+        if verdict {
             wanted.push(object.clone());
         }
     }
