@@ -959,10 +959,6 @@ class Nondeterminism:
         """It is called once, ahead of the running step's next call, item or change, if there is any."""
 
     @staticmethod
-    def trust_packages(_names: list[str]) -> None:
-        """Their native code is not searched for `rdtsc` and its like."""
-
-    @staticmethod
     def note_new_library() -> None:
         """It has only just been loaded, so none of its instructions can have run for a step."""
 

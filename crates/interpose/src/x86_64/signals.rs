@@ -107,6 +107,14 @@ fn swap_programs(signal: usize, mut new: Option<Action>) -> (i64, Action) {
     (result, old)
 }
 
+/// The engine's own handlers pass on what is not theirs.
+pub fn sets_programs_trap_action(call: &Syscall) -> bool {
+    let is_programs = |[handler]: [usize; 1]| !super::libraries::get().engine.code.contains(&handler);
+    call.number == libc::SYS_rt_sigaction
+        && call.arguments[0] as c_int == libc::SIGTRAP
+        && read_words(call.arguments[1]).is_some_and(is_programs)
+}
+
 /// For a handler that may have been postponed, as it is about to run.
 pub fn reset_if_asked(signal: usize) {
     if CHANGED_FLAGS[signal].load(SeqCst) & RESETS != 0 {

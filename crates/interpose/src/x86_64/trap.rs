@@ -69,7 +69,7 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
 fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcome {
     super::secrets::look_at(call);
     super::servers::look_at(call);
-    if call.number == libc::SYS_rt_sigaction && call.arguments[0] as c_int == libc::SIGTRAP && call.arguments[1] != 0 {
+    if signals::sets_programs_trap_action(call) {
         BEFORE_NEW_TRAP_ACTION.get().and_then(|listener| side_stack::run(context, listener));
     }
     if let Some(result) = memory_watcher().and_then(|watch| side_stack::run(context, || watch(call))?) {

@@ -260,12 +260,6 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
-    fn trust_packages(_names: Vec<String>) {
-        #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
-        instructions::KNOWN.get_or_init(|| _names);
-    }
-
-    #[staticmethod]
     fn note_new_library() {
         #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
         instructions::look();

@@ -52,6 +52,7 @@ def install() -> None:
     ExtensionFileLoader.create_module = _loading(ExtensionFileLoader.create_module)  # type: ignore[method-assign]
     vars(ctypes)["_dlopen"] = _loading(vars(ctypes)["_dlopen"])
     questions.replace_all({"importlib.machinery:SourceFileLoader": "set_data"}, _ignoring)  # It makes `__pycache__`.
+    Nondeterminism.note_new_library()  # Each worker is then spared the search of these.
 
 
 def begin() -> None:
@@ -63,6 +64,7 @@ def begin() -> None:
         faulthandler.register(_TRACE_SIGNAL, _trace, all_threads=False)
         Nondeterminism.trace(_trace, _TRACE_SIGNAL)
     Nondeterminism.start_net()
+    Nondeterminism.note_new_library()  # Or else those of its template might have run by its first output.
     os.register_at_fork(before=Nondeterminism.before_fork)  # So late that it runs ahead of those that take locks.
     Nondeterminism.set_excuse(Excuse.ALL)  # But for while it runs the user's code.
 
@@ -107,8 +109,7 @@ def _is_users(filename: str) -> bool:
 def _loading(real: Any) -> Any:
     def load(*args: Any) -> Any:
         library = real(*args)
-        if Nondeterminism.has_net():
-            Nondeterminism.note_new_library()
+        Nondeterminism.note_new_library()
         return library
 
     return load

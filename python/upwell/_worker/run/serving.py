@@ -36,7 +36,7 @@ from upwell._remote.interface import ActorExit
 from upwell._worker import drill
 from upwell._worker.checkpoint.image import restoring
 from upwell._worker.checkpoint.image.imaging import Snapshotter
-from upwell._worker.checkpoint.pickle import actor_state, origins
+from upwell._worker.checkpoint.pickle import actor_state
 from upwell._worker.checkpoint.policy import CheckpointPolicy
 from upwell._worker.effects import gpus, nondeterminism, randomness, variables
 from upwell._worker.effects.files import buffers, maps
@@ -91,7 +91,6 @@ class Worker:
             self._probe.cuts = self.snapshots.cuts
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
         interruptions.listen(self._task_context)
-        Nondeterminism.trust_packages([*origins.KNOWN, "nvidia"])
         importing.after_imports.append(inheritance.note_imports)
 
     def serve(self) -> NoReturn:
