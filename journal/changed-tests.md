@@ -257,3 +257,6 @@ These could not be restored, since the first check was wrong.
 [C2459's fix is undone](bugs/C2459-tasks-ignore-chdir.md#undone), so its two programs and two cases of `test_callers_code.py` now demand the directory of `init`, as in 0.2.0 and Ray. They also read each later folder by its path.
 
 `childs_call_is_made_twice.py` demands what it did. Its expected failure is now strict, and is the error with the item there once.
+
+`checkpoint="every_call"` [now takes snapshots](bugs/R1406-processors-counter-and-generator.md#every_call). So the tests that used it say `"pickle_every_call"`, which is what it did, and are otherwise unchanged.
+All were first run as they stood. Those that failed asserted a pickle, a hook or a warning of one, but for `image_imports_from_a_taken_name.py`, whose snapshot waits for a machine that fits. Three parametrized tests have both, and `reply_waits_for_room_for_ever.py` keeps the old word.

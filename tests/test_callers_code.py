@@ -241,7 +241,7 @@ PROGRAMS = {
                         os.mkdir(flag)
                         os.abort()
         start()
-        learners = {way: upwell.remote(checkpoint=way)(Learner).remote() for way in (None, "every_call")}
+        learners = {way: upwell.remote(checkpoint=way)(Learner).remote() for way in (None, "pickle_every_call")}
         def step():
             return upwell.get([it.step.remote(Config()) for it in learners.values()])
         step()

@@ -263,7 +263,7 @@ def test_a_crash_that_is_mere_chance_costs_a_task_none_of_its_claims(tmp_path):
     assert get(render.remote()) == "rendered"
 
 
-@remote(checkpoint="every_call")
+@remote(checkpoint="pickle_every_call")
 class Restorable:
     def __init__(self, on_restore):
         self.on_restore = on_restore

@@ -113,7 +113,7 @@ def test_a_mujoco_environment_comes_back_exactly_on_another_machine(victim):
             actions = numpy.random.default_rng(seed).uniform(-1, 1, (40, 6))
             return [self.env.step(action)[0].tobytes() for action in actions]
 
-    simulator, twin = remote(checkpoint="every_call", **at(victim))(Simulator).remote(), Simulator()
+    simulator, twin = remote(checkpoint="pickle_every_call", **at(victim))(Simulator).remote(), Simulator()
     assert get(simulator.run.remote(0)) == twin.run(0)
     destroy(victim)
     assert get(simulator.run.remote(1)) == twin.run(1)

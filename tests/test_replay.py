@@ -18,7 +18,9 @@ from upwell.exceptions import NondeterminismError
 pytestmark = pytest.mark.usefixtures("engine")
 
 
-@pytest.mark.parametrize("options", [{}, {"deterministic": True}, {"checkpoint": "every_call"}], ids=str)
+@pytest.mark.parametrize(
+    "options", [{}, {"deterministic": True}, {"checkpoint": "every_call"}, {"checkpoint": "pickle_every_call"}], ids=str
+)
 def test_an_actor_comes_back_with_each_call_applied_once(tmp_path, options):
     counter = Counter.options(**options).remote()
     get(counter.add.remote_many([1] * 20))
@@ -69,7 +71,7 @@ def test_arrays_that_shared_memory_still_do_after_each_recovery(tmp_path):
             arrays = self.parameters, self.layer, self.backwards, self.read_only, *self.overlapping, self.apart
             return [(array.tolist(), array.flags.writeable) for array in arrays]
 
-    policy, twin = remote(checkpoint="every_call")(Policy).remote(), Policy()
+    policy, twin = remote(checkpoint="pickle_every_call")(Policy).remote(), Policy()
     for _ in range(3):
         assert get(policy.learn.remote()) == twin.learn()
         kill_process_of(policy, tmp_path)
@@ -94,7 +96,7 @@ def test_closures_that_shared_a_variable_and_views_of_a_dict_still_do_after_each
                 table[len(table)] = self.read()
             return self.read(), list(map(list, self.views))
 
-    tally, twin = remote(checkpoint="every_call")(Tally).remote(), Tally()
+    tally, twin = remote(checkpoint="pickle_every_call")(Tally).remote(), Tally()
     for _ in range(3):
         assert get(tally.step.remote()) == twin.step()
         kill_process_of(tally, tmp_path)
@@ -128,7 +130,7 @@ class RefusalError(KeyError):
     ids=["wrapper", "wrapper with slots", "exception"],
 )
 def test_an_actor_comes_back_with_what_pickle_could_save_but_not_load(tmp_path, make, look):
-    counter = Counter.options(checkpoint="every_call").remote()
+    counter = Counter.options(checkpoint="pickle_every_call").remote()
     get(counter.__ray_call__.remote(lambda self: setattr(self, "kept", make())))
     kill_process_of(counter, tmp_path)
     assert get(counter.__ray_call__.remote(lambda self: look(self.kept))) == look(make())
@@ -144,7 +146,7 @@ def test_a_global_generator_that_an_actor_refers_to_is_still_the_global_one(tmp_
             numpy.random.seed(seed)
             return self.draw(), self.generator.random()
 
-    gambler = remote(checkpoint="every_call")(Gambler).remote()
+    gambler = remote(checkpoint="pickle_every_call")(Gambler).remote()
     before = get(gambler.play.remote(1))
     kill_process_of(gambler, tmp_path)
     assert get(gambler.play.remote(1)) == before
@@ -171,7 +173,7 @@ def test_global_generators_draw_the_same_numbers_on_a_replay(tmp_path, picklable
 
 
 def test_a_checkpoint_undoes_a_getstate_that_edits_the_instance():
-    @remote(checkpoint="every_call")
+    @remote(checkpoint="pickle_every_call")
     class Careless:
         def __init__(self):
             self.cache = "warm"
@@ -188,7 +190,7 @@ def test_a_checkpoint_undoes_a_getstate_that_edits_the_instance():
 
 
 def test_an_actor_can_save_and_restore_itself(tmp_path):
-    @remote(checkpoint="every_call")
+    @remote(checkpoint="pickle_every_call")
     class Device:
         def __init__(self):
             self.lock, self.readings = threading.Lock(), []
@@ -225,7 +227,7 @@ def test_a_mujoco_environment_comes_back_exactly(tmp_path):
             actions = numpy.random.default_rng(seed).uniform(-1, 1, (40, 6))
             return [env.step(action)[0].tobytes() for action in actions]
 
-    simulator, twin = remote(checkpoint="every_call")(Simulator).remote(), Simulator()
+    simulator, twin = remote(checkpoint="pickle_every_call")(Simulator).remote(), Simulator()
     assert get(simulator.run.remote(0)) == twin.run(0)
     kill_process_of(simulator, tmp_path)
     assert get(simulator.run.remote_many([1, 2])) == [twin.run(1), twin.run(2)]

@@ -68,7 +68,9 @@ def test_the_debugger_stops_where_it_raised_or_at_the_first_line(on_cluster):
     assert "1042" in stepped
 
 
-@pytest.mark.parametrize("options", [{}, {"max_concurrency": 3}, {"checkpoint": "every_call"}])
+@pytest.mark.parametrize(
+    "options", [{}, {"max_concurrency": 3}, {"checkpoint": "every_call"}, {"checkpoint": "pickle_every_call"}]
+)
 def test_a_call_finds_its_actor_as_it_was(on_cluster, options):
     @upwell.remote
     class Walker:

@@ -31,7 +31,7 @@ def test_a_serializer_holds_from_its_registration_to_its_removal():
 
 
 def test_a_restored_actor_still_has_its_serializers():
-    @upwell.remote(checkpoint="every_call")
+    @upwell.remote(checkpoint="pickle_every_call")
     class Keeper:
         def __init__(self):
             register()

@@ -54,11 +54,18 @@ The tests are `actor_replying_with_native_clock_dies.py`, `tests/net/test_clocks
 
 To leave `unrecorded` is now noise, since a savepoint is a delta and no longer an image (`actor_replying_with_unrecorded_clock_dies.py`). `saves=False` spares a call that only times itself.
 
+## Without the net
+
+There nothing notices a native clock, so each reply of an undeclared actor is saved: by a savepoint, or by a pickle if it has asked for those (`actor_replying_with_native_clock_dies_with_no_net.py`).
+That is only a precaution, so an actor that can have no snapshot goes on with its history. Cuts would be quicker, but were not tried: with no net, one that finds a thread in a native wait ends that wait early.
+
+**Cost.** An empty call takes 15 ms there, and not 0.06, on a crowded machine. `deterministic=True` spares it. Such a node is not refused, and says so as it starts.
+
 ## Still open
 
 All but the first of these now take a job that [can have no cut](R540-no-cut-can-be-had.md).
 
-- A clock that C code reads where there is no net. `checkpoint="every_call"` avoids it.
+- A clock that C code reads where there is no net, in a task or in a call that has not replied.
   A stub on `clock_gettime` was tried. Every step of MuJoCo, and every call of JAX and Arrow, was then noise, at 60 ms each: they time themselves, and nothing shows that they keep the time to themselves.
   A stub that notes only `CLOCK_REALTIME` was tried next. That program was then right, and MuJoCo, JAX, PyTorch, PyBullet, SQLite and scikit-learn made no noise in twenty calls each.
   But all twenty of Arrow's and of DuckDB's did, where none had. It was left out, since nobody has yet tested what a save at every such call does to their users. It also misses `time` and `gettimeofday`.

@@ -65,7 +65,8 @@ def remote(*targets: Any, **options: Any) -> Any:
         max_pending_calls: how many unfinished calls one handle may have.
         name, namespace, get_if_exists: see `get_actor`.
         lifetime: "detached" to live without handles, until it is killed.
-        checkpoint: "every_call" for an actor that reads clocks or devices, and so cannot be replayed.
+        checkpoint: "every_call" for an actor that reads devices, and so cannot be replayed: each reply
+            waits for an image of its process, or with "pickle_every_call" for a pickle.
             "pickle" to be saved by pickles instead of images of its process, and "snapshot" never to be.
             An actor that uses a GPU is saved with every call, unless it has "pickle".
 

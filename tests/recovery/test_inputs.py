@@ -717,7 +717,7 @@ def test_a_bare_descriptor_is_never_restored_as_a_number(testbed, is_cached):
     source = "import functools, os\n" + inspect.getsource(Logbook)
     (folder / "logbooks.py").write_text(source + "@functools.cache\ndef shared(path):\n    return Logbook(path)\n")
 
-    @upwell.remote(checkpoint="every_call")
+    @upwell.remote(checkpoint="pickle_every_call")
     class Author:
         def __init__(self):
             sys.path.insert(0, str(folder))

@@ -163,7 +163,7 @@ class Study:
         return before, self.cursor.lastrowid, self.database.execute("pragma foreign_keys").fetchone()[0]
 
 
-@pytest.mark.parametrize("checkpoint", ["auto", "every_call"])
+@pytest.mark.parametrize("checkpoint", ["auto", "every_call", "pickle_every_call"])
 @pytest.mark.parametrize("is_in_memory", [False, True])
 def test_a_connection_to_sqlite_that_is_at_rest_comes_back(tmp_path, is_in_memory, checkpoint):
     path = ":memory:" if is_in_memory else tmp_path / "study.db"

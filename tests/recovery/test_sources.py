@@ -62,7 +62,7 @@ class Simulator:
         return self.total, os.getpid()
 
 
-simulators = [ray.remote(checkpoint=kind)(Simulator).remote() for kind in ("auto", "pickle", "every_call")]
+simulators = [ray.remote(checkpoint=kind)(Simulator).remote() for kind in ("auto", "pickle", "pickle_every_call")]
 pids = [ray.get(simulator.step.remote())[1] for simulator in simulators for _ in range(3)]
 edit()
 for pid in set(pids):
@@ -330,7 +330,7 @@ def test_so_do_a_tasks_children_however_they_are_started(shared_cluster, tmp_pat
     assert launch(shared_cluster, ["run"], tmp_path / "job.py").stdout == "[1, 1, 1, 1]\n"
 
 
-@pytest.mark.parametrize("checkpoint", ["auto", "every_call"])
+@pytest.mark.parametrize("checkpoint", ["auto", "pickle_every_call"])
 def test_an_actor_comes_back_with_what_it_had_loaded_by_a_path_or_reloaded(shared_cluster, tmp_path, checkpoint):
     job = f"""
         import importlib.util, os, pathlib, signal, sys, ray
@@ -433,7 +433,7 @@ def test_lineage_covers_the_users_modules_and_no_package_that_may_be_upgraded(
     assert runs.read_text() == ("xx" if is_recomputed else "x")
 
 
-@pytest.mark.parametrize("checkpoint", ["auto", "every_call"])
+@pytest.mark.parametrize("checkpoint", ["auto", "pickle_every_call"])
 def test_a_recovered_actor_gives_its_children_the_folder_as_it_first_read_it(testbed, tmp_path, checkpoint):
     @upwell.remote(checkpoint=checkpoint)
     class Launcher:

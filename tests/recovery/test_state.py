@@ -368,7 +368,7 @@ def test_the_variables_of_the_users_own_modules_come_back(make_module, importer)
 def test_a_module_that_only_the_actors_arguments_use_comes_back(make_module):
     module = make_module("bookkeeping", BOOKKEEPING)
 
-    @upwell.remote(checkpoint="every_call")
+    @upwell.remote(checkpoint="pickle_every_call")
     class Executor:
         def execute(self, function):
             return function()
@@ -467,7 +467,7 @@ class Scribe:
         return line, self.scratch.read()
 
 
-@pytest.mark.parametrize("checkpoint", ["every_call", "auto"])
+@pytest.mark.parametrize("checkpoint", ["pickle_every_call", "auto"])
 def test_open_files_go_on_where_they_were(tmp_path, checkpoint):
     outcomes = []
     for is_killed in True, False:

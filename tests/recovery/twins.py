@@ -19,7 +19,7 @@ def as_a_script(request, on_cluster):
     cloudpickle.unregister_pickle_by_value(module)
 
 
-def replies_of(cls, *args, is_killed, checkpoint="every_call"):
+def replies_of(cls, *args, is_killed, checkpoint="pickle_every_call"):
     actor, replies = upwell.remote(checkpoint=checkpoint)(cls).remote(*args), []
     for _ in range(STEPS):
         replies.append(upwell.get(actor.step.remote()))

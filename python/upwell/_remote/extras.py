@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from upwell._native import Recipe
 
 DEFAULT_GROUP = ""
+EVERY_CALL = "every_call", "pickle_every_call"
 _DEFAULT_ASYNC_CONCURRENCY = 1000
 _CACHED_MANNERS = 256
 _UNLIMITED = -1
@@ -116,14 +117,14 @@ def for_actor(recipe: Recipe, options: Options, cls: type, concurrency: Concurre
         max_call_retries=max_call_retries,
         says_farewell=hasattr(cls, "__ray_shutdown__") or hasattr(cls, "__del__"),
         keeps_no_history=keeps_no_history(options),
-        saves_every_call=options.get("checkpoint") == "every_call",
+        saves_every_call=options.get("checkpoint") in EVERY_CALL,
     )
 
 
 def keeps_no_history(options: Options) -> bool:
     if options.get("recovery") != "restart":
         return False
-    if options.get("deterministic") or options.get("checkpoint") == "every_call":
+    if options.get("deterministic") or options.get("checkpoint") in EVERY_CALL:
         raise ValueError(
             'With recovery="restart" nothing is replayed or saved: leave out deterministic and checkpoint.'
         )
@@ -146,7 +147,7 @@ def concurrency_of(options: Options, has_async_methods: bool) -> Concurrency | N
             f"If you're using {kind} actors, their calls cannot be executed in order. "
             "Set `allow_out_of_order_execution=True` to allow out-of-order execution."
         )
-    if options.get("deterministic") or options.get("checkpoint") == "every_call":
+    if options.get("deterministic") or options.get("checkpoint") in EVERY_CALL:
         raise ValueError(
             f'The calls of {kind} actors overlap, so deterministic and checkpoint="every_call" cannot hold.'
         )

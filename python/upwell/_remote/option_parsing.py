@@ -180,16 +180,17 @@ ACTOR = Vocabulary(
     "actors",
     _PLACED
     | {
-        # None of the last three is the default:
-        # - "every_call" gains an actor that is never replayed. Each reply then waits for a checkpoint; neither was
-        #   measured apart. Choose it if the actor reads a device or a clock in C. See
-        #   journal/bugs/R8-actor-dies-of-its-replay.md.
+        # None of the last four is the default:
+        # - "every_call" gains an actor that is never replayed. Each reply then waits for a snapshot; neither was
+        #   measured apart. Choose it if the actor reads a device, or `rdtsc` in compiled-on-the-fly code. See
+        #   journal/bugs/R1406-processors-counter-and-generator.md.
+        # - "pickle_every_call" does the same with pickles, and so has the gain and the risk of the next.
         # - "pickle" gains checkpoints of kilobytes, not about 9 MB: on narrow links a death stalled a simulator for 5
         #   to 6 s, not 12 to 14. But it can silently lose what a pickle does not hold. Choose it if all the state is
         #   plain data. See journal/bugs/K4-pickle-is-trusted.md.
         # - "snapshot" gains an actor that is never trusted to a pickle; not measured. One that no image can hold then
         #   keeps all its calls. Choose it if a pickle would miss some state. See journal/process-images.md.
-        "checkpoint": _one_of("auto", "every_call", "pickle", "snapshot"),
+        "checkpoint": _one_of("auto", "every_call", "pickle", "pickle_every_call", "snapshot"),
         "get_if_exists": _instance(bool),
         "lifetime": _one_of("detached", "non_detached"),
         "max_restarts": _at_least(-1),

@@ -6,7 +6,7 @@ Right: they raise `OutOfDiskError`, and the second actor goes on as if it had no
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Camera:
     def __init__(self, size):
         with ray.unrecorded():

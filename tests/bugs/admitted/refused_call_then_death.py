@@ -5,7 +5,7 @@ read is kept once there is room, and a death before then costs only calls that h
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Camera:
     def __init__(self):
         self.readings = []

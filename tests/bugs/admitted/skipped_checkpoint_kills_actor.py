@@ -6,7 +6,7 @@ every reading that it gave."""
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Camera:
     def __init__(self):
         self.frames, self.readings = np.random.default_rng(0).bytes(60_000_000), []

@@ -8,7 +8,7 @@ from _tools import *
 FLAGS = os.O_CREAT | os.O_APPEND
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Shards:
     def __init__(self, path):
         self.outputs = [os.open(path, os.O_WRONLY | FLAGS)]
@@ -17,7 +17,7 @@ class Shards:
         return os.write(self.outputs[0], text)
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Scores:
     def __init__(self, path):
         self.file, self.scores = os.fdopen(os.open(path, os.O_WRONLY | FLAGS), "a"), list(range(200))

@@ -12,7 +12,7 @@ from _tools import *
 SOURCE = "_SOURCES = (it for it in range(9))\ndef scale(x):\n    return x if _SOURCES else 0\n"
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Learner:
     def update(self):
         import space.kernels

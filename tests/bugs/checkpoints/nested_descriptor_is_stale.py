@@ -6,7 +6,7 @@ from harness import *
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Shards:
     def __init__(self, path):
         self.outputs = {"train": [os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)]}

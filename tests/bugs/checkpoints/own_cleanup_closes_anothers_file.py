@@ -14,7 +14,7 @@ class Lease:
         weakref.finalize(self, lambda: os.close(number))
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Holder:
     def __init__(self):
         self.lease = Lease()

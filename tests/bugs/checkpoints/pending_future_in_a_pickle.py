@@ -25,7 +25,7 @@ class Prefetcher:
 def main():
     start(3, 2)
     batch = load.remote(go := DIR + "/go")
-    actor = Prefetcher.options(checkpoint="every_call").remote()
+    actor = Prefetcher.options(checkpoint="pickle_every_call").remote()
     get(actor.begin.remote([batch]))
     for _ in range(3):
         get(actor.poll.remote())

@@ -31,7 +31,7 @@ class Editor:
 
 def main():
     start()
-    editor = ray.remote(checkpoint="snapshot" if CONTROL else "every_call")(Editor).remote()
+    editor = ray.remote(checkpoint="snapshot" if CONTROL else "pickle_every_call")(Editor).remote()
     get(editor.open.remote())
     return differs(answer(editor.edits.remote()), {"title": "draft"})
 

@@ -9,7 +9,7 @@ from harness import *
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Reader:
     def __init__(self):
         self.lines, self.items, self.seen = queue.Queue(), queue.Queue(), []

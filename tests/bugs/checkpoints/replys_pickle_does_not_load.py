@@ -23,7 +23,7 @@ module(
 import records
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Ledger:
     def __init__(self):
         self.records = [records.Record(5)]

@@ -14,7 +14,7 @@ class Amount(int):
     __reduce_ex__ = staticmethod(functools.partial({4: (int, ("none",)), 5: (int, ("none",))}.get))
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Ledger:
     def open_record(self):
         self.amount = 5 if CONTROL else Amount(5)

@@ -13,7 +13,7 @@ class Lease:
         weakref.finalize(self, os.close, os.open(os.devnull, os.O_RDONLY))
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Holder:
     def __init__(self):
         self.lease = Lease()

@@ -7,7 +7,7 @@ from _tools import *
 LOADING = Path(DIR, "loading")
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Buffer:
     def __init__(self, loading):
         self.loading = loading

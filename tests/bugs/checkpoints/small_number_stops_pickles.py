@@ -13,7 +13,7 @@ def report(sizes):
     print(sizes)
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Counter:
     def __init__(self):
         self.log, self.database = open(f"{DIR}/log", "a"), sqlite3.connect(f"{DIR}/database")

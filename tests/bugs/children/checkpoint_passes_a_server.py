@@ -20,7 +20,7 @@ def main():
     start()
     Path(DIR, "server.py").write_text(SERVER)
     got = []
-    for checkpoint, flag in ("every_call", ""), ("snapshot", "--daemon"):
+    for checkpoint, flag in ("pickle_every_call", ""), ("snapshot", "--daemon"):
         actor = ray.remote(checkpoint=checkpoint)(Forgetful).remote(f"exec {sys.executable} {DIR}/server.py {flag}")
         assert get([actor.step.remote() for _ in range(3)]) == [1, 2, 3]
         restores_from = lambda: [row["restores_from"] for row in json.loads(cli("list", "actors", "--json"))]

@@ -5,7 +5,7 @@ worker alone is killed, and the first simulator, which a checkpoint had passed, 
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Restorable:
     def __init__(self):
         subprocess.Popen([sys.executable, "-c", SERVER], stderr=subprocess.DEVNULL)

@@ -5,7 +5,7 @@ its node's death it should come back from one."""
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Counter:
     count, is_unpickled = 0, False
 

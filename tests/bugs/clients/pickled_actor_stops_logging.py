@@ -7,7 +7,7 @@ import logging
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Reporter:
     def __init__(self, path):
         self.logger = logging.Logger("own")

@@ -13,7 +13,7 @@ print(call(IO_URING_SETUP, 1, ctypes.create_string_buffer(120)))
 """
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Maker:
     def make(self):
         os.chdir(OWN)

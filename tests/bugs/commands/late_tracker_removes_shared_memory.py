@@ -8,7 +8,7 @@ from multiprocessing.shared_memory import SharedMemory
 from _tools import *
 
 
-@ray.remote(num_cpus=0, checkpoint="every_call")
+@ray.remote(num_cpus=0, checkpoint="pickle_every_call")
 class Owner:
     def __init__(self):
         self.memory = SharedMemory(create=True, size=8)

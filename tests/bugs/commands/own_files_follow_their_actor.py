@@ -108,7 +108,7 @@ def main():
     os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "1"
     start_machines()
     kinds = [kind for kind in Counter.__subclasses__() if kind.__name__ in sys.argv or len(sys.argv) < 2 + CONTROL]
-    names = {f"{kind.__name__} {way}": (kind, way) for kind in kinds for way in ("auto", "every_call")}
+    names = {f"{kind.__name__} {way}": (kind, way) for kind in kinds for way in ("auto", "pickle_every_call")}
     names |= {"Database pickle": (Database, "pickle")} if Database in kinds else {}
     actors = {
         name: on(4, ray.remote(num_cpus=0, checkpoint=way)(kind)).remote(OWN / name)

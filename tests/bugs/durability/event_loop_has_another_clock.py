@@ -9,7 +9,7 @@ from _tools import *
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Gateway:
     def fetch(self):
         async def request():

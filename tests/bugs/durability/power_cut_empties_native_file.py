@@ -7,7 +7,7 @@ import ctypes
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Writer:
     def write(self, path):
         self.path, libc = path, ctypes.CDLL(None)

@@ -38,7 +38,7 @@ class Collector:
 def main():
     start(3, 2)
     batch = load.options(scheduling_strategy=on(here())).remote(go := DIR + "/go")
-    actor = Collector.options(checkpoint="every_call", scheduling_strategy=on(node := another_node())).remote()
+    actor = Collector.options(checkpoint="pickle_every_call", scheduling_strategy=on(node := another_node())).remote()
     get(actor.watch.remote([batch]))
     for _ in range(3):
         get(actor.read.remote())

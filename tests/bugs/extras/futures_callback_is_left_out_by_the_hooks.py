@@ -39,7 +39,7 @@ class Sessions:
 def main():
     start(3, 2)
     job = background.options(scheduling_strategy=on(here())).remote(DIR + "/go")
-    actor = Sessions.options(checkpoint="every_call", scheduling_strategy=on(node := another_node())).remote()
+    actor = Sessions.options(checkpoint="pickle_every_call", scheduling_strategy=on(node := another_node())).remote()
     get(actor.watch.remote([job]))
     tokens = [get(actor.login.remote()) for _ in range(3)]
     kill(node)

@@ -28,7 +28,8 @@ def main():
     flags = "--cpus", 2, "--key-file", f"{DIR}/cluster.key", "--resources", '{"reader": 1}'
     node = join(address, *flags)
     reader, pickled = (
-        Reader.options(runtime_env={"working_dir": own}, checkpoint=it).remote() for it in ("snapshot", "every_call")
+        Reader.options(runtime_env={"working_dir": own}, checkpoint=it).remote()
+        for it in ("snapshot", "pickle_every_call")
     )
     get(pickled.folder.remote())
     (planted := Path(theirs, get(reader.folder.remote()))).mkdir()

@@ -7,7 +7,7 @@ from multiprocessing.shared_memory import SharedMemory
 from _tools import *
 
 
-@ray.remote(num_cpus=0, checkpoint="every_call")
+@ray.remote(num_cpus=0, checkpoint="pickle_every_call")
 class Table:
     def __init__(self, name):
         self.name, self.memory = name, None

@@ -6,7 +6,7 @@ from harness import *
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Keeper:
     def write(self):
         from upwell._worker.replay import owned

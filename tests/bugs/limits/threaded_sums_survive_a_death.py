@@ -28,7 +28,7 @@ def main():
     assert steps(Learner.options(num_cpus=1).remote(), 6) != expected, "one thread gives the same sums"
     victim = next(row["NodeID"] for row in ray.nodes() if row["NodeID"] != ray.get_runtime_context().get_node_id())
     near = ray.util.scheduling_strategies.NodeAffinitySchedulingStrategy(victim, soft=True)
-    kinds = [{}, {"checkpoint": "every_call"}, {"checkpoint": "pickle"}]
+    kinds = [{}, {"checkpoint": "pickle_every_call"}, {"checkpoint": "pickle"}]
     learners = [Learner.options(scheduling_strategy=near, **kind).remote() for kind in kinds]
     before = [steps(learner, 3) for learner in learners]
     kill(victim)

@@ -6,7 +6,7 @@ Since K1407 the user's `id` is the old number, and the `copy` module's is the ad
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Population:
     def __init__(self):
         self.table = {"visits": 0}

@@ -7,7 +7,7 @@ from _tools import *
 os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "1"
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Trainer:
     def __init__(self):
         Path(OWN, "weights").write_text("step 0")

@@ -28,7 +28,9 @@ def main():
         return all(row["checkpoint_age_us"] for row in json.loads(ask("list", "actors", "--json")))
 
     machines()
-    keepers = [ray.remote(checkpoint=it)(Keeper).options(**on(2)).remote(it) for it in ("every_call", "snapshot")]
+    keepers = [
+        ray.remote(checkpoint=it)(Keeper).options(**on(2)).remote(it) for it in ("pickle_every_call", "snapshot")
+    ]
     until(have_checkpoints)
     kill_machine(2)
     found = [outcome(it.compare.remote()) for it in keepers]

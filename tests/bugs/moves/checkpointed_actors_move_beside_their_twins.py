@@ -53,7 +53,7 @@ def main():
     machines()
     keepers = {
         f"{kind}-{n}-": ray.remote(checkpoint=kind)(Keeper).options(**on(n)).remote(kind)
-        for kind in ("every_call", "snapshot")
+        for kind in ("pickle_every_call", "snapshot")
         for n in (2, 3)
     }
     rounds = [add(0), add(1)]

@@ -15,7 +15,7 @@ class Keeper:
 
 
 def main():
-    kinds = "every_call", "snapshot"
+    kinds = "pickle_every_call", "snapshot"
     os.mkdir(f"{DIR}/image")
     for kind in kinds:
         Path(DIR, "image", f"{kind}.old").write_text("initial")

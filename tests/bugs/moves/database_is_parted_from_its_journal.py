@@ -7,7 +7,7 @@ import sqlite3
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Table:
     def __init__(self, name):
         self.database = sqlite3.connect(f"{OWN}/{name}", isolation_level=None)

@@ -7,7 +7,7 @@ actor's own files raised nothing."""
 from _tools import *
 
 os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "0.5"
-KINDS, FOLDERS = ("every_call", "snapshot"), ("data", "inbox", "outputs")
+KINDS, FOLDERS = ("pickle_every_call", "snapshot"), ("data", "inbox", "outputs")
 
 
 class Loader:

@@ -6,7 +6,7 @@ only the actor's own, or that the actor had emptied, is listed as before."""
 from _tools import *
 
 os.environ["UPWELL_SNAPSHOT_INTERVAL_S"] = "0.5"
-KINDS, FOLDERS = ("every_call", "snapshot"), ("data", "inbox", "outputs")
+KINDS, FOLDERS = ("pickle_every_call", "snapshot"), ("data", "inbox", "outputs")
 
 
 class Loader:

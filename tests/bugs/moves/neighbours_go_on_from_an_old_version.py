@@ -14,7 +14,7 @@ class Worker:
 
 def main():
     machines()
-    kinds = "every_call", "snapshot"
+    kinds = "pickle_every_call", "snapshot"
     pairs = {it: [ray.remote(checkpoint=it)(Worker).options(**on(2)).remote() for _ in "ab"] for it in kinds}
     for kind, (first, second) in pairs.items():
         get(first.add.remote(kind, 0))

@@ -24,7 +24,7 @@ def main():
     machines()
     trainers = {
         (kind, f"from {n}"): ray.remote(checkpoint=kind)(Trainer).options(**on(n)).remote(kind, f"from {n}")
-        for kind in ("every_call", "snapshot")
+        for kind in ("pickle_every_call", "snapshot")
         for n in (2, 3)
     }
     get([it.save.remote(0) for it in trainers.values()])

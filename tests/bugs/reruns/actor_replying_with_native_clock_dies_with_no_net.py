@@ -1,5 +1,4 @@
-# Bug R8: open, now and then.
-# Symptom: "got False, expected True"
+# Bug R8: fixed.
 """On nodes without interception, an actor whose reply shows a clock that C code read dies in its replay. It should come
 back."""
 

@@ -17,7 +17,7 @@ class Metrics:
         return self.steps
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Trainer:
     def train(self, metrics):
         for step in range(60):

@@ -5,7 +5,7 @@ nothing else, so the 20 acknowledged scores are no longer found, with no warning
 from _tools import *
 
 
-@ray.remote(checkpoint="every_call")
+@ray.remote(checkpoint="pickle_every_call")
 class Scores:
     def __init__(self):
         self.run_pid, self.scores = os.getpid(), {}

@@ -37,6 +37,8 @@ class CheckpointPolicy:
             checkpoint = actor.inputs.end_call(run, is_due or checkpoint is not None) or checkpoint
         if is_due and not run.finished:
             checkpoint = actor.save_for_reply()
+        elif actor.is_unseen and checkpoint is None and self._is_due_unseen(actor, run):
+            checkpoint = actor.save_for_reply(is_precaution=True)
         lacks_pickle = checkpoint is None and not run.finished
         if (is_nondeterministic or actor.has_cuts_for_call) and lacks_pickle and actor.uses_pickles():
             actor.turn_to_cuts()
@@ -52,6 +54,8 @@ class CheckpointPolicy:
         if _is_nondeterministic(actor):
             self._snapshots.cuts.begin(is_needed=True) if actor.inputs.is_saveable else actor.turn_to_cuts()
             actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
+        elif actor.is_unseen:
+            actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
         is_nondeterministic = actor.has_unsaved_nondeterminism and actor.inputs.is_saveable and actor.uses_pickles()
         return not run.finished and (is_nondeterministic or (actor.uses_gpu and actor.is_due_for_gpu(run)))
 
@@ -65,7 +69,7 @@ class CheckpointPolicy:
         return bool(
             needs_pickle
             or actor.has_cuts_for_call
-            or actor.settings.checkpoint == "every_call"
+            or actor.saves_every_call
             or (is_nondeterministic and actor.is_due_for_nondeterminism(run))
             or (self._probe is not None and self._probe.wants_checkpoint(actor))
             or (actor.uses_gpu and actor.is_due_for_gpu(run))
@@ -74,6 +78,9 @@ class CheckpointPolicy:
             or (opened.rewritten and opened.has_closed_rewritten() and actor.has_images_with_replies())
             or (locked.files and (locked.has_changed() or locked.has_let_go()) and actor.has_images_with_replies())
         )
+
+    def _is_due_unseen(self, actor: ActorInstance, run: Run) -> bool:
+        return not run.finished and actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.cover_outputs()
 
     def _have_maps_outrun_image(self, actor: ActorInstance) -> bool:
         # The reply's cut holds them. A segment's maker was seen to be replayed in spite of cuts.

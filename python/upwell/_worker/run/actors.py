@@ -19,7 +19,7 @@ from upwell._core.ray_libraries import has_own_recovery
 from upwell._core.recording import excused, unrecorded
 from upwell._core.serialization import forwarded
 from upwell._native import CoveredChanges, Nondeterminism, Races, Recorder, Restore, Run, TaskContext
-from upwell._remote.extras import is_async
+from upwell._remote.extras import EVERY_CALL, is_async
 from upwell._remote.interface import ActorSettings, decode, description_of, method_of
 from upwell._worker.checkpoint.image.marks import Marks, Midway
 from upwell._worker.checkpoint.pickle import actor_state
@@ -58,6 +58,7 @@ class ActorInstance:
     _why_no_pickle: Exception | None = None
     _why_no_image: str | None = None
     """For one that has turned to pickles, on opening a GPU that it had not reserved."""
+    _pickled_replies = 0
     marked_run: Run | None = None
     """The last call that has asked for savepoints."""
     has_unsaved_nondeterminism = False
@@ -103,7 +104,8 @@ class ActorInstance:
 
     def construct(self, settings: ActorSettings, /, *args: Any, **kwargs: Any) -> None:
         self.settle_in(settings)
-        excused(self.checkpointer.begin)(uses_pickles=self.uses_pickles() and not settings.keeps_no_history)
+        may_pickle = self.uses_pickles() or self.saves_every_call
+        excused(self.checkpointer.begin)(uses_pickles=may_pickle and not settings.keeps_no_history)
         if settings.deterministic:
             # Its replies are shown before anything of its own is saved, so it draws on its program's entropy.
             randomness.seed(self._loaded.attachment.program.job.encode() + self.id)
@@ -126,6 +128,9 @@ class ActorInstance:
     @excused
     def settle_in(self, settings: ActorSettings) -> None:
         self.settings = settings
+        self.saves_every_call = settings.checkpoint in EVERY_CALL
+        self.is_unseen = not (Nondeterminism.has_net() or self.saves_every_call)
+        """Without the net, any call may have read a clock in native code, or been sent something."""
         has_cuts = self.may_have_cuts() and not self._stage.snapshots.obstacle()
         if self.recovered and not (has_cuts or settings.keeps_no_history or settings.deterministic):
             CoveredChanges.note_recovery_without_cuts(self.driver)
@@ -285,7 +290,8 @@ class ActorInstance:
 
     def _asks_for_pickles(self) -> bool:
         has_hint = self.settings.checkpoint != "snapshot" and any(hasattr(self.cls, it) for it in _HINTS)
-        return has_hint or self.settings.checkpoint in ("pickle", "every_call")
+        lacks_images = self.saves_every_call and bool(self.settings.deterministic or self._why_no_image)
+        return has_hint or lacks_images or self.settings.checkpoint in ("pickle", "pickle_every_call")
 
     def has_images_with_replies(self) -> bool:
         return self.background is None and not self.settings.keeps_no_history and not self.uses_pickles()
@@ -342,9 +348,13 @@ class ActorInstance:
         # A declared constructor can be run again, so a program that makes many actors waits for no copies.
         return self.uses_pickles() and not run.deterministic
 
-    def save_for_reply(self) -> Outgoing | None:
+    def save_for_reply(self, *, is_precaution: bool = False) -> Outgoing | None:
         """For a call that could not be replayed. An image has been kept by the time that this returns."""
         run = thread.run
+        if self.saves_every_call and self._why_no_image and not self.uses_gpu:
+            self._pickled_replies += 1
+            if self._pickled_replies.bit_count() == 1:  # An image is tried again, ever more seldom.
+                self._why_no_image = None
         if self.uses_pickles() or self.settings.keeps_no_history or self.has_begun_hooks:
             return self.save()
         if run is None or run.deterministic:
@@ -355,7 +365,7 @@ class ActorInstance:
                 self._has_paused_collector = True
                 gc.disable()
             try:
-                if self._stage.snapshots.with_reply(run):
+                if self._stage.snapshots.with_reply(run, is_precaution=is_precaution):
                     if self._stage.snapshots.locked_files.files:
                         Recorder.save()  # The next call may write to them before any output has taken the image along.
                     return None
@@ -363,7 +373,18 @@ class ActorInstance:
                 self.is_replying = False
             if self._has_paused_collector:
                 self._resume_collector()
+        if self.saves_every_call and not (self.background and self._stage.snapshots.cuts.can_be_had()):
+            return self._pickle_for_lack_of_image()
         return None
+
+    def _pickle_for_lack_of_image(self) -> Outgoing | None:
+        """If that fails too, it is left to its cuts."""
+        self._why_no_image = "something is in the way"
+        if checkpoint := self.save():
+            self.warn("every-call", "can have no snapshot just now, so it is pickled with each reply until it can.")
+        else:
+            self._why_no_image = None
+        return checkpoint
 
     def save_in_call(self) -> tuple[Outgoing | None] | None:
         """Returns the checkpoint for the call's results, if it could be saved. An image needs none."""
@@ -388,7 +409,7 @@ class ActorInstance:
                 obstacle = self._stage.snapshots.obstacle()
                 obstacle = obstacle or (self._why_no_image and f"can have no snapshot either ({self._why_no_image})")
                 # No snapshot goes with a reply, or records what native code reads.
-                if obstacle or self.settings.checkpoint == "every_call" or actor_state.blames_native_code(error):
+                if obstacle or self.saves_every_call or actor_state.blames_native_code(error):
                     self.warn_of_no_pickle(obstacle)
             self.inputs.is_saveable, self.watch = False, None
             return None

@@ -198,13 +198,13 @@ class Snapshotter:
         actor.background.excuses(NotAtRestError("its threads or calls are always busy"))
         return False
 
-    def with_reply(self, run: Run) -> bool:
+    def with_reply(self, run: Run, *, is_precaution: bool = False) -> bool:
         """Takes a savepoint after a call's last line. Returns whether that has been kept."""
         if Recorder.is_replaying():  # It has left out some of its history, which no savepoint cuts.
             if process.actor and process.actor.is_replying:
-                self.cuts.begin(is_needed=True)
+                self.cuts.begin(is_needed=True, is_precaution=is_precaution)
             return False
-        if self._pace.failures >= _TRIES and self.cuts.cover_outputs():
+        if self._pace.failures >= _TRIES and (is_precaution or self.cuts.cover_outputs()):
             return False
         with unrecorded(), signals.deferred():
             self._await_writer()
@@ -220,7 +220,7 @@ class Snapshotter:
                     return True
                 if process.actor is None or process.actor.uses_pickles():
                     break
-        self.cuts.begin(is_needed=True)
+        self.cuts.begin(is_needed=True, is_precaution=is_precaution)
         return False
 
     def _take_if_small(self, max_bytes: int) -> bool:
