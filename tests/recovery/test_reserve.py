@@ -135,3 +135,22 @@ def test_lines_with_an_unrecorded_stamp_are_written_once(on_cluster, tmp_path, s
     result = write.remote()
     kill_paused(tmp_path)
     assert [f"{number} {get(result)}" for number in range(4)] == (tmp_path / "log").read_text().splitlines()
+
+
+def test_a_constructor_that_raises_in_a_replay_goes_on_from_the_reserve(on_cluster, tmp_path):
+    @remote(max_concurrency=2)
+    class Client:
+        def __init__(self, address):
+            self.connection, self.count = socket.create_connection(address), 0
+
+        def add(self):
+            self.count += 1
+            return self.count
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        client = Client.remote(server.getsockname())
+        assert [get(client.add.remote()) for _ in range(3)] == [1, 2, 3]
+        connection, _ = server.accept()
+    with connection:
+        kill_process_of(client, tmp_path)
+        assert get(client.add.remote()) == 4

@@ -46,6 +46,9 @@ def payload_of(session: Session, run: Run, label: str, error: BaseException) -> 
 def cause_of_death(session: Session, run: Run, error: BaseException) -> str:
     """Of an actor whose constructor has raised."""
     process_groups.replay_if_member_is_lost(error)
+    if run.finished or run.replaying:  # A cut in reserve may have what it made the first time.
+        TaskContext(session).report_doubt()
+        session.flush()
     _, traceback = errors.summary(error)
     hint = _report(session, run, error, unread.CONSTRUCTOR, f"The constructor of {run.label} raised:\n{traceback}")
     return f"{errors.CONSTRUCTOR_RAISED}:\n{traceback}{hint}"
