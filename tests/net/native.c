@@ -245,3 +245,22 @@ void make_folder_in_thread(const char *path, int *is_done) {
     folder_to_make = path;
     pthread_create(&thread, 0, make_folder, is_done);
 }
+
+static volatile long race_count, is_race_over;
+
+static void *count_until_over(void *unused) {
+    while (!is_race_over) race_count++;
+    return unused;
+}
+
+/* Nothing but the scheduler decides its result. */
+long count_in_race(void) {
+    pthread_t thread;
+    race_count = is_race_over = 0;
+    pthread_create(&thread, 0, count_until_over, 0);
+    while (!race_count) {}
+    for (volatile long spin = 0; spin < 3000000; spin++) {}
+    is_race_over = 1;
+    pthread_join(thread, 0);
+    return race_count;
+}

@@ -1,5 +1,6 @@
 """A replay that is tried ahead of a partial snapshot must not go on with other values than its first run has shown."""
 
+import ctypes
 import socket
 
 import pytest
@@ -31,3 +32,29 @@ def test_a_task_that_has_inherited_a_count_keeps_it(idle_testbed, tmp_path, outp
         kill_paused(tmp_path)
         assert [upwell.get(result)] == shown(folder, None) == ["2"]
     assert [it for it in idle_testbed.warnings() if "a connection to" not in it] == []
+
+
+@pytest.mark.program(seconds=4)
+@pytest.mark.parametrize("output", ["append", "rewrite"])
+@pytest.mark.parametrize(("runner", "threads"), [("task", "native"), ("actor", "native"), ("threaded", "python")])
+def test_so_does_work_whose_threads_have_raced(testbed, folder, library, runner, threads, output, matrix_by_value):
+    def write(server):
+        socket.create_connection(server).detach()
+        key = str(ctypes.CDLL(library).count_in_race()) if threads == "native" else matrix.from_race()
+        with (folder / "log").open("a" if output == "append" else "w") as log:
+            log.write(key)
+        (folder / "written").mkdir()
+        pause_once(folder)
+        return key
+
+    class Writer:
+        def write(self, server):
+            return write(server)
+
+    options = {"max_concurrency": 2} if runner == "threaded" else {"num_cpus": 0}
+    writer = None if runner == "task" else upwell.remote(**options)(Writer).remote()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        result = (writer.write if writer else upwell.remote(write)).remote(server.getsockname())
+        kill_paused(folder)
+        assert upwell.get(result) == (folder / "log").read_text()
+    assert [it for it in testbed.warnings() if "a connection to" not in it] == []

@@ -23,7 +23,7 @@ from upwell._core.recording import recall, record, replayed, replayed_aside, sit
 from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import children, disks, markers, notices
+from upwell._worker.replay import children, disks, markers, native_races, notices
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
@@ -55,6 +55,7 @@ _MAX_GAP_S = 0.5
 _MAX_CAUSES = 8
 """A chain of errors may be a cycle."""
 _TOUCHED = site_of("outside")
+_CHANGES = site_of("changes in their order")
 
 _logged: tuple[bytes | None, int] = None, 0
 """The latest step, and how much it has put in its input log."""
@@ -161,6 +162,8 @@ class Request:
         """What the attempt that began the change noted of what it found."""
         while (past := recall(site)) and isinstance(past[0], _Begun):
             self.was_begun, self.intent = True, past[0].intent
+        if self.was_begun and path:
+            self._is_another_change()
         if past and isinstance(past[0], _Large):
             past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
         self.is_logged = past is not None
@@ -182,7 +185,7 @@ class Request:
         if not self.was_begun:
             if has_raced() and not (self._path and disks.is_remade(self._path)):
                 Recorder.doubt_new_change()
-            if self._path and Recorder.has_changes_ahead() and not disks.is_remade(self._path):
+            if self._path and self._is_another_change() and not disks.is_remade(self._path):
                 _refuse_other_draws_change(self._path)
             self.was_begun, self.intent = True, intent
             for _ in range(2):  # The answer to a save may lie waiting while its machine is frozen.
@@ -192,6 +195,10 @@ class Request:
                 if not may_have_frozen(began_at):
                     break
         return restores != earlier
+
+    def _is_another_change(self) -> bool:
+        """Than an earlier attempt had begun at this point."""
+        return replayed_aside(_CHANGES, self._site) != self._site
 
     def carry_out(self, act: Callable[[], Any], entry_of: Callable[[Any], Any] = lambda value: value) -> Any:
         """Logs what `act` raises, or `entry_of` what it returns, and saves that if a change was begun."""
@@ -293,12 +300,13 @@ def doubt_changes_ahead() -> None:
 def compare_written(site: int, checksum: int) -> None:
     """The same where it is known what was written."""
     is_other_draw = _has_drawn() and replayed(site_of("written", site), lambda: checksum) != checksum
-    if is_other_draw or (has_raced() and replayed_aside(site_of("written", site), checksum) != checksum):
+    has_race = has_raced() or native_races.are_writes_compared()
+    if is_other_draw or (has_race and replayed_aside(site_of("written", site), checksum) != checksum):
         _refuse_difference("it came to write other bytes to a file than it had written there")
 
 
 def _refuse_other_draws_change(path: str) -> None:
-    """The log lacks this change, and has others ahead."""
+    """The log has another change in its place."""
     if Nondeterminism.has_drawn() and not children.is_child and not Recorder.sees_marker():
         _refuse_difference(f"it came to a change to {path} in place of those that it had made")
 
@@ -310,8 +318,8 @@ def _refuse_difference(reason: str) -> None:
 
 
 def may_write_otherwise() -> bool:
-    """Whether a replay may come to the same changes with other bytes."""
-    return _has_drawn() or has_raced()
+    """Ahead of each write: whether a replay may come to it with other bytes."""
+    return has_raced() or (not children.is_child and native_races.note_write()) or _has_drawn()
 
 
 def has_raced() -> bool:

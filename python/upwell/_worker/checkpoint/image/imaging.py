@@ -47,7 +47,7 @@ from upwell._worker.effects.files import changes, large_files
 from upwell._worker.effects.identity import locations, thread_ids
 from upwell._worker.effects.network import conversations
 from upwell._worker.effects.processes import child_maps, commands, leftovers, wandb_runs
-from upwell._worker.replay import contents, made, moments, native_reads
+from upwell._worker.replay import contents, made, moments, native_races, native_reads
 from upwell._worker.replay.contents import NO_STEP
 
 if TYPE_CHECKING:
@@ -294,6 +294,8 @@ class Snapshotter:
         if is_constructing or (self._is_capturing and not has_raced) or (is_reply and process.actor is None):
             return False
         self.cuts.begin()
+        if self.cuts.have_begun():
+            native_races.note_threads()
         return True
 
     def _take_for_nondeterminism(self) -> None:
