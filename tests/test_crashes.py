@@ -7,6 +7,8 @@ import ctypes
 import os
 import secrets
 import signal
+import sqlite3
+import subprocess
 import threading
 import time
 
@@ -16,7 +18,7 @@ import pytest
 import upwell
 from support import Counter, attempt, crash, echo, until
 from upwell import get, remote
-from upwell.exceptions import ActorDiedError, ActorUnavailableError, WorkerCrashedError
+from upwell.exceptions import ActorDiedError, ActorUnavailableError, NondeterminismError, WorkerCrashedError
 
 pytestmark = pytest.mark.usefixtures("engine")
 
@@ -193,6 +195,63 @@ def test_a_task_that_undoes_its_work_after_leaving_a_marker_does_that_work_again
         return crash() if is_first else "past it"
 
     assert get(work.remote()) == "past it"
+
+
+def append(path):
+    with open(path, "a") as file:
+        file.write("row\nrow\n")
+
+
+def commit(path):
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        database.execute("create table if not exists rows (n)")
+        database.execute("insert into rows values (1)")
+
+
+def run_command(path):
+    subprocess.run(f"echo row >> {path}; echo row >> {path}", shell=True, check=True)
+
+
+def count_changes(change, path):
+    if change is not commit:
+        return path.read_text().count("row") // 2
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        return database.execute("select count(*) from rows").fetchone()[0]
+
+
+@pytest.mark.parametrize("change", [append, commit, run_command])
+@pytest.mark.parametrize("ending", ["silent exit", "segfault"])
+@pytest.mark.parametrize("kind", ["task", "call", "task with a call", "task with a thread"])
+def test_code_that_always_crashes_fails_rather_than_make_a_change_twice(tmp_path, kind, ending, change):
+    def doomed():
+        time.time()
+        if kind == "task with a thread":
+            threading.Thread(target=time.sleep, args=[100]).start()
+        change(tmp_path / "rows")
+        if kind == "task with a call":
+            get(echo.remote(0))
+        ENDINGS[ending]()
+
+    runner = Runner.remote()
+    with pytest.raises(ActorUnavailableError if kind == "call" else WorkerCrashedError):
+        get(runner.run.remote(doomed) if kind == "call" else remote(doomed).remote(), timeout=100)
+    assert count_changes(change, tmp_path / "rows") == 1
+    assert get(runner.run.remote(int)) == (0, 1)
+
+
+@pytest.mark.parametrize("change", [append, commit, run_command])
+@pytest.mark.parametrize("on_divergence", [None, "warn"])
+def test_a_change_that_has_followed_a_marker_is_made_again_only_if_that_was_asked_for(tmp_path, change, on_divergence):
+    @remote(on_divergence=on_divergence)
+    def work():
+        is_first = by_presence(tmp_path / "marker")
+        change(tmp_path / "rows")
+        return crash() if is_first else "past it"
+
+    (tmp_path / "rows").touch()
+    with contextlib.nullcontext() if on_divergence else pytest.raises((NondeterminismError, WorkerCrashedError)):
+        assert get(work.remote(), timeout=100) == "past it"
+    assert count_changes(change, tmp_path / "rows") == (2 if on_divergence else 1)
 
 
 def test_a_task_that_resumes_from_a_file_of_its_own_loses_no_row(tmp_path):

@@ -1131,6 +1131,10 @@ class Recorder:
         """What has yet to be recalled there never will be, by this attempt or a later one."""
 
     @staticmethod
+    def note_lasting_change(is_logged: bool) -> None:
+        """It would show if it were made twice. So a step that keeps crashing fails rather than forget it."""
+
+    @staticmethod
     def note_change_site(site: int) -> None:
         """Its entries say only that a change was made, and give the code nothing that it could die of."""
 

@@ -1,4 +1,4 @@
-"""A task or actor that can have no cut may repeat a change that nothing records. Its driver is told."""
+"""A task or actor that can have no cut raises before it repeats a change that nothing records."""
 
 import ctypes
 import os
@@ -10,6 +10,7 @@ import pytest
 
 import upwell
 from support import attempt, here, on_node, until
+from upwell.exceptions import NondeterminismError
 
 
 def append_in_native_thread(path):
@@ -60,18 +61,27 @@ def testbed(idle_testbed, monkeypatch):
         (True, store_to_large_map),
     ],
 )
-def test_a_change_that_may_be_repeated_is_warned_of(testbed, folder, is_actor, act):
+@pytest.mark.parametrize("on_divergence", [None, "warn"])
+def test_a_change_that_would_be_repeated_raises_or_is_warned_of(testbed, folder, is_actor, act, on_divergence):
     (path := folder / "data").touch()
     os.truncate(path, 40 << 20)
     node = next(it["id"] for it in testbed.cluster.nodes() if it["id"] != here())
-    there = on_node(node, soft=True)
+    there = on_node(node, soft=True) | {"on_divergence": on_divergence}
     changer = Threaded.options(**there).remote().change if is_actor else upwell.remote(change).options(**there)
     result = changer.remote(act, path)
     until((folder / "reached").exists)
     testbed.kill_node(node)
+    before = path.read_bytes()
     (folder / "go").touch()
-    upwell.get(result, timeout=90)
-    until(lambda: any(f"{path}. It may make some of them twice" in it for it in testbed.warnings()))
+    if on_divergence:
+        upwell.get(result, timeout=90)
+        until(lambda: any(f"{path}. It may make some of them twice" in it for it in testbed.warnings()))
+        return
+    with pytest.raises(NondeterminismError, match=f"changes to {path} that it had made before"):
+        upwell.get(result, timeout=90)
+    assert path.read_bytes() == before and testbed.warnings()
+    if is_actor:
+        upwell.get(changer.remote(id, path), timeout=90)
 
 
 def test_the_maker_of_shared_memory_says_that_it_cannot_save_what_others_store(testbed):

@@ -588,7 +588,8 @@ def test_a_file_that_is_too_large_to_keep_is_named_if_it_has_changed(testbed):
             file.write(b"1")
 
     unsaved = {"env_vars": {"UPWELL_SNAPSHOT_INTERVAL_S": "off"}}
-    run_through_a_death(testbed, 1, program, meanwhile=change, runtime_env=unsaved)
+    with pytest.raises(upwell.exceptions.NondeterminismError, match=f"the file {path} is not what it was"):
+        run_through_a_death(testbed, 1, program, meanwhile=change, runtime_env=unsaved)
     assert str(path) in until(testbed.warnings)[0]
 
 

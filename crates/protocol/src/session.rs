@@ -269,6 +269,20 @@ pub enum Op {
     /// A change to a file has failed that the step had looked at before its process was restored. If that has gone back
     /// to a waypoint, the lost run has changed the file, and an earlier waypoint is to be tried.
     StaleLook,
+    /// The step `within` has made a change that would show if it were made twice, such as an append or a commit. If the
+    /// step keeps crashing, it fails rather than forget that.
+    HasChanged(When),
+}
+
+/// Of an [`Op::HasChanged`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum When {
+    /// Since the last cut. Work with no cuts does not say so.
+    Now,
+    /// Its replay has just passed over it.
+    Replayed,
+    /// It is about to die, and the change may lie before its savepoint.
+    Ever,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.
@@ -363,7 +377,7 @@ impl Op {
         match self {
             Op::Turns(_) | Op::Put { kind: PutKind::Input | PutKind::File, .. } => true,
             Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => false,
-            Op::Checkpoint { state: Some(_), .. } => false,
+            Op::Checkpoint { state: Some(_), .. } | Op::HasChanged(When::Now) => false,
             _ => !self.is_output(),
         }
     }
@@ -433,6 +447,7 @@ impl Op {
             | Op::Warn { .. }
             | Op::Diverge { .. }
             | Op::Repeat { .. }
+            | Op::HasChanged(_)
             | Op::Notify { .. } => {}
         }
     }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 
-use upwell_protocol::session::{Cut, InputStream, Notice, Op, PutKind, Request};
+use upwell_protocol::session::{Cut, InputStream, Notice, Op, PutKind, Request, When};
 use upwell_protocol::{BlobId, CallerId, ObjectId, TaskId, Time, Value};
 
 use crate::{Identity, Output, RecordedInputs, Session, Staged, Urgency};
@@ -45,6 +45,8 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Flush if *confirm => Class::Output,
         Op::Inputs { .. } | Op::Turns(_) | Op::InputStream(_) | Op::Follow(_) | Op::Unrepeatable => Class::Rider,
         Op::Put { kind: PutKind::Input | PutKind::File, .. } => Class::Rider,
+        Op::HasChanged(When::Now) => Class::Rider,
+        Op::HasChanged(_) => Class::Free,
         Op::Wait { .. } if within.is_none() => Class::Follower,
         // The last cut holds all that the process had refs to, so to let go of anything takes another.
         Op::Release(_) | Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => Class::Output,

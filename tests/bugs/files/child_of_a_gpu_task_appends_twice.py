@@ -1,7 +1,7 @@
-# Bug F85: open, now and then.
-# Symptom: "got (None, 2)"
+# Bug F85: open.
+# Symptom: "got ('NondeterminismError', 1)"
 """A task with a GPU starts a process, which adds a line to a table and works on. The worker dies, and the process is
-started again. The line should be there once."""
+started again, so the task raises ahead of the line. It should go on."""
 
 from harness import *
 from _tools import *
@@ -27,7 +27,8 @@ def main():
     start(1, 2, "--gpus", 1)
     task = launch.remote(table := folder("runs") / "table")
     pause.kill_worker()
-    return differs("outcome and rows", (outcome(task), len(table.read_text().split())), (None, 1))
+    error = outcome(task)
+    return differs("outcome and rows", (error and error.partition(":")[0], len(table.read_text().split())), (None, 1))
 
 
 run(main)

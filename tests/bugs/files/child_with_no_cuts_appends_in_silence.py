@@ -1,6 +1,6 @@
 # Bug F85: fixed.
 """A task that may have no snapshot starts a process, which adds a line to a table and works on. The worker dies, the
-process is started again, and nothing was said. Right: the driver is told that files may be changed twice."""
+process is started again, and nothing was said. Right: it raises, and the table has the line once."""
 
 from harness import *
 from _tools import *
@@ -26,12 +26,13 @@ def launch(table):
 def main():
     start(1)
     with contextlib.redirect_stderr(io.StringIO()) as said:
-        task = launch.remote(folder("runs") / "table")
+        task = launch.remote(table := folder("runs") / "table")
         pause.wait()
         was_quiet = "twice" not in said.getvalue()
         pause.kill_worker()
         was_told = CONTROL or until(lambda: "may change files twice" in said.getvalue())
-    return differs("outcome", (outcome(task), was_quiet, was_told), (None, True, True))
+    got = str(outcome(task)).partition(":")[0], was_quiet, was_told, table.read_text()
+    return differs("outcome", got, ("None" if CONTROL else "NondeterminismError", True, True, "row\n"))
 
 
 run(main)

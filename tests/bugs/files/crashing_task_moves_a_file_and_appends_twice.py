@@ -1,12 +1,10 @@
 # Bug F3: fixed.
 """A task adds a line to a table, leaves a marker, moves a file and ends its own process. To get past the crash its
-retry forgets what it had done to files, and so adds the line again. Nothing was said. No engine can tell that
-line from a count of attempts. Right: the table has it once, or the driver is told."""
+retry forgot what it had done to files, and so added the line again. No engine can tell that line from a count of
+attempts. Right: the table has it once, and the task raises."""
 
 from harness import *
 from _tools import *
-
-from upwell._core.process import attached
 
 
 @ray.remote
@@ -23,9 +21,8 @@ def main():
     start()
     (place := folder("runs")).joinpath("input").touch()
     task = work.remote(place)
-    lines, session = outcome(task) or (place / "table").read_text().split(), attached().session
-    is_told = any("may be done a second time" in text for _, text in session.list_warnings(session.caller_id))
-    return differs("lines", lines, ["row", "row"] if is_told else ["row"])
+    has_raised = str(outcome(task)).startswith("WorkerCrashedError")
+    return differs("error and lines", (has_raised, (place / "table").read_text().split()), (True, ["row"]))
 
 
 run(main)

@@ -1,6 +1,5 @@
-# Bug F1414: open.
-# Symptom: "got ['charged', 'charged'"
-"""A task reads the clock, appends a line, and then always segfaults. Its retry appends the line again. It should be
+# Bug F1414: fixed.
+"""A task reads the clock, appends a line, and then always segfaults. Its retry appended the line again. It should be
 there once."""
 
 from _tools import *

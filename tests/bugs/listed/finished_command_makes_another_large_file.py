@@ -1,7 +1,7 @@
-# Bug F11: open, now and then.
-# Symptom: ", expected ["
+# Bug F11: open.
+# Symptom: "held_out was lost with a disk, and its command has now made another"
 """An actor that asks for pickles has a command write a large file on its machine's disk, and the machine dies. The
-command runs again, and makes another. Right: the same."""
+command runs again, and makes another, so the actor dies. Right: the same."""
 
 from _tools import *
 

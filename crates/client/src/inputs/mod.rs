@@ -61,6 +61,8 @@ struct StepInputs {
     has_diverged: bool,
     is_listed: bool,
     sees_marker: bool,
+    /// How many outputs it had made at its latest [lasting change](Op::HasChanged).
+    changed_at: Option<u64>,
     /// By all its input streams, since it first read any input.
     all_outputs: u64,
     /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
@@ -198,6 +200,10 @@ impl Inputs {
             input_log.decode();
             input_log.has_save_ahead() && input_log.has_unread()
         })
+    }
+
+    pub(crate) fn has_changed(&self, step: TaskId) -> bool {
+        self.steps.get(&step).is_some_and(|inputs| inputs.changed_at.is_some())
     }
 
     pub(crate) fn is_task_with_only_changes(&self, step: TaskId) -> bool {

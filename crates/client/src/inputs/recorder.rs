@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use upwell_protocol::session::{InputStream, Op, PutKind};
+use upwell_protocol::session::{InputStream, Op, PutKind, When};
 use upwell_protocol::{ObjectId, TaskId, codec};
 use upwell_session::{Confirmation, Context, Made, Urgency};
 use xxhash_rust::xxh3::xxh3_64;
@@ -295,6 +295,21 @@ impl<'a> Recorder<'a> {
     /// Its entries say only that a change was made, and give the code nothing that it could die of.
     pub fn note_change_site(self, site: Site) {
         self.with_inputs(|inputs, _| inputs.input_log.change_sites.insert(site));
+    }
+
+    /// See [`Op::HasChanged`].
+    pub fn note_lasting_change(self, is_logged: bool) {
+        let Some(mut state) = self.state() else { return };
+        let Some((step, _)) = state.session.work().reader(self.context()).filter(|(it, _)| !it.finished) else {
+            return;
+        };
+        let inputs = state.session.inputs.open(step.id);
+        let is_news = inputs.changed_at.replace(inputs.all_outputs) != Some(inputs.all_outputs);
+        if is_logged && is_news {
+            state.speak().tell(Some(step.id), Op::HasChanged(When::Replayed));
+        } else if !is_logged && state.session.has_chain() {
+            state.speak().queue(Some(step.id), Op::HasChanged(When::Now));
+        }
     }
 
     /// Whether the input stream has not asked this before.

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{mem, ptr};
 
-use upwell_protocol::session::Op;
+use upwell_protocol::session::{Op, When};
 
 use crate::Session;
 use crate::threads::context::Contexts;
@@ -65,6 +65,9 @@ fn speak(is_fault: bool) {
         }
     } else if is_fault && step.is_some_and(|step| state.session.inputs.is_task_with_only_changes(step)) {
         state.session.tell(step, Op::KeepInputs);
+    }
+    if step.is_some_and(|step| state.session.inputs.has_changed(step)) {
+        state.session.tell(step, Op::HasChanged(When::Ever));
     }
     state.session.tell(step, Op::Dying);
 }

@@ -106,7 +106,7 @@ pub enum WriteMode {
     InPlace,
     /// It leaves nothing of what was there, so it may as well be made twice, unless it rests on that.
     Afresh,
-    /// It is a line of a log, a row, or a store to a map. Many do no harm twice, so the driver is only warned.
+    /// It is a line of a log, a row, or a store to a map. Many do no harm twice, so no actor dies of that.
     Tolerable,
 }
 
@@ -154,10 +154,15 @@ pub fn note_change(path: &Path, write_mode: WriteMode) -> Vec<InputLog> {
         let is_news = file != Identity::default() && files.by_this_attempt.insert(file);
         drop(steps);
         let is_tolerable = write_mode == WriteMode::Tolerable;
-        (is_repeat && is_tolerable).then(|| input_log.driver().map(|driver| warn_of_repeat(driver, path)));
         input_log.as_input_stream(CHANGED, || {
             let reason = || format!("it came to changes to {} that it had made before, with no cut", path.display());
-            (is_repeat && !is_tolerable).then(|| input_log.give_up(reason()));
+            if is_repeat {
+                input_log.refuse(reason());
+                match is_tolerable {
+                    true => input_log.driver().into_iter().for_each(|driver| warn_of_repeat(driver, path)),
+                    false => input_log.give_up(reason()),
+                }
+            }
             if is_news {
                 input_log.record(Site(CHANGED), &Entry::Opened { token: 0, is_new: false, stamp: (0, 0), place });
                 input_log.send();

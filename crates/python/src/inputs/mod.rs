@@ -178,6 +178,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn note_lasting_change(is_logged: bool) {
+        recorder().inspect(|it| it.note_lasting_change(is_logged));
+    }
+
+    #[staticmethod]
     fn discard(site: u64) {
         recorder().inspect(|it| it.discard(Site(site)));
     }

@@ -5,7 +5,7 @@ Code often leaves one to tell its next attempt that it has crashed. So a step th
 its marker as that is now, before it is made to forget anything else: the times in its calls, or the rows that it wrote.
 
 A task may go on to write other files or run commands. Its marker is then *followed*, and all from there on is done
-again.
+again. But it raises ahead of a *lasting* change, which would show twice: an append, a commit, a request or a command.
 """
 
 from __future__ import annotations
@@ -22,7 +22,7 @@ from upwell._core.recording import excused, recall, record, site_of
 from upwell._native import InputStream, Recorder
 from upwell._worker.replay import notices
 
-_MARKER = site_of("marker")
+_MARKER, _LASTING = site_of("marker"), site_of("a lasting change after a marker")
 _MAX_PATHS = 100_000
 _MAX_COMPARED_PATHS = 256
 _CHANGES_OF_A_COMMAND = 2
@@ -34,6 +34,8 @@ class _Step:
         self._input_stream = input_stream.sibling(_MARKER)
         """All of its threads have one marker."""
         self.marker: str | None = None
+        self._latest_marker: str | None = None
+        """It has none while a command runs."""
         self.is_followed = False
         self.does_all_again = False
         """A call has followed its marker too, and may hold the time. So it keeps its clocks and its entropy."""
@@ -58,13 +60,30 @@ class _Step:
         """The file to which its latest change has added one line."""
         self.are_changes_known = not Recorder.is_replaying()
         """All that it has changed is in `changed`."""
+        self.lasting: set[tuple[str, int]] = set()
+        """Each marker that a lasting change has followed, in any attempt, with that change's site."""
+        self.forgotten: set[int] = set()
+        """Those that followed the one which it has been shown."""
+        self.is_changing = False
+        """A lasting change is under way."""
 
     def catch_up(self) -> None:
         while past := self._on_input_log(recall):
             self.marker, self.is_followed = past[0]
             self.ahead = self.marker
 
+    def note_lasting(self, site: int, *, is_logged: bool) -> None:
+        if is_logged:  # Until these have been read, the log does not count as replayed.
+            self.read_lasting()
+        elif self._latest_marker and (self._latest_marker, site) not in self.lasting:
+            self.lasting.add(self._on_input_log(record, (self._latest_marker, site), site=_LASTING))
+
+    def read_lasting(self) -> None:
+        while past := self._on_input_log(recall, site=_LASTING):
+            self.lasting.add(past[0])
+
     def set_marker(self, path: str | None, *, is_followed: bool = False) -> None:
+        self._latest_marker = path or self._latest_marker or self.marker
         if path != self.marker:
             self.relied_on |= self.since_marker
             self.since_marker = set()
@@ -82,10 +101,10 @@ class _Step:
         run = thread.run
         return bool(self.marker and run and not process.actor and run.max_retries != 1)
 
-    def _on_input_log(self, use: Any, *entry: Any) -> Any:
+    def _on_input_log(self, use: Any, *entry: Any, site: int = _MARKER) -> Any:
         outer = Recorder.enter(self._input_stream)
         try:
-            return use(_MARKER, *entry)
+            return use(site, *entry)
         finally:
             Recorder.enter(outer)
 
@@ -117,6 +136,8 @@ def is_shown(path: str | None) -> bool:
         return step.does_all_again
     if step.ahead == (path := _name_of(path)):
         if step.is_followed:
+            step.read_lasting()
+            step.forgotten = {site for marker, site in step.lasting if marker == path}
             notices.warn("marker", f"keeps ending its own process, so it repeats what followed its look at {path}.")
         if step.is_followed and Recorder.is_replaying():
             step.does_all_again = True
@@ -127,6 +148,21 @@ def is_shown(path: str | None) -> bool:
         if process.actor and process.actor.background:
             process.actor.background.turns.go_another_way()
     return step.shown in (path, _listing_with(path))
+
+
+def note_lasting(site: int, *, is_logged: bool) -> None:
+    """Ahead of the save for a lasting change, or as a replay passes over one."""
+    Recorder.note_lasting_change(is_logged)
+    if (input_stream := Recorder.input_stream()) and (step := _steps.get(input_stream.step) or _step()):
+        step.is_changing = not is_logged
+        step.note_lasting(site, is_logged=is_logged)
+
+
+def refuse_if_forgotten(site: int) -> None:
+    """For a request that is not in the log."""
+    if Recorder.sees_marker() and (step := _step()) and site in step.forgotten:
+        step.forgotten.clear()
+        notices.refuse("marker", f"it would repeat a change that had followed its look at {step.shown}")
 
 
 def _name_of(path: str) -> str:
@@ -217,6 +253,9 @@ def note_change(path: str | None, *, is_done: bool) -> bool:
     path = path and os.path.normpath(path)
     step.are_changes_known &= bool(path)
     step.changes += 1
+    if step.is_changing and is_done:
+        step.is_changing = False
+        Recorder.note_lasting_change(False)
     own = (step.asked & {path} or step.asked & {_listing_with(path)}) if path else set()
     step.spent |= step.asked - own
     step.asked, step.tally = own, step.tally if step.tally == path else None

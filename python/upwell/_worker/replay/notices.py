@@ -25,6 +25,15 @@ def refuse(topic: str, reason: str, *, step: bytes | None = None) -> None:
     warn(topic, f"was recovered after a failure, and {reason}. It goes on regardless.")
 
 
+def diverge(reason: str) -> None:
+    """The same for a replay that has gone wrong already. An actor dies of that in a call which it has answered."""
+    if not disks.is_debugging() and process.is_worker:
+        task_context = TaskContext(session := attached().session)
+        task_context.report_read_afresh()
+        task_context.report_divergence(reason)
+        session.flush()
+
+
 def warn(topic: str, trouble: str) -> None:
     """The trouble follows the name of the task or the actor."""
     if disks.is_debugging():

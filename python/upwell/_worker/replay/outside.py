@@ -168,10 +168,18 @@ class Request:
             past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
         self.is_logged = past is not None
         self._outcome = past[0] if past else None
+        if not self.is_logged:
+            markers.refuse_if_forgotten(site)
+        if appends and not (self.is_logged and path and _has_gone(path)):
+            markers.note_lasting(site, is_logged=self.is_logged)
         if path and markers.note_request(
             path, restores, is_logged=self.is_logged, asks=asks, changes=changes, appends=appends
         ):
             save(path, waits=False)
+
+    def note_lasting(self) -> None:
+        """It is a change that would show if it were made twice."""
+        markers.note_lasting(self._site, is_logged=self.is_logged)
 
     def outcome(self) -> Any:
         """Of one that is logged."""
@@ -229,6 +237,11 @@ def _report_if_stale(path: str) -> None:
     if markers.is_look_stale(path, restores):
         TaskContext(attached().session).report_stale_look()
         attached().session.flush()
+
+
+def _has_gone(path: str) -> bool:
+    """So to append to it again would show nothing twice."""
+    return disks.is_remade(path) or not disks.exists(path)
 
 
 def raised(error: BaseException, depth: int = _MAX_CAUSES) -> _Raised:

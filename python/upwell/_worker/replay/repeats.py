@@ -13,17 +13,21 @@ from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._remote.interface import decode
-from upwell._worker.replay import notices, outside
+from upwell._worker.replay import markers, notices, outside
 from upwell.exceptions import OutcomeUnknownError
 
 
 def was_begun(site: int) -> bool:
     """Takes the mark that `note_begun` left in an earlier attempt, so ask once for each use of the site."""
-    return recall(site_of("begun", site)) is not None
+    if past := recall(site_of("begun", site)):
+        markers.note_lasting(site, is_logged=True)
+    return past is not None
 
 
 def note_begun(site: int) -> None:
     """A save must follow, ahead of the deed. That takes a cut along if the deed may show nondeterminism."""
+    markers.refuse_if_forgotten(site)
+    markers.note_lasting(site, is_logged=False)
     Nondeterminism.take_for_draw()
     record(site_of("begun", site), None)
 
@@ -57,10 +61,7 @@ def refuse_second_version() -> None:
     """The same for one that `differs`. If there is no cut the work item fails, since the other side would get both."""
     turn_to_reserve()
     if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
-        task_context = TaskContext(attached().session)
-        task_context.report_read_afresh()
-        task_context.report_divergence("it made another request to a server than before")
-        attached().session.flush()
+        notices.diverge("it made another request to a server than before")
 
 
 def name_of(address: Any) -> str:

@@ -6,6 +6,7 @@ Such a result rests on an input of the task that asked first, or is an object th
 from __future__ import annotations
 
 import contextlib
+import sys
 import weakref
 from types import FunctionType
 from typing import Any
@@ -35,6 +36,15 @@ def note_fill(cached: Any, result: Any, has_read_inputs: bool) -> None:
             _unrepeatable.add(cached)
         elif cached in _first:
             _first[cached][id(result)] = glance(_state_of(result))
+            if _has_local_class(result):
+                _unrepeatable.add(cached)
+
+
+def _has_local_class(result: Any) -> bool:
+    """Such a class travels under an ID that is drawn by the first task to send it."""
+    if isinstance(result, type):
+        return getattr(sys.modules.get(result.__module__), result.__qualname__, None) is not result
+    return "<locals>" in type(result).__qualname__ and not origins.is_known(type(result))
 
 
 def rests_on_inputs(cached: Any) -> bool:

@@ -8,6 +8,7 @@ use upwell_scheduler::Spell;
 use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId, WorkItem};
 
 use super::divergence::{Asks, Question};
+use super::forgetting::Changes;
 use super::lines::Lines;
 use super::matcher::Matcher;
 use crate::shard::log::ShardLog;
@@ -72,6 +73,7 @@ pub(crate) struct Attempt {
     pub is_after_inexact: bool,
     /// If its process ends, that is not for anything in its input log.
     pub keeps_inputs: bool,
+    pub changes: Changes,
     /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
     pub must_end: bool,
     matcher: Matcher,
@@ -145,6 +147,7 @@ impl Attempt {
             is_after_inexact: step.is_some_and(Step::has_run)
                 && shard_log.tables().work_item(id.work_item).is_some_and(|it| it.why_inexact().is_some()),
             keeps_inputs: false,
+            changes: Changes::default(),
             must_end: false,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }

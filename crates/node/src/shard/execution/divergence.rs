@@ -13,6 +13,7 @@ use upwell_store::tables::{Answer, Progress, Record, Step, StepId, WorkItem};
 use super::actor::ActorInstance;
 use super::attempt::{Attempt, Verdict};
 use super::cuts;
+use super::forgetting::fail_as_crashed;
 use crate::context::Context;
 use crate::shard::log::ShardLog;
 
@@ -124,7 +125,8 @@ impl Replay<'_> {
             && must_be_exact(step)
             && self.attempt.owes_call_like(step, spec)
         {
-            self.fail_as_crashed(cx, shard_log);
+            self.attempt.must_end = id.index > 0;
+            fail_as_crashed(cx, shard_log, id);
             return None;
         }
         let difference = self.difference_at(step, question);
@@ -328,27 +330,6 @@ impl Replay<'_> {
     fn omission(&self, step: &Step) -> Option<Difference> {
         let mut calls = self.attempt.unrepeated(step).filter_map(|event| step.callee_of(event));
         Some(Difference::Omission { first: calls.next()?.to_owned(), count: 1 + calls.count() })
-    }
-
-    fn fail_as_crashed(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
-        let id = self.attempt.step;
-        let Some((work_item, step)) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))
-        else {
-            return;
-        };
-        let (function, crashes) = (step.spec.label.clone(), work_item.crashes().max(1));
-        // Its actor goes on as if it had not been called, and so in another process.
-        self.attempt.must_end = id.index > 0;
-        let record = if id.index > 0 {
-            Record::Skip { step: id, failure: Failure::CallCrashed { function, crashes } }
-        } else {
-            let crash = Failure::WorkerCrashed { function, crashes };
-            Record::Fail {
-                work_item: id.work_item,
-                failure: work_item.actor.as_ref().map(|it| it.died(crash.to_string())).unwrap_or(crash),
-            }
-        };
-        shard_log.commit(cx, record);
     }
 
     fn judge(&mut self, cx: &mut Context, shard_log: &mut ShardLog, difference: &Difference) {

@@ -792,6 +792,11 @@ impl Executor {
         let actors_crash = instance
             .and_then(|(work_item, instance)| death.in_actor(work_item, instance, &on_worker))
             .filter(|_| crashed);
+        let first = actors_crash
+            .as_ref()
+            .and_then(|it| if let During::Steps(steps) = &it.during { steps.first() } else { None });
+        let culprit = on_worker.values().find(|attempt| first.is_some_and(|(index, _)| attempt.step.index == *index));
+        let actors_changes = culprit.map(|attempt| attempt.changes).unwrap_or_default();
         let blame = Blame::new(on_worker, death);
         let mut ended = Vec::new();
         for task in blame.running() {
@@ -813,7 +818,7 @@ impl Executor {
             let is_loss = shard_log.tables().work_item(actor).is_some_and(WorkItem::has_state_to_lose);
             if let Some(crash) = actors_crash.or(is_loss.then_some(Crash { is_own_doing: false, during: During::Rest }))
             {
-                record_crash(cx, shard_log, actor, crash);
+                record_crash(cx, shard_log, actor, crash, actors_changes);
                 self.back_off(cx.now, shard_log, actor);
                 self.worker_pool.require_new_worker(cx.now, actor);
             }
@@ -825,7 +830,7 @@ impl Executor {
         for (task, attempt) in ended {
             let is_to_blame = crashed && blame.falls_on(task) && shard_log.tables().work_item(task).is_some();
             if let Some(crash) = death.in_task(&attempt).filter(|_| is_to_blame) {
-                record_crash(cx, shard_log, task, crash);
+                record_crash(cx, shard_log, task, crash, attempt.changes);
             }
             if self.worker_pool.has_started(task) {
                 self.worker_pool.await_worker(task);

@@ -348,6 +348,11 @@ impl RequestHandler<'_> {
                     attempt.keeps_inputs = !attempt.is_resumed || is_past_chain;
                 }
             }
+            Op::HasChanged(when) => {
+                if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+                    attempt.changes.note(when, attempt.outputs);
+                }
+            }
             Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
             Op::Unsure if reader.task.is_some() => {
                 if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.shard_log, step.work_item)) {

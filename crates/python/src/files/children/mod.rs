@@ -45,6 +45,8 @@ static THREAD: OnceLock<Thread> = OnceLock::new();
 /// It is told of a change, and whether an earlier attempt may have made it for all that is known here.
 static LISTENER: OnceLock<Box<dyn Fn(bool) + Send + Sync>> = OnceLock::new();
 static IS_LISTENING: AtomicBool = AtomicBool::new(false);
+/// It is told once more, of the first change that would show twice.
+static AWAITS_LASTING: AtomicBool = AtomicBool::new(false);
 /// The children have come from a snapshot that is no cut, and the listener has yet to hear that.
 static MAY_BE_BEHIND: AtomicBool = AtomicBool::new(false);
 static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
@@ -134,7 +136,8 @@ fn note_changes() {
 }
 
 fn note_stores() {
-    IS_LISTENING.swap(false, SeqCst).then(|| tell_listener(false));
+    let is_first_lasting = has_lasting_changes() && AWAITS_LASTING.swap(false, SeqCst);
+    (IS_LISTENING.swap(false, SeqCst) || is_first_lasting).then(|| tell_listener(false));
 }
 
 /// If this change can have no cut, those of the last attempt may have had none.
@@ -156,6 +159,7 @@ fn tell_listener(may_be_repeat: bool) {
 
 pub fn listen_for_change() {
     IS_LISTENING.store(true, SeqCst);
+    AWAITS_LASTING.store(true, SeqCst);
 }
 
 fn is_followed(needs_name: bool) -> bool {
@@ -263,10 +267,18 @@ pub fn end_task() {
     maps::end_task();
     is_linked().then(|| former_pids::told().clear());
     is_linked().then(serving::end_task);
-    [&HAS_CHANGES, &HAS_LASTING_CHANGES, &HAVE_CONNECTED, &IS_LISTENING, &MAY_BE_BEHIND, &MAY_BE_DISPLACED]
-        .iter()
-        .filter(|it| it.load(SeqCst))
-        .for_each(|it| it.store(false, SeqCst));
+    [
+        &HAS_CHANGES,
+        &HAS_LASTING_CHANGES,
+        &HAVE_CONNECTED,
+        &IS_LISTENING,
+        &AWAITS_LASTING,
+        &MAY_BE_BEHIND,
+        &MAY_BE_DISPLACED,
+    ]
+    .iter()
+    .filter(|it| it.load(SeqCst))
+    .for_each(|it| it.store(false, SeqCst));
 }
 
 pub fn has_changes() -> bool {

@@ -8,6 +8,7 @@ import os
 import pickle
 import shutil
 import stat
+import zlib
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
@@ -110,6 +111,20 @@ def keep_products(paths: list[str], made: Collection[str]) -> bytes | outside.Su
         parts = {path: [_read(path, *each) for each in it.items()] for path, it in found.items()}
         whole = pickle.dumps({path: it and pickle.dumps(it) for path, it in parts.items()})
     return _store(whole) if whole else None
+
+
+def checksum_of(path: str) -> int:
+    """Of a file's contents, or of all that a folder has."""
+    checksum = 0
+    with unrecorded():
+        for name in sorted(_names_within(path)):
+            checksum = zlib.crc32(os.fsencode(name), checksum)
+            with contextlib.suppress(OSError):
+                if stat.S_ISREG(os.lstat(path + name).st_mode):
+                    with open(path + name, "rb") as file:
+                        while piece := file.read(1 << 20):
+                            checksum = zlib.crc32(piece, checksum)
+    return checksum
 
 
 def put_back_products(whole: bytes, lost: Collection[str]) -> None:

@@ -62,10 +62,15 @@ def note_start() -> None:
 
 
 def _note_change(may_be_repeat: bool) -> None:
-    """The first change is logged, so that an attempt which has had to start the child again can say so."""
+    """The first change is logged, and the first lasting one, so that an attempt which starts the child again knows."""
     if may_be_repeat or (_starter and (_starter[1] or input_streams.run_as(_starter[0], _was_logged))):
-        trouble = "was recovered with no cut of its child processes, so they may change files twice."
-        notices.warn("children", trouble)
+        reason = "no snapshot had its child processes, so they may change files twice"
+        if ChildChanges.has_lasting():
+            notices.refuse("children", reason, step=_starter[0].step if _starter else None)
+        else:
+            notices.warn(
+                "rewrites", "was recovered with no cut of its child processes, so they write their files again."
+            )
 
 
 def _was_logged() -> bool:
@@ -134,10 +139,10 @@ def note_logs() -> None:
             owned.note_use()
 
 
-def make_room(path: str, *, is_made: bool = False) -> None:
+def make_room(path: str, *, is_made: bool = False, is_compared: bool = False) -> None:
     """For a child that is run again, since what it did to this path has been lost with a disk."""
     with unrecorded():
-        if not children.is_child and not disks.is_remade(path):  # That is scratch, which its step had removed.
+        if not (is_compared or children.is_child or disks.is_remade(path)):  # That is scratch, which was removed.
             notices.warn("lost", "has lost files that its child processes made. They run again, and may make others.")
         if not disks.is_folder(path):
             owned.make_room(path, keeps_contents=not is_made)

@@ -39,6 +39,7 @@ from upwell._worker.replay import (
     lost_folders,
     made,
     markers,
+    notices,
     outside,
     own_modules,
     owned,
@@ -128,6 +129,10 @@ class _Trace(NamedTuple):
     """What it left on local disks, if no cut has that."""
     identities: tuple[tuple[str, disks.Identity | None], ...] = ()
     """Of its own files there."""
+    checksums: tuple[tuple[str, int], ...] = ()
+    """Of what it left there, if that was too much to keep."""
+    is_lasting: bool = True
+    """It may show if it is run twice."""
 
     def _lost(self) -> list[str]:
         """A folder that is mounted in another way passes for another disk, though it has the very same files."""
@@ -147,9 +152,16 @@ class _Trace(NamedTuple):
         """One that has changed anything that is still there is not run again, since that could destroy later work."""
         return bool(self.changed) and len(self._lost()) == len(self.changed)
 
-    def make_room(self) -> None:
+    def make_room(self, *, is_waited_for: bool = False) -> None:
         for path, _ in self.changed:
-            child_changes.make_room(path, is_made=path in self.made)
+            child_changes.make_room(path, is_made=path in self.made, is_compared=is_waited_for and bool(self.checksums))
+
+    def compare(self) -> None:
+        """It has been run again, for the sake of its lost files."""
+        for path, checksum in self.checksums:
+            if copies.checksum_of(owned.find(path)) != checksum:
+                return notices.diverge(f"{path} was lost with a disk, and its command has now made another")
+        return None
 
 
 def _is_lost(path: str, disk: disks.Disk) -> bool:
@@ -219,8 +231,15 @@ class _Watch:
         _note_changes(trace)
         local = [path for path, disk in trace.changed if disk and (path in made or path not in logs or owned.has(path))]
         trace = trace._replace(identities=tuple((path, disks.identity_of(path)) for path in local))
-        is_kept = touched and local and Recorder.is_durable() and not maps.has_cuts()
-        return trace._replace(products=_keep(local, made)) if is_kept else trace
+        is_lasting = ChildChanges.has_lasting() and any(disks.exists(it) and not disks.is_folder(it) for it in changed)
+        trace = trace._replace(is_lasting=is_lasting or ChildChanges.have_connected() or not ChildChanges.are_caught())
+        if not (touched and local and Recorder.is_durable()) or maps.has_cuts():
+            return trace
+        if (products := _keep(local, made)) and (isinstance(products, bytes) or products.kept):
+            return trace._replace(products=products)
+        tops = [path for path in local if path not in logs and os.path.dirname(path) not in made]
+        tops = [path for path in tops if path in made or not disks.is_folder(path)]
+        return trace._replace(checksums=tuple((path, copies.checksum_of(path)) for path in tops))
 
     def imitate(self, trace: _Trace) -> None:
         identities = dict(trace.identities)
@@ -266,13 +285,16 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         if (request := Request(site)).is_logged:
             if (past := [it.put_back() for it in recall(site ^ 1) or ()]) and past[0].is_lost():
                 with child_changes.sparing_logs(past[0].logs), child_changes.with_scratch(request.intent):
-                    past[0].make_room()
+                    past[0].make_room(is_waited_for=True)
                     with unrecorded():
                         with watch.begin(), contextlib.suppress(Exception):
                             act()
                         watch.end()
+                past[0].compare()
             elif past:
                 watch.imitate(past[0])
+            if not past or past[0].is_lasting:
+                request.note_lasting()
             return request.outcome()
 
         was_under_way, restores = request.was_begun, outside.restores
@@ -291,6 +313,8 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
                 trace = watch.end()
                 was_paused = Recorder.set_paused(False)
                 record(site ^ 1, trace)
+                if trace.is_lasting:
+                    request.note_lasting()
                 Recorder.set_paused(was_paused)
             room.require(_output_bytes(result))
             return result
@@ -360,6 +384,8 @@ class _Child:
             if isinstance(options.get("stdin"), _Pipe):
                 options["stdin"] = options["stdin"].hand_to(child)
 
+            if asker[1] is sites.Author.USER:
+                request.note_lasting()
             # A library's helper is only being brought back.
             was_under_way = request.was_begun and trace is None and asker[1] is sites.Author.USER
 
@@ -507,6 +533,8 @@ class _Child:
     def exit_again(self) -> None:
         if self.is_idler and self._trace and not self.has_exited:
             self._watch.imitate(self._trace)
+        elif self._trace and not self.has_exited:
+            self._trace.compare()
         self.has_exited = True
 
 

@@ -354,7 +354,7 @@ class Session:
         if self.is_missing:
             return None
         if not (self._is_gone or owned.is_redone(self.path, disk)):
-            notices.warn(copy.path, f"has lost {copy.path}, and makes it again from {self.path} as that is now.")
+            notices.refuse(copy.path, f"{copy.path} is lost, and {self.path} may have changed since it was copied")
         with unrecorded():
             vacuums.make_room(copy.path)
             if not self._execute(connection, vacuums.into(statement, copy.path))[0].error:
@@ -408,6 +408,8 @@ class Session:
                         )
                     intent = commits.begin(path, checksum, witness)
             request.was_begun = False  # Each attempt has a witness of its own.
+            if isinstance(request, Request):
+                request.note_lasting()
             request.begin(intent)
             with self.use, unrecorded():
                 if isinstance(earlier, Intent):
@@ -628,6 +630,8 @@ class Session:
             return waiting.popleft(), checksum
         has_differed = False
         while (request := Request(site)).is_logged:
+            if request.was_begun:
+                request.note_lasting()
             if isinstance(request.intent, Intent) and not disks.is_debugging():  # Its attempt may have died just then.
                 with unrecorded():
                     commits.end(self.files()[0], request.intent)
@@ -642,7 +646,7 @@ class Session:
             has_differed = True
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
         if has_differed and self._has_written and Nondeterminism.has_drawn() and Recorder.has_changes_ahead():
-            notices.warn(self.path, f"was recovered with no cut, and may add its rows to {self.path} twice.")
+            notices.refuse(self.path, f"it came to other rows than those which it had added to {self.path}")
         return request, checksum
 
     def _is_void(self, transaction_id: bytes) -> bool:

@@ -14,7 +14,7 @@ use upwell_protocol::{Blob, CallerId, Map, NodeId, ObjectId, Set, Spec, TaskId, 
 use upwell_store::tables::{Crash, During, Record, Step, StepId, Tables, WorkItem};
 
 pub use self::player::{Cue, Player};
-use super::forgetting::{Remembered, tell_if_forgotten};
+use super::forgetting::{Changes, Remembered, judge_forgetting};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::ShardLog;
@@ -51,18 +51,25 @@ pub struct Past {
 }
 
 /// Logs the death of a work item's worker, and keeps a recording if that is the end of the step that was running.
-pub(super) fn record_crash(cx: &mut Context, shard_log: &mut ShardLog, work_item: TaskId, crash: Crash) {
+pub(super) fn record_crash(
+    cx: &mut Context,
+    shard_log: &mut ShardLog,
+    work_item: TaskId,
+    crash: Crash,
+    changes: Changes,
+) {
     let during = if let During::Steps(steps) = &crash.during { steps.first().map(|step| step.0) } else { None };
     let is_open = |shard_log: &ShardLog, index: u64| {
         shard_log.tables().work_item(work_item).is_some_and(|work_item| work_item.is_open(index))
     };
     let step = during.filter(|index| is_open(shard_log, *index)).map(|index| StepId { work_item, index });
+    let outputs = if let During::Steps(steps) = &crash.during { steps.first().map(|step| step.1) } else { None };
     let recording = step.and_then(|step| Recording::of(cx, shard_log.tables(), step, None, "crash".into()));
     let driver = shard_log.tables().work_item(work_item).map(|work_item| work_item.spec().driver);
-    let before = step.and_then(|id| Some((id, Remembered::of(shard_log.tables().step(id)?))));
+    let before = step.and_then(|id| Some((id, Remembered::of(shard_log.tables().step(id)?, changes, outputs?))));
     shard_log.commit(cx, Record::Crash { work_item, crash });
     if let Some((id, before)) = before {
-        tell_if_forgotten(cx, shard_log, id, before);
+        judge_forgetting(cx, shard_log, id, before);
     }
     if let Some((recording, driver)) =
         recording.zip(driver).filter(|_| during.is_some_and(|it| !is_open(shard_log, it)))
