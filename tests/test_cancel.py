@@ -3,6 +3,7 @@
 import asyncio
 import importlib.util
 import os
+import threading
 import time
 
 import pytest
@@ -80,18 +81,20 @@ def test_a_task_is_interrupted_only_once_its_import_is_whole(tmp_path):
     assert (tmp_path / "whole").exists()
 
 
-def test_an_interrupt_that_lands_beneath_a_built_in_is_not_lost(tmp_path):
+@pytest.mark.parametrize("call", ["id(0)", "hash(len)", "threading.get_ident()", "[*{len, max}]"])
+def test_an_interrupt_that_lands_beneath_a_built_in_is_not_lost(tmp_path, call):
     @remote(max_calls=1)
     def asker():
         def stall(filename):
-            """`id` asks this of each new file."""
+            """Each asks this of a new file."""
             if filename == "<new>":
+                sites.author_of = author_of
                 (tmp_path / "begun").touch()
                 time.sleep(FOR_EVER_S)
             return author_of(filename)
 
         author_of, sites.author_of = sites.author_of, stall
-        eval(compile("id(0)", "<new>", "eval"))
+        eval(compile(call, "<new>", "eval"), {"threading": threading})
         time.sleep(FOR_EVER_S)
 
     ref = asker.remote()

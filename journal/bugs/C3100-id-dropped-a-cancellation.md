@@ -6,6 +6,8 @@
 
 **Cause.** The wrappers of `id`, `hash` and `get_ident` ask a Python function whether a file is the user's, once for each file, and discarded its error. A signal's handler may run there, so that error could be the task's `KeyboardInterrupt`. A new worker meets many new files.
 
-**Fix** (`nondeterminism/ids.rs`). The error goes to `sys.unraisablehook`, from which the task is interrupted again, as for [C16](C16-cancel-lost-in-finalizer.md). The file counts as the user's for that call. No other native caller of Python discards an error on the main thread.
+**Fix** (`nondeterminism/ids.rs`). They raise it, as do the walks of a set. No other native caller of Python discards an error on the main thread.
+
+**The first fix** passed the error to `sys.unraisablehook`, which interrupts a cancelled task again. A second reading showed that a program's own alarm was still lost: 190 times of 300, in a loop of `get_ident` from new files.
 
 **Test.** `test_an_interrupt_that_lands_beneath_a_built_in_is_not_lost`.

@@ -66,24 +66,32 @@ fn wrap(
     Ok(())
 }
 
+/// What a slot or a built-in returns. Each of these asks Python whose code has called it, and a signal's handler may
+/// raise meanwhile.
+pub fn or_raise(py: Python, call: impl FnOnce() -> PyResult<*mut ffi::PyObject>) -> *mut ffi::PyObject {
+    call().map_err(|error| error.restore(py)).unwrap_or_default()
+}
+
 unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) -> *mut ffi::PyObject {
     let watched = ID.get().expect("it is kept first");
     // SAFETY: Python calls a function with its lock held, and these are its arguments.
     unsafe {
-        let is_known = super::IS_NOTED.load(Relaxed) && output_gate::knows_of_new_draw();
-        if !is_known && caller_counts(Python::assume_attached(), watched) {
-            super::note_as_draw();
-        }
-        if !super::spelling::has_spelt() {
-            _ = innermost_code(Python::assume_attached()).map(|code| super::spelling::note_id(&code));
-        }
         let py = Python::assume_attached();
-        if LastingIds::are_kept()
-            && (is_users_frame(py) || (LastingIds::is_renumbered(object.addr()) && !is_engines_frame(py)))
-        {
-            return ffi::PyLong_FromSize_t(LastingIds::of(object.addr()));
-        }
-        (watched.original)(module, object)
+        or_raise(py, || {
+            let is_known = super::IS_NOTED.load(Relaxed) && output_gate::knows_of_new_draw();
+            if !is_known && caller_counts(py, watched)? {
+                super::note_as_draw();
+            }
+            if !super::spelling::has_spelt() {
+                _ = innermost_code(py).map(|code| super::spelling::note_id(&code));
+            }
+            if LastingIds::are_kept()
+                && (is_users_frame(py)? || (LastingIds::is_renumbered(object.addr()) && !is_engines_frame(py)))
+            {
+                return Ok(ffi::PyLong_FromSize_t(LastingIds::of(object.addr())));
+            }
+            Ok((watched.original)(module, object))
+        })
     }
 }
 
@@ -91,24 +99,25 @@ unsafe extern "C" fn id(module: *mut ffi::PyObject, object: *mut ffi::PyObject) 
 type Unwinding = unsafe extern "C-unwind" fn(*mut ffi::PyObject, *mut ffi::PyObject) -> *mut ffi::PyObject;
 
 unsafe extern "C-unwind" fn hash(module: *mut ffi::PyObject, object: *mut ffi::PyObject) -> *mut ffi::PyObject {
-    // SAFETY: as above.
+    // SAFETY: as above. The original returns a new reference, or null.
     unsafe {
-        let original = HASH.get().expect("it is kept first").original;
+        let (py, original) = (Python::assume_attached(), HASH.get().expect("it is kept first").original);
         let result = transmute::<ffi::PyCFunction, Unwinding>(original)(module, object);
-        if !result.is_null() {
-            note_hashing(Python::assume_attached(), hashing_of(object));
+        if result.is_null() {
+            return result;
         }
-        result
+        or_raise(py, || note_hashing(py, hashing_of(object)).map(|()| result).inspect_err(|_| ffi::Py_DECREF(result)))
     }
 }
 
-pub fn note_hashing(py: Python, hashing: Hashing) {
+pub fn note_hashing(py: Python, hashing: Hashing) -> PyResult<()> {
     match hashing {
         Hashing::Repeatable => {}
-        _ if !is_users_frame(py) => {}
+        _ if !is_users_frame(py)? => {}
         Hashing::ByFixedAddress => super::note_fixed_addresses(),
         Hashing::ByAddress => super::note_as_draw(),
     }
+    Ok(())
 }
 
 unsafe extern "C" fn thread_id<const KIND: usize>(
@@ -119,18 +128,17 @@ unsafe extern "C" fn thread_id<const KIND: usize>(
     // SAFETY: as above.
     unsafe {
         let py = Python::assume_attached();
-        if caller_counts(py, watched)
-            && let Err(error) = crate::host::call_or_stay(listener.bind(py), &pyo3::types::PyTuple::empty(py), None)
-        {
-            error.restore(py);
-            return std::ptr::null_mut();
-        }
-        (watched.original)(module, none)
+        or_raise(py, || {
+            if caller_counts(py, watched)? {
+                crate::host::call_or_stay(listener.bind(py), &pyo3::types::PyTuple::empty(py), None)?;
+            }
+            Ok((watched.original)(module, none))
+        })
     }
 }
 
-pub fn is_users_frame(py: Python) -> bool {
-    ID.get().is_some_and(|watched| caller_counts(py, watched))
+fn is_users_frame(py: Python) -> PyResult<bool> {
+    ID.get().map_or(Ok(false), |watched| caller_counts(py, watched))
 }
 
 /// Only the engine is told addresses, since a library may share a table of `id`s with the user's code.
@@ -149,12 +157,7 @@ fn innermost_code(py: Python) -> Option<Bound<PyAny>> {
     }
 }
 
-/// It runs Python, in which a signal's handler may raise. A cancellation that is reported as dropped is raised again.
-fn caller_counts(py: Python, watched: &Watched) -> bool {
-    ask_if_caller_counts(py, watched).map_err(|error| error.write_unraisable(py, None)).unwrap_or(true)
-}
-
-fn ask_if_caller_counts(py: Python, Watched { counts, files, .. }: &Watched) -> PyResult<bool> {
+fn caller_counts(py: Python, Watched { counts, files, .. }: &Watched) -> PyResult<bool> {
     let Some(code) = innermost_code(py) else { return Ok(false) };
     let file = code.getattr(intern!(py, "co_filename"))?;
     if let Some((answer, _)) = files.lock().get(&file.as_ptr().addr()) {

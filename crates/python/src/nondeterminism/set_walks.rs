@@ -51,18 +51,12 @@ fn watch_from_keys(py: Python) -> PyResult<()> {
 
 unsafe extern "C" fn iter(set: *mut ffi::PyObject) -> *mut ffi::PyObject {
     // SAFETY: as above.
-    unsafe {
-        look_at(set);
-        ITER.get().expect("it is kept first")(set)
-    }
+    unsafe { after_look_at(set, || ITER.get().expect("it is kept first")(set)) }
 }
 
 unsafe extern "C" fn pop(set: *mut ffi::PyObject, none: *mut ffi::PyObject) -> *mut ffi::PyObject {
     // SAFETY: as above.
-    unsafe {
-        look_at(set);
-        POP.get().expect("it is kept first")(set, none)
-    }
+    unsafe { after_look_at(set, || POP.get().expect("it is kept first")(set, none)) }
 }
 
 unsafe extern "C" fn from_keys(
@@ -72,20 +66,19 @@ unsafe extern "C" fn from_keys(
 ) -> *mut ffi::PyObject {
     // SAFETY: as above, once the first of so many arguments is known for a set.
     unsafe {
-        if count > 0 && ffi::PyAnySet_Check(*args) != 0 {
-            look_at(*args);
-        }
-        FROM_KEYS.get().expect("it is kept first")(class, args, count)
+        let walk = || FROM_KEYS.get().expect("it is kept first")(class, args, count);
+        if count > 0 && ffi::PyAnySet_Check(*args) != 0 { after_look_at(*args, walk) } else { walk() }
     }
 }
 
-unsafe fn look_at(set: *mut ffi::PyObject) {
+unsafe fn after_look_at(set: *mut ffi::PyObject, walk: impl FnOnce() -> *mut ffi::PyObject) -> *mut ffi::PyObject {
     // SAFETY: as above. No Python code runs while the members are borrowed.
     let (py, hashing) = unsafe {
         let members = crate::sets::next_members(set.cast(), MAX_SLOTS).take(MAX_MEMBERS);
         (Python::assume_attached(), members.map(|it| hashing_of(it)).max().filter(|_| ffi::PySet_Size(set) > 1))
     };
-    if let Some(hashing) = hashing {
-        super::ids::note_hashing(py, hashing);
-    }
+    super::ids::or_raise(py, || {
+        hashing.map_or(Ok(()), |hashing| super::ids::note_hashing(py, hashing))?;
+        Ok(walk())
+    })
 }
