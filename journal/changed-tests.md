@@ -260,3 +260,5 @@ These could not be restored, since the first check was wrong.
 
 `checkpoint="every_call"` [now takes snapshots](bugs/R1406-processors-counter-and-generator.md#every_call). So the tests that used it say `"pickle_every_call"`, which is what it did, and are otherwise unchanged.
 All were first run as they stood. Those that failed asserted a pickle, a hook or a warning of one, but for `image_imports_from_a_taken_name.py`, whose snapshot waits for a machine that fits. Three parametrized tests have both, and `reply_waits_for_room_for_ever.py` keeps the old word.
+
+Nine programs of open hangs and errors failed 8 runs of 8, and are now strict. These passed at least once in four to eight runs, and are not: M2's, F258's, R278's, R22's, S2804's, and M2502's displaced group. S2461's has passed before.

@@ -1,4 +1,4 @@
-# Bug M2502: open, now and then.
+# Bug M2502: open.
 # Symptom: "no answer in 4 s"
 """No failure. Six one-core actors would fit the three machines that have no GPU, but some are put on the one that has.
 A task that needs its GPU and cores then waits for ever, with no warning. `--control` makes no actors."""

@@ -1,4 +1,4 @@
-# Bug M2502: open, now and then.
+# Bug M2502: open.
 # Symptom: "no answer in 4 s"
 """A group has two equal bundles. An actor lives in one, and tasks run in the other. The actor's machine dies, and its
 bundle is reserved anew, but the actor comes back in the tasks' bundle. They never run again."""

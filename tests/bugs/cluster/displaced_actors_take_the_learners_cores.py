@@ -1,4 +1,4 @@
-# Bug M2502: open, now and then.
+# Bug M2502: open.
 # Symptom: "no answer in 4 s"
 """Simulators fill three machines, and a learner's tasks use the GPU machine's two cores. A simulators' machine
 restarts. Its actors move onto the GPU machine for good, and no learner's task ever runs again, though the cluster is

@@ -1,4 +1,4 @@
-# Bug C1: open, now and then.
+# Bug C1: open.
 # Symptom: "got 0, expected 1"
 """NumPy is upgraded on every machine, and the only one that has some large declared results dies. A task that needs
 them waits for a node with the old NumPy. It should run."""

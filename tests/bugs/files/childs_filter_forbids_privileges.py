@@ -1,4 +1,4 @@
-# Bug F900: open, now and then.
+# Bug F900: open.
 # Symptom: "got 1,"
 """On nodes that lack root's capabilities, a task's command has `no_new_privs`, so `sudo` inside a script fails. It
 should be as free as the node's own user."""

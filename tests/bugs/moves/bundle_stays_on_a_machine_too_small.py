@@ -1,4 +1,4 @@
-# Bug M1215: open, now and then.
+# Bug M1215: open.
 # Symptom: "out of memory"
 # Symptom: "got GetTimeoutError"
 # Symptom: "got WorkerCrashedError"

@@ -1,4 +1,4 @@
-# Bug R282: open, now and then.
+# Bug R282: open.
 # Symptom: "ms a call"
 """An actor's thread runs a loop whose coroutine computes in small pieces. With no fault, its calls take about 20 ms
 each. They took 3 before that loop's rounds were recorded."""

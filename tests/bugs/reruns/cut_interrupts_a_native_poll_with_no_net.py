@@ -1,4 +1,4 @@
-# Bug R511: open, now and then.
+# Bug R511: open.
 # Symptom: "got [(-1, False)"
 """On nodes without interception, an output snapshot makes a native wait return `EINTR`. It should run to its
 timeout."""

@@ -1,4 +1,4 @@
-# Bug A2: open, now and then.
+# Bug A2: open.
 # Symptom: "got WorkerCrashedError"
 """On nodes without interception, a task that has a command kill it never gets past that. A retry should."""
 
