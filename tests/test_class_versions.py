@@ -266,3 +266,19 @@ def test_an_actor_follows_the_task_that_created_it_through_that_tasks_crash(tmp_
         return seen
 
     assert in_task(train)() == [2, 3, 4, 5, 6, 7]
+
+
+@pytest.mark.parametrize("rows", [lambda: list(range(1 << 20)), lambda: bytearray(4 << 20)])
+def test_much_that_a_hook_leaves_out_is_not_compared(rows):
+    class Lazy:
+        def __getstate__(self):
+            return {}
+
+    config = new_config()
+    config.data = Lazy()
+    config.data.rows = rows()
+    first = serialization.dumps(config())
+    config.data.rows[-1] = 1
+    assert serialization.dumps(config()) == first
+    config.data = Lazy()
+    assert serialization.dumps(config()) != first

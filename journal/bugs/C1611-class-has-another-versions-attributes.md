@@ -34,7 +34,7 @@ Each fix above added a guess, and [C2457](C2457-classes-merge-by-guesses.md) sho
 | Ahead of a task, only the attributes in which versions differ are put back, with the methods | To load the code again, or to put all back, loses a table whose flag is a global |
 | A function's mark is fixed when it is first seen | Or a counter in a closure would replace the method, and part it from the actor's variables |
 
-**Tests.** `tests/test_class_versions.py`: 13 of its 18 fail in 0.2.0. Of the 32 older programs, 13 were right in 0.2.0 and 27 are now, with all those 13.
+**Tests.** `tests/test_class_versions.py`: 13 of its first 18 fail in 0.2.0. Of the 32 older programs, 13 were right in 0.2.0 and 27 are now, with all those 13.
 
 **Cost.** A value with no class of a script's costs the same, and a class that never changes has the same bytes. A class that travels by value is marked at each end. The least of 15 runs of 500, in µs, on a busy machine:
 
@@ -44,7 +44,7 @@ Each fix above added a guess, and [C2457](C2457-classes-merge-by-guesses.md) sho
 | Its subclass, with a dict | 59 | 88 | 21 | 40 |
 | A dataclass | 115 | 136 | 37 | 48 |
 
-A change in place cannot be seen without hashing, so a large attribute is hashed whenever it is sent.
+A change in place cannot be seen without hashing, so a large attribute is hashed whenever it is sent. One with hooks of the user's counts by its identity beyond 1 MB, since those may leave a data set out of its pickle.
 
 **Given up,** where both sides change one part. A class has one value for it, and `isinstance` needs one class. The reader keeps its own, with a warning: an error would break every instance counter (`used_attribute_is_never_updated.py`, `used_global_is_never_updated.py`). Two pairs of programs send the very same bytes and want opposite answers, so each has 0.2.0's:
 

@@ -71,6 +71,7 @@ def stamped(cls: type, state: tuple[dict[str, Any], Any], *, is_code: bool) -> t
     """cloudpickle's state of a class that is about to be sent."""
     global _values_sent
     attributes, times = state[0], received.get(cls)
+    times = times and times.copy()  # Another thread may be merging.
     if times is None:
         stamp = Stamp(_times_of(cls, attributes))
     elif not process.is_worker or process.is_script:  # Its copy never takes a change, so it goes on from there.

@@ -22,6 +22,8 @@ from upwell._core.serialization import Pickler
 from upwell._core.sources import ownership
 from upwell._native import digest, pickle_simple
 
+_MAX_HOOKED_BYTES = 1 << 20
+"""An object with pickling hooks of the user's is marked by its fields, which may be far more than is ever sent."""
 _METHODS = frozenset({FunctionType, classmethod, staticmethod, property})
 _BUILTINS = frozenset(vars(builtins))
 
@@ -81,8 +83,8 @@ def _mark_of(value: Any, functions: list[FunctionType]) -> object:
     if simple := pickle_simple(value):
         return simple
     try:
-        return digest(_MarkingPickler(functions).payload(value))
-    except Exception:  # Its reader has put a lock there, say.
+        return _MarkingPickler(functions).mark(value)
+    except Exception:  # Its reader has put a lock there, say, or a hook keeps much out of its pickle.
         return id(value)
 
 
@@ -108,12 +110,31 @@ def _look_at(function: FunctionType) -> tuple[object, tuple[str, ...]] | None:
     return _functions[function]
 
 
+class _Pieces(list[Any]):
+    is_limited = False
+    _size_bytes = 0
+
+    def append(self, piece: Any) -> None:
+        self.add_size(len(piece))
+        super().append(piece)
+
+    def add_size(self, size_bytes: int) -> None:
+        self._size_bytes += size_bytes
+        if self.is_limited and self._size_bytes > _MAX_HOOKED_BYTES:
+            raise OverflowError
+
+
 class _MarkingPickler(Pickler):
     """Leaves out globals and the attributes of classes, which are marked apart. Its pickles are only hashed."""
 
     def __init__(self, functions: list[FunctionType]) -> None:
-        super().__init__()
-        self._functions = functions
+        self._functions, self._pieces = functions, _Pieces()
+        super().__init__(self._pieces)
+
+    def mark(self, value: Any) -> bytes:
+        payload = self.payload(value)
+        self._pieces.add_size(sum(map(len, payload[2])))
+        return digest(payload)
 
     def reducer_override(self, obj: Any) -> Any:
         if obj is list:
@@ -121,6 +142,7 @@ class _MarkingPickler(Pickler):
         if type(obj) is FunctionType or issubclass(type(obj), type):
             return list, ([_mark_of(obj, self._functions)],)
         if _has_users_hook(type(obj)):  # It may change the object, which is in use.
+            self._pieces.is_limited = True
             with contextlib.suppress(AttributeError):
                 object.__getattribute__(obj, "__dict__")  # Or else Python might make it later.
             return list, (), gc.get_referents(obj)

@@ -221,7 +221,8 @@ def _take(cls: type, attributes: _Attributes, stamp: Stamp, step: object) -> Non
 def _undoes_half(cls: type, attributes: _Attributes, given: _Given) -> bool:
     """Whether what earlier steps have added to the class must go, since what they have changed in it is about to. One
     may be a flag that stands for the other. But so may a global of their code, which stays."""
-    now = upcalls.survey_class({name: it for name, it in vars(cls).items() if name in attributes}, has_code=False)
+    present = vars(cls).copy()
+    now = upcalls.survey_class({it: present[it] for it in present.keys() & attributes.keys()}, has_code=False)
     is_changed = any(mark != given.marks.get(name, mark) for name, mark in now.marks.items())
     return is_changed and not any(cls in code.classes and code.has_set_globals() for code in _functions)
 
