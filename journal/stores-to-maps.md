@@ -56,6 +56,6 @@ A coroutine that goes on 500 times beside a map of 30 MB, and stores nothing, wa
 ## Left
 
 - **A child process's stores** are not seen, and have [a rule of their own](childrens-stores.md).
-- **A store that the recovery does not make again** stays, as when its place rested on a race or on another process's store. Nothing tells it from another's.
-- **Threads that take no turns** may store beside the one that faulted. A view waits a quarter of a second for them, and one whose own thread never comes to rest ends after two seconds with no progress. Both are guesses.
+- **A store that the recovery does not make again** stays, as when its place rested on a race or on another process's store. Nothing tells it from another's, so after a race the step raises.
+- **Threads that take no turns** may store beside the one that faulted. A view waits a quarter of a second for them, and one whose own thread never comes to rest ends after two seconds with no progress. Neither counts time without a core.
 - **After 20,000 steps** in one run of blocks, words are compared as before.

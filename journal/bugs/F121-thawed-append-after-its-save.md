@@ -40,7 +40,7 @@ With one that writes all the time, two runs of three were wrong before, and none
 
 **A node that no neighbour heard** took its lease after 20 s, in case it lived on through the leader alone. It now needs the leader's probes for that long. Only a unit test of the lease covers this.
 
-**Still open.** A child's stores to a map pass no check, nor do the calls of a child that has no filter. The supervisor may also be stopped in the few instructions between its look at the clock and its answer.
+**Still open.** The calls of a child that has no filter pass no check. The supervisor may also be stopped in the few instructions between its look at the clock and its answer.
 
 ## What no system can prevent
 
@@ -53,6 +53,20 @@ And a new inode would lose the lines of every other process that has the file op
 
 ## A fork's stores
 
-A worker's fork that inherits a writable map, or makes one in Python, has a fence of its own: a thread renews its timers, whose signal holds it until the lease is back (`listed/thawed_child_stores_over_a_later_value.py`). A command, or a process that is spawned, still has none.
+A worker's fork that inherits a writable map, or makes one in Python, has a fence of its own: a thread renews its timers, whose signal holds it until the lease is back (`listed/thawed_child_stores_over_a_later_value.py`).
 
-For those, timers do not outlast `exec`, and a guard in another process races with the store at the thaw. It would take a library of the engine's in every child, which static programs would not load. That was not built.
+## A command's stores
+
+Timers do not outlast `exec`, and nothing of the engine's runs in a command. So the supervisor keeps its fence, from its held `mmap` on (`link/src/supervisor/fence.rs`).
+
+| Option | Why, or why not |
+|---|---|
+| A library of the engine's in every child | Static programs would not load it |
+| The supervisor stops the command while there is no lease | It serves for a node that stalls or is cut off. But a frozen supervisor may be thawed last |
+| Kill it whenever the lease runs out | That is after one second, so a crowded node would use up its tasks' retries |
+| **Stop it, and also have a timer kill the supervisor unless that is awake** | Chosen. The kernel then sends `SIGKILL` to the command and its worker, by pipes that have `O_ASYNC`. No process needs to run for that but the dying one |
+
+The tests are `listed/thawed_command_stores_over_a_later_value.py` and `listed/thawed_commands_fork_stores_over_a_later_value.py`. In one trial a node was paused for 1.3 s: its command stood still for a second, and went on in the same worker.
+
+Only a command that a cut holds is fenced. Any other would be started again after a pause of the whole cluster, and repeat its changes (`listed/thawed_command_with_no_snapshot_stores.py`).
+If the kernel was frozen too, the command may run for the moment that the supervisor takes to die. If the clocks stood still, no timer fires: a node that learns that it was given up kills such children first, and logs their files. No test stops the clocks.

@@ -104,3 +104,13 @@ The promise check found two more children that stored twice: a task's second for
 Work with no cuts keeps the stretch that begins at a fork, and the view that its replay lends. Where it has no copy, the file's date is logged at the fork, and a replay that finds another raises (`files/fork_with_no_snapshots_stores_once.py`).
 
 **Still open.** A map of over 256 MB has no twin, so its recovery raises (`files/child_stores_to_a_map_with_no_twin.py`).
+
+## Time limits, and races that stay
+
+A view ended after 2 s with no progress, by the wall clock, so a starved process gave it up too soon. Only the time in which no thread waits for a core or a disk now counts (`files/stopwatch.rs`), and the driver is told of a wait of 10 s.
+The lost attempt's blocks were open for an eighth of that at most. To wait with no limit was weighed: bytes that another process has stored stay in doubt for ever, and a thread that polls for them would hang.
+
+With no cuts nothing bounds what a lost fork has stored. So if its replay's fork still lives after 5 s of such time, and bytes are in doubt, the step raises.
+
+Threads that race in native code may store elsewhere than the lost attempt's did. If two have stored to a restored view with no cut between, and bytes between their lowest and highest stores are left in doubt, the step raises too (`files/protected/races.rs`).
+`listed/native_threads_race_in_a_map.py` raised in four runs of four. To raise for any byte in doubt would have failed tasks that only fill neighbouring slices.

@@ -159,7 +159,7 @@ pub fn mark_command(child: Pid, number: u64) {
     children_of(child).for_each(|grandchild| mark_command(grandchild, number));
 }
 
-fn children_of(pid: Pid) -> impl Iterator<Item = Pid> {
+pub(crate) fn children_of(pid: Pid) -> impl Iterator<Item = Pid> {
     let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
     let lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
     lists.flat_map(|list| list.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)).collect::<Vec<_>>())
@@ -212,11 +212,16 @@ fn repeat_for_all(mut act: impl FnMut(Pid) -> bool) {
 }
 
 /// A process whose main thread has ended looks like a zombie while its other threads run.
-fn is_running(pid: Pid) -> bool {
+pub(crate) fn is_running(pid: Pid) -> bool {
     const THREADS_AFTER_STATE: usize = 16;
     let stat = stat_of(pid);
     let mut fields = stat.split_whitespace();
     fields.next().is_some_and(|state| !["Z", "X"].contains(&state) || fields.nth(THREADS_AFTER_STATE) != Some("1"))
+}
+
+/// By a signal.
+pub(crate) fn is_stopped(pid: Pid) -> bool {
+    stat_of(pid).split_whitespace().next() == Some("T")
 }
 
 fn is_in_this_namespace(pid: Pid) -> bool {

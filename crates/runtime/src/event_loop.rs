@@ -556,7 +556,10 @@ impl<C: Core> EventLoop<C> {
                 self.ending = Some(Ok(Ending::Stop));
             }
             Output::Disown { reason, coordinator } => self.ending = Some(Ok(Ending::Disown { reason, coordinator })),
-            Output::Restart { reason } => self.ending = Some(Ok(Ending::Restart { reason })),
+            Output::Restart { reason } => {
+                self.sessions.end_stores();
+                self.ending = Some(Ok(Ending::Restart { reason }));
+            }
         }
     }
 

@@ -1,7 +1,6 @@
-# Bug F121: open, now and then.
-# Symptom: "got 1, expected 2"
+# Bug F121: fixed.
 """A task's command keeps storing to a map. Its machine freezes, the task ends elsewhere, and the script stores a later
-value. Once the machine has thawed, the old command stores over that. Right: the later value stays."""
+value. Once the machine has thawed, the old command stored over that. Right: the later value stays."""
 
 from _tools import *
 

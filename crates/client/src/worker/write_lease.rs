@@ -22,9 +22,14 @@ pub(crate) fn descriptors() -> [BorrowedFd<'static>; 2] {
     DESCRIPTORS.each_ref().map(|it| unsafe { BorrowedFd::borrow_raw(it.load(SeqCst)) })
 }
 
+/// The node's, which has it.
+pub fn memory() -> BorrowedFd<'static> {
+    descriptors()[1]
+}
+
 /// When it runs out, unless it is renewed.
 pub fn until_us() -> u64 {
-    write_lease::read(descriptors()[1]).unwrap_or(UNLIMITED)
+    write_lease::read(memory()).unwrap_or(UNLIMITED)
 }
 
 /// If it has run out and the node has gone, the process ends here, as it was about to.

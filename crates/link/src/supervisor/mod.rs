@@ -6,6 +6,7 @@
 //!
 //! A restored worker has the engine of its image, so later releases must go on understanding these messages.
 
+mod fence;
 mod filter;
 mod process;
 
@@ -52,6 +53,8 @@ const RESTART: u64 = 6;
 const CALL: u64 = 7;
 /// Says whether the thread was still waiting. It is also the supervisor's first word.
 const DONE: u64 = 8;
+/// With a process that may store to a map, and the node's memory.
+const FENCE: u64 = 9;
 
 /// A system call in which a thread is waiting.
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +88,11 @@ impl Link<'_> {
     /// For a new process, which may share its parent's memory. It makes only system calls.
     pub fn enrol(self, filter: &Filter, command: u64) -> io::Result<()> {
         send(self.0, &[LISTEN, command], Some(filter.install()?.as_fd()))
+    }
+
+    /// From now on that process, and those that it starts, run only while the lease in this `memory` lasts.
+    pub fn fence(self, process: i32, memory: BorrowedFd) -> io::Result<()> {
+        send(self.0, &[FENCE, process as u64], Some(memory))
     }
 
     pub fn ask_for_call(self, preferred_thread: i32) -> io::Result<()> {

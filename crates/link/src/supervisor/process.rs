@@ -9,7 +9,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::RecvFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
 
-use super::{CALL, DONE, GIVE, HeldCall, LISTEN, NEXT, PASS, RESTART, RETURN, WRITERS, receive, send};
+use super::fence::{self, Fence};
+use super::{CALL, DONE, FENCE, GIVE, HeldCall, LISTEN, NEXT, PASS, RESTART, RETURN, WRITERS, receive, send};
 use crate::{leftovers, write_lease};
 
 /// `ERESTARTNOINTR`: a thread that is about to be stopped makes its call again afterwards.
@@ -33,6 +34,8 @@ struct Supervisor {
     held: Vec<(Rc<Listener>, HeldCall)>,
     /// While the worker awaits a call: whose it would rather have, and until when.
     wanted: Option<(i32, Instant)>,
+    /// With when it is next to be renewed.
+    fence: Option<(Fence, Instant)>,
 }
 
 /// Serves this `worker` by the `socket`. Returns once that has ended, and so has all that it started.
@@ -46,7 +49,7 @@ pub fn run(worker: Pid, socket: OwnedFd) -> io::Result<()> {
     let ending = pidfd_open(worker, PidfdFlags::empty())?;
     send(socket.as_fd(), &[DONE], None)?;
     let (link, wanted) = (Some([socket, ending]), Some((0, Instant::now())));
-    let mut supervisor = Supervisor { worker, link, listeners: Vec::new(), held: Vec::new(), wanted };
+    let mut supervisor = Supervisor { worker, link, listeners: Vec::new(), held: Vec::new(), wanted, fence: None };
     while supervisor.link.is_some() || !supervisor.listeners.is_empty() {
         supervisor.turn();
     }
@@ -58,6 +61,7 @@ impl Supervisor {
         let descriptors = self.listeners.iter().map(|it| &it.descriptor).chain(self.link.iter().flatten());
         let mut watched: Vec<_> = descriptors.map(|it| PollFd::new(it, PollFlags::IN)).collect();
         let deadline = self.wanted.filter(|_| !self.held.is_empty()).map(|(_, deadline)| deadline);
+        let deadline = deadline.into_iter().chain(self.fence.as_ref().map(|(_, due)| *due)).min();
         let timeout = deadline.and_then(|it| it.saturating_duration_since(Instant::now()).try_into().ok());
         _ = poll(&mut watched, timeout.as_ref());
         let events: Vec<_> = watched.iter().map(PollFd::revents).collect();
@@ -72,7 +76,19 @@ impl Supervisor {
             self.link = None;
             mem::take(&mut self.held).into_iter().for_each(|(listener, call)| self.handle_call(&listener, call));
         }
+        self.renew_fence();
         self.offer();
+    }
+
+    fn renew_fence(&mut self) {
+        let Some((fence, due)) = self.fence.as_mut().filter(|(_, due)| self.link.is_none() || *due <= Instant::now())
+        else {
+            return;
+        };
+        *due = Instant::now() + fence::TICK;
+        if !fence.renew() || self.link.is_none() {
+            self.fence = None;
+        }
     }
 
     fn handle_call(&mut self, listener: &Rc<Listener>, call: HeldCall) {
@@ -97,6 +113,13 @@ impl Supervisor {
                 // SAFETY: it touches no memory.
                 unsafe { libc::ioctl(descriptor.as_raw_fd(), SET_FLAGS, 1_u64) };
                 self.listeners.push(Listener { descriptor, command }.into());
+            }
+            Ok(([FENCE, process, ..], Some(memory))) => {
+                let fence = self.fence.take().map(|(it, _)| it).or_else(|| Fence::new(self.worker, memory).ok());
+                self.fence = fence.map(|it| (it, Instant::now()));
+                if let Some(((fence, _), process)) = self.fence.as_mut().zip(Pid::from_raw(process as i32)) {
+                    fence.add(process);
+                }
             }
             Ok(([NEXT, 0, ..], _)) => self.wanted = Some((0, Instant::now())),
             Ok(([NEXT, thread, ..], _)) => self.wanted = Some((thread as i32, Instant::now() + PREFERENCE_TIMEOUT)),
@@ -178,5 +201,9 @@ fn can_be_cut(thread: Pid, worker: Pid) -> bool {
     let Some(parent) = leftovers::parent_of(thread) else { return false };
     // SAFETY: it touches no memory.
     let order = unsafe { libc::syscall(libc::SYS_kcmp, thread.as_raw_pid(), parent.as_raw_pid(), KCMP_VM, 0, 0) };
-    order != 0 && (leftovers::has_mark_of(worker, thread) || leftovers::descends_from(worker, thread))
+    order != 0 && belongs_to(worker, thread)
+}
+
+pub(super) fn belongs_to(worker: Pid, process: Pid) -> bool {
+    leftovers::has_mark_of(worker, process) || leftovers::descends_from(worker, process)
 }

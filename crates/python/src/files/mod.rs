@@ -48,6 +48,8 @@ mod sessions;
 #[cfg(target_arch = "x86_64")]
 pub mod shared_mutexes;
 #[cfg(target_arch = "x86_64")]
+mod stopwatch;
+#[cfg(target_arch = "x86_64")]
 mod unlogged;
 pub mod watched;
 

@@ -123,6 +123,18 @@ fn warn_of_repeat(driver: CallerId, path: &Path) {
     warn(driver, format!("{text} {}. It may make some of them twice.", path.display()));
 }
 
+/// Tells the drivers of the steps that are running.
+pub fn tell_of_wait(text: &str) {
+    InputLog::of_running_steps().into_iter().filter_map(InputLog::driver).for_each(|driver| warn(driver, text.into()));
+}
+
+pub fn tell_of_catching_up() {
+    tell_of_wait(
+        "A task or actor was recovered, and waits to have made its stores to a memory map again. Until then it does not \
+         see those of other processes.",
+    );
+}
+
 /// For a file that is not as it was saved, if the difference may be the work of these `storers` in the lost attempt.
 pub fn refuse_stores(path: &Path, storers: &str) {
     for input_log in InputLog::of_running_steps() {

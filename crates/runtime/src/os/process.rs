@@ -1,6 +1,8 @@
 //! A handle on a process that stays true to it, even once its number is used again.
 
+use std::collections::BTreeSet;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
 use std::{fs, io, time::Duration};
 
 use rustix::process::{
@@ -60,6 +62,24 @@ impl Process {
         if !self.children().is_empty() {
             leftovers::release(self.1, spared);
         }
+    }
+
+    /// Kills each descendant that has files on a disk mapped for writing, and returns those.
+    pub fn kill_descendants_with_maps(&self) -> BTreeSet<PathBuf> {
+        let file_of =
+            |line: &str| line.split_once(" rw-s ").and_then(|(_, rest)| Some(PathBuf::from(&rest[rest.find('/')?..])));
+        let mut files = BTreeSet::new();
+        for child in self.children() {
+            files.extend(child.kill_descendants_with_maps());
+            let maps = fs::read(format!("/proc/{}/maps", child.pid())).unwrap_or_default();
+            for file in String::from_utf8_lossy(&maps).lines().filter_map(file_of) {
+                if file.is_file() && !file.starts_with("/dev") {
+                    child.kill();
+                    files.insert(file);
+                }
+            }
+        }
+        files
     }
 
     fn children(&self) -> Vec<Process> {

@@ -437,6 +437,10 @@ impl Sessions {
             self.stranded.values().min().copied(),
         ])
     }
+
+    pub fn end_stores(&self) {
+        self.lines.iter().for_each(|(_, line)| line.state.end_stores());
+    }
 }
 
 fn is_far_behind(line: &Line<Session>) -> bool {

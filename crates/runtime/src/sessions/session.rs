@@ -120,6 +120,14 @@ impl Session {
         self.process.as_ref().filter(|_| self.role == Role::Worker).map(Process::pid)
     }
 
+    /// The node has been given up. If its clocks stood still too, no fence has held these back.
+    pub fn end_stores(&self) {
+        let worker = self.process.as_ref().filter(|_| self.role == Role::Worker);
+        for file in worker.into_iter().flat_map(Process::kill_descendants_with_maps) {
+            tracing::warn!("a worker's child process may have stored to {} after its work had moved", file.display());
+        }
+    }
+
     pub fn kill_if_worker(&self) {
         if let (Role::Worker, Some(process)) = (self.role, &self.process) {
             process.kill();

@@ -10,7 +10,7 @@ use upwell_link::supervisor::HeldCall;
 
 use crate::script::traps;
 
-fn number_in(file: String, field: &str) -> Option<pid_t> {
+pub fn number_in(file: String, field: &str) -> Option<pid_t> {
     let text = fs::read(file).ok()?;
     String::from_utf8_lossy(&text).lines().find_map(|line| line.strip_prefix(field)?.trim().parse().ok())
 }

@@ -86,6 +86,7 @@ fn begin_store(address: usize) -> i64 {
         return 0;
     }
     HAS_STORED.store(true, SeqCst);
+    with_state(|state| state.has_restored_views.then(|| state.races.note_store(address)));
     // Another thread may have closed the blocks again, and it then faults once more.
     let is_past = with_state(|state| state.file_at(address)?.originals.input_log()).is_some_and(|it| it.is_replaying());
     let let_store =
@@ -199,7 +200,10 @@ fn prepare_fork() {
 fn end_views_of(identity: Identity) {
     let input_log = with_state(|state| state.files.get(&identity).filter(|it| it.has_views())?.originals.input_log());
     let is_news = !input_log.is_some_and(|it| it.is_replaying());
+    is_news.then(super::lent_views::await_stores);
+    with_state(|state| state.has_restored_views.then(|| state.races.end(state.files.values())));
     with_state(|state| state.files.get_mut(&identity).map(|it| it.end_views(is_news)));
+    super::races::refuse();
 }
 
 pub fn remove_maps(within: Range<usize>) -> Vec<(Identity, Map)> {

@@ -5,14 +5,18 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{ptr, thread};
 
+use upwell_interpose::exempt;
+
 use super::blocks::MappedFile;
 use super::{fence, spans};
+use crate::files::stopwatch::Stopwatch;
+use crate::files::{children, cutting, held, repeats};
 
 const TICK: Duration = Duration::from_millis(5);
 /// A fork that has ended never answers.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// What is in doubt may be another process's, which no fork will store again.
+/// What is in doubt may be another process's, which no fork will store again. Nothing tells, so the step then raises.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Of one file's views. It lies in memory that the forks share.
@@ -40,16 +44,12 @@ impl Loan {
         self.forks.fetch_add(1, SeqCst);
     }
 
-    /// The lost attempt's forks may have got further than these have by now.
-    pub fn await_stores(&self, is_in_doubt: impl Fn() -> bool) {
-        let is_alive = |pid: &AtomicU32| std::fs::read_link(format!("/proc/{}/exe", pid.load(SeqCst))).is_ok();
-        let have_ended = || {
-            let begun = self.begun.load(SeqCst);
-            begun >= self.forks.load(SeqCst)
-                && !self.pids.iter().take(begun as usize).any(|it| it.load(SeqCst) == 0 || is_alive(it))
-        };
-        let began = Instant::now();
-        sleep_until(|| !is_in_doubt() || have_ended() || began.elapsed() > CATCH_UP_TIMEOUT);
+    /// None once they have all ended.
+    fn living_forks(&self) -> Option<Vec<i32>> {
+        let begun = self.begun.load(SeqCst);
+        let mut pids = Vec::from_iter(self.pids.iter().take(begun as usize).map(|it| it.load(SeqCst) as i32));
+        pids.retain(|pid| *pid == 0 || std::fs::read_link(format!("/proc/{pid}/exe")).is_ok());
+        (begun < self.forks.load(SeqCst) || !pids.is_empty()).then_some(pids)
     }
 
     pub fn end(&self, publish: impl FnOnce()) {
@@ -58,6 +58,28 @@ impl Loan {
         sleep_until(|| self.standing.load(SeqCst) >= self.forks.load(SeqCst) || began.elapsed() > TIMEOUT);
         publish();
         self.is_over.store(true, SeqCst);
+    }
+}
+
+/// Before views end. The lost attempt's forks may have got further than these have by now, unless no fork could run
+/// until it had a cut.
+pub fn await_stores() {
+    let (mut stopwatch, mut waited) = (Stopwatch::new(), Duration::ZERO);
+    let in_doubt =
+        |it: &MappedFile| it.loan.filter(|_| it.pages_in_doubt().next().is_some()).map(|loan| (it.path.clone(), loan));
+    let lent = super::with_state(|state| Vec::from_iter(state.files.values().filter_map(in_doubt)));
+    for (path, loan) in lent {
+        let is_in_doubt =
+            || super::with_state(|state| state.files.values().filter_map(in_doubt).any(|it| it.0 == path));
+        while let Some(forks) = exempt(|| loan.living_forks()).filter(|_| is_in_doubt() && !children::maps::has_any()) {
+            if waited > CATCH_UP_TIMEOUT {
+                repeats::refuse_stores(&path, "its child processes");
+                break;
+            }
+            let _covering = held::Covering::begin();
+            cutting::without_interpreter(|| thread::sleep(TICK));
+            waited += exempt(|| stopwatch.lap(&forks));
+        }
     }
 }
 

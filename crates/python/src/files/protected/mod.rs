@@ -11,6 +11,7 @@ mod faults;
 mod fence;
 mod lent_views;
 mod preemption;
+mod races;
 mod segments;
 mod spans;
 mod views;
@@ -36,6 +37,7 @@ pub use self::preemption::handle_wait;
 pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
 use super::input_log::{InputLog, fill};
+use super::stopwatch::Stopwatch;
 use super::{children, held, loans, repeats};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -59,6 +61,7 @@ struct State {
     /// In a restored process: those that have yet to get as far as the lost attempt may have.
     behind: Vec<pthread_t>,
     has_restored_views: bool,
+    races: races::Races,
     /// The work item's own files have been read for a checkpoint, and whether a block has been opened since.
     has_opened_since_copy: Option<bool>,
     opening: Duration,
@@ -114,6 +117,7 @@ impl State {
     }
 
     fn end_restored_views(&mut self) {
+        self.races.end(self.files.values());
         self.files.values_mut().for_each(|it| it.end_views(true));
         (self.has_restored_views, self.behind) = (false, Vec::new());
     }
@@ -271,6 +275,7 @@ fn save_and_open(wanted: &Range<usize>) {
         let starts_ticking = (state.rests_on_cut || may_be_given_up) && !mem::replace(&mut state.is_ticking, true);
         is_cut.then(|| preemption::begin_turn(began.elapsed()));
         state.resuming = None;
+        state.races.begin_opening();
         state.open();
         state.has_opened_since_copy = state.has_opened_since_copy.map(|_| true);
         state.open_for = Duration::ZERO;
@@ -350,13 +355,14 @@ fn block_signals() {
 fn tick() {
     begin_thread();
     let (mut in_doubt, mut in_doubt_for, mut needs_cut) = (0, Duration::ZERO, false);
-    let mut look = |state: &mut State| {
+    let mut stopwatch = Stopwatch::new();
+    let mut look = |state: &mut State, lap: Duration| {
         let opening = state.opening.max(LEAST_OPENING);
         state.open_for += TICK;
         if state.has_restored_views {
             let pages = state.files.values().flat_map(MappedFile::pages_in_doubt).count();
             let is_stalled = pages == mem::replace(&mut in_doubt, pages);
-            in_doubt_for = if is_stalled { in_doubt_for + TICK * state.waiting.is_empty().into() } else { TICK };
+            in_doubt_for = if is_stalled { in_doubt_for + lap * state.waiting.is_empty().into() } else { TICK };
             if pages == 0 || in_doubt_for > opening * TIMEOUT_RATIO {
                 state.end_restored_views();
             }
@@ -371,7 +377,16 @@ fn tick() {
         needs_cut = !state.is_ticking && mem::take(&mut state.rests_on_cut);
         state.is_ticking
     };
-    while (thread::sleep(TICK), with_state(&mut look)).1 {}
+    loop {
+        thread::sleep(TICK);
+        let lap = with_state(|it| it.has_restored_views).then(|| stopwatch.lap(&[std::process::id() as i32]));
+        (lap.is_some() && stopwatch.take_notable()).then(repeats::tell_of_catching_up);
+        let goes_on = with_state(|state| look(state, lap.unwrap_or_default()));
+        races::refuse();
+        if !goes_on {
+            break;
+        }
+    }
     if needs_cut {
         segments::await_makers();
         _ = cutting::gate().map(|gate| gate.wish_for_cut());
@@ -429,14 +444,18 @@ pub fn rest() {
         await_other_threads();
         with_state(State::end_restored_views);
     }
+    races::refuse();
     segments::await_makers();
 }
 
 /// What is still in doubt is most likely another process's. But a thread may have stored beside the one that faulted.
 fn await_other_threads() {
     let _covering = held::Covering::begin();
-    for _ in (0..LEAST_OPENING.div_duration_f32(TICK) as u32).take_while(|_| with_state(|it| it.is_in_doubt())) {
+    let (mut stopwatch, mut waited) = (Stopwatch::new(), Duration::ZERO);
+    let limit = |state: &State| LEAST_OPENING * if state.races.has_raced { TIMEOUT_RATIO } else { 1 };
+    while with_state(|it| waited < limit(it) && it.is_in_doubt()) {
         cutting::without_interpreter(|| thread::sleep(TICK));
+        waited += upwell_interpose::exempt(|| stopwatch.lap(&[std::process::id() as i32]));
     }
 }
 
@@ -490,6 +509,7 @@ pub fn catch_up(is_news: bool) {
     if !spans::has_any() {
         return rest();
     }
+    is_news.then(lent_views::await_stores);
     with_state(|state| {
         state.behind.clear();
         state.files.values_mut().for_each(|it| it.publish(is_news || state.has_restored_views));

@@ -1,7 +1,7 @@
 //! A segment of shared memory goes with its machine, and only its maker's checkpoints carry it. So another work item
 //! that has stored there shows nothing until the maker has taken a cut.
 //!
-//! They speak by attributes of the segment, each of which is a time. An image need hold nothing for that.
+//! They speak by attributes of the segment, most of which are times. An image need hold nothing for that.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -21,11 +21,14 @@ const ASKED: &str = "user.upwell.asked";
 /// When the maker began the last cut that it has saved.
 const SAVED: &str = "user.upwell.saved";
 const LOOKED: &str = "user.upwell.looked";
+/// Stands for the maker's process.
+const SERVER: &str = "user.upwell.server";
 const BUSY_GAP: Duration = Duration::from_millis(1);
 const IDLE_GAP: Duration = Duration::from_millis(20);
 const BUSY_NS: i64 = 1_000_000_000;
-/// A maker that has not looked for so long has ended.
+/// A maker that has not looked for so long, and whose process is not to be seen, has ended.
 const TIMEOUT_NS: i64 = 20_000_000_000;
+const SLOW_MAKER: &str = "A task or actor that has stored to shared memory waits for its maker to take a snapshot.";
 const NO_CUTS: &str = "A task or actor that can have no cut has made shared memory, to which others store. If its machine dies, \
     what they have stored since its last reply is lost. Have an actor with no GPU and no `__upwell_save__` make it.";
 
@@ -47,10 +50,30 @@ fn write(path: &Path, name: &str, time_ns: i64) {
     _ = setxattr(path, name, &time_ns.to_le_bytes(), XattrFlags::empty());
 }
 
+/// Its PID, and part of the time at which it began.
+fn sign_of(pid: u32) -> Option<i64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
+    let began_ticks: u64 = fields.next().filter(|state| *state != "Z").and(fields.nth(18))?.parse().ok()?;
+    Some((began_ticks << u32::BITS | u64::from(pid)) as i64)
+}
+
+fn note_look(path: &Path, now_ns: i64) {
+    write(path, SERVER, sign_of(std::process::id()).unwrap_or(0));
+    write(path, LOOKED, now_ns);
+}
+
+fn has_maker(path: &Path) -> bool {
+    let (looked_ns, sign) = (read(path, LOOKED), read(path, SERVER));
+    let is_slow =
+        || looked_ns != 0 && sign_of(sign as u32) == Some(sign) && (repeats::tell_of_wait(SLOW_MAKER), true).1;
+    Clock::Wall.real_ns() - looked_ns < TIMEOUT_NS || is_slow()
+}
+
 /// The work item has made this one.
 pub fn carry(path: PathBuf) {
     if upwell_interpose::is_up() && !spans::is_in_fork() && cutting::gate().is_some() {
-        write(&path, LOOKED, Clock::Wall.real_ns());
+        note_look(&path, Clock::Wall.real_ns());
         let driver = Recorder(crate::inputs::session()).driver();
         let (mut carried, serve) = (lock(&CARRIED), move || serve(driver));
         if !carried.is_empty() || thread::Builder::new().name("upwell-segments".into()).spawn(serve).is_ok() {
@@ -70,7 +93,7 @@ fn serve(driver: Option<CallerId>) {
             return;
         }
         let paths = (carried.clone(), drop(carried)).0;
-        paths.iter().filter(|it| now_ns - read(it, LOOKED) > BUSY_NS).for_each(|it| write(it, LOOKED, now_ns));
+        paths.iter().filter(|it| now_ns - read(it, LOOKED) > BUSY_NS).for_each(|it| note_look(it, now_ns));
         if paths.iter().any(|it| read(it, ASKED) > read(it, SAVED)) && !held::is_unsettled() {
             held::note_changes();
             cutting::is_possible().then(|| held::take_cut(None));
@@ -101,7 +124,7 @@ pub fn await_makers() {
         let (_turn, asked_ns) = (lock(&TURN), Clock::Wall.real_ns());
         let paths = mem::take(&mut *lock(&UNSAVED));
         for path in &paths {
-            while read(path, SAVED) < asked_ns && Clock::Wall.real_ns() - read(path, LOOKED) < TIMEOUT_NS {
+            while read(path, SAVED) < asked_ns && has_maker(path) {
                 (read(path, ASKED) < asked_ns).then(|| write(path, ASKED, asked_ns));
                 thread::sleep(BUSY_GAP);
             }

@@ -116,6 +116,15 @@ impl MappedFile {
         viewed.flat_map(|run| (0..run.places.len()).step_by(PAGE_BYTES).filter(|at| run.has_doubt_at(*at)))
     }
 
+    pub fn has_doubt_in(&self, memory: &Range<usize>) -> bool {
+        let viewed = self.runs.values().filter(|it| it.view.is_some());
+        let mut pages = viewed.flat_map(|run| (0..run.places.len()).step_by(PAGE_BYTES).map(move |at| (run, at)));
+        pages.any(|(run, at)| {
+            let is_meant = |(_, places): (_, Range<usize>)| spans::overlap(&places, &places_of_page(run, at)).is_some();
+            self.places_of(memory.clone()).any(is_meant) && run.has_doubt_at(at)
+        })
+    }
+
     /// The run that has this address, and where its page is in that.
     fn page_of(&mut self, address: usize) -> Option<(&mut Run, usize)> {
         let place = self.places_of(address..address + 1).next()?.1.start;
@@ -175,7 +184,6 @@ impl MappedFile {
     }
 
     pub fn end_views(&mut self, is_news: bool) {
-        self.loan.inspect(|loan| loan.await_stores(|| self.pages_in_doubt().next().is_some()));
         match self.loan.take() {
             Some(loan) => loan.end(|| self.publish(is_news)),
             None => self.publish(is_news),

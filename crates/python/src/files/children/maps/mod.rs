@@ -26,7 +26,8 @@ pub use self::own_maps::table;
 pub use self::views::{go_ahead_of, go_on, has_views, publish};
 use super::changes::is_work_items;
 use crate::files::input_log::InputLog;
-use crate::files::{cutting, held, protected};
+use crate::files::stopwatch::{Stopwatch, threads_of};
+use crate::files::{cutting, held, protected, repeats};
 
 const PAGE_BYTES: usize = 4 << 10;
 /// Each cut reads them through.
@@ -67,7 +68,9 @@ struct State {
     paused_at: Option<Instant>,
     /// The process whose mappings these are. A restored one has yet to look at its files.
     life: (u32, u32),
-    progress: views::Progress,
+    /// The fewest bytes that the views have had in doubt, and for how long the tree has run since.
+    progress: (usize, Duration),
+    stopwatch: Stopwatch,
 }
 
 /// Its holder may take the turn to pause, and makes only exempt calls.
@@ -78,7 +81,8 @@ static STATE: Mutex<State> = Mutex::new(State {
     pause: Duration::ZERO,
     paused_at: None,
     life: (0, 0),
-    progress: views::Progress::NONE,
+    progress: (0, Duration::ZERO),
+    stopwatch: Stopwatch::new(),
 });
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 /// The state, for as long as a capture holds its lock.
@@ -94,7 +98,7 @@ fn with_state<T>(work: impl FnOnce(&mut State) -> T) -> T {
 }
 
 /// A fork has none.
-fn has_any() -> bool {
+pub fn has_any() -> bool {
     HAS_ANY.load(SeqCst) && super::is_linked()
 }
 
@@ -129,6 +133,11 @@ pub fn permitted(call: &HeldCall) -> Option<Answer> {
         let file = state.files.iter().find(|it| permit.aliases.contains(&it.alias.address));
         if let (Some(view), 1.., None) = (file.and_then(|it| it.view.as_ref()), call.arguments[1], permit.address) {
             permit.address = Some(view.map_for(call)?);
+        }
+        // A fork that runs Python has a fence of its own.
+        let is_fence = |it: PathBuf| fs::read(it.join("comm")).is_ok_and(|it| it == b"upwell-maps\n");
+        if let Some(file) = file.filter(|_| call.arguments[1] > 0 && !threads_of(call.thread).any(is_fence)) {
+            super::signals::number_in(format!("/proc/{}/status", call.thread), "Tgid:").inspect(|it| file.fence(*it));
         }
         Some(permit.address.map_or(Answer::Pass, |it| Answer::Return(it as i64)))
     })
@@ -222,6 +231,13 @@ impl MappedFile {
         pages.filter_map(renew).count() > 0
     }
 
+    /// For a process that may store to it. Any disk may be exported to other machines.
+    fn fence(&self, process: i32) {
+        if !self.path.starts_with("/dev") {
+            _ = super::socket().fence(process, upwell_client::write_lease::memory());
+        }
+    }
+
     fn date(&self) -> Option<SystemTime> {
         self.path.metadata().ok()?.modified().ok()
     }
@@ -308,6 +324,7 @@ fn serve() {
             _ if has_views() => state.follow_views(),
             paused_at => paused_at.map_or(LEAST_PERIOD, |it| state.period.saturating_sub(it.elapsed())),
         });
+        (has_views() && with_state(|state| state.stopwatch.take_notable())).then(repeats::tell_of_catching_up);
         if rest.is_zero() {
             with_state(|state| state.paused_at = Some(Instant::now()));
             cover();

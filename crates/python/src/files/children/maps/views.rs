@@ -4,7 +4,6 @@
 //! the tree changes goes to the file, and is then in doubt no more. The tree has the file again once none is, or once
 //! it has got further than the lost attempt can have.
 
-use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -20,6 +19,7 @@ use upwell_snapshot::{Declined, Options, incarnation};
 use super::own_maps::{self, OwnMap};
 use super::{MappedFile, PAGE_BYTES, STATE, State, THREAD, has_any, with_state};
 use crate::files::calls::{self, ByDescriptor};
+use crate::files::stopwatch::{Stopwatch, threads_of};
 use crate::files::{opened, protected, repeats};
 
 const NAME: &str = "/memfd:view-of-map";
@@ -40,41 +40,6 @@ pub struct View {
     name: String,
     /// The places of the pages that were in doubt at the last look.
     in_doubt: Vec<usize>,
-}
-
-/// Of a tree that has views.
-pub struct Progress {
-    least_bytes_in_doubt: usize,
-    /// For how long it has had the use of a core since that last fell.
-    stalled: Duration,
-    looked_at: Option<Instant>,
-    /// For how long each of its threads had waited for one by then.
-    delays: BTreeMap<PathBuf, Duration>,
-}
-
-impl Progress {
-    pub const NONE: Self = Progress {
-        least_bytes_in_doubt: usize::MAX,
-        stalled: Duration::ZERO,
-        looked_at: None,
-        delays: BTreeMap::new(),
-    };
-
-    fn note(&mut self, processes: &[i32]) {
-        let delay_of = |thread: PathBuf| {
-            let delay_ns = fs::read_to_string(thread.join("schedstat")).ok()?.split(' ').nth(1)?.parse().ok()?;
-            Some((thread, Duration::from_nanos(delay_ns)))
-        };
-        let delays = BTreeMap::from_iter(processes.iter().flat_map(|it| threads_of(*it)).filter_map(delay_of));
-        let added = delays.iter().filter_map(|(thread, it)| it.checked_sub(*self.delays.get(thread)?)).max();
-        // A pause of the whole machine uses up nothing.
-        let elapsed = self.looked_at.replace(Instant::now()).map_or(Duration::ZERO, |it| it.elapsed().min(MARGIN / 10));
-        (self.stalled, self.delays) = ((self.stalled + elapsed).saturating_sub(added.unwrap_or_default()), delays);
-    }
-}
-
-fn threads_of(process: i32) -> impl Iterator<Item = PathBuf> {
-    fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten().map(|it| it.path())
 }
 
 fn descendants() -> Vec<i32> {
@@ -177,10 +142,10 @@ impl State {
         let began = Instant::now();
         self.files.iter_mut().for_each(|it| _ = it.publish());
         let bytes_in_doubt = self.files.iter_mut().map(MappedFile::count_bytes_in_doubt).sum();
-        if bytes_in_doubt < self.progress.least_bytes_in_doubt {
-            (self.progress.least_bytes_in_doubt, self.progress.stalled) = (bytes_in_doubt, Duration::ZERO);
+        if bytes_in_doubt < self.progress.0 {
+            self.progress = (bytes_in_doubt, Duration::ZERO);
         }
-        let is_look_due = self.progress.looked_at.is_none_or(|it| it.elapsed() > LOOK_GAP);
+        let is_look_due = self.stopwatch.since_lap() > LOOK_GAP;
         if bytes_in_doubt == 0 || (is_look_due && self.has_overtaken_lost_attempt()) {
             self.end_views();
         }
@@ -193,8 +158,8 @@ impl State {
         viewers.retain(|it| own_maps::inodes_in(*it).any(is_view));
         let have_ended = viewers.is_empty() && self.permit.is_none() && !protected::may_be_storing();
         viewers.push(std::process::id() as i32);
-        self.progress.note(&viewers);
-        have_ended || self.progress.stalled > self.period * SPEED_RATIO + MARGIN
+        self.progress.1 += self.stopwatch.lap(&viewers);
+        have_ended || self.progress.1 > self.period * SPEED_RATIO + MARGIN
     }
 
     pub(super) fn end_views(&mut self) {
@@ -264,8 +229,13 @@ fn show_views() -> io::Result<()> {
                 |view: &View| Replacement { from: file.alias.address, to: view.memory.address, path: view.path() };
             replacements.extend(file.view.as_ref().map(forth));
         }
+        for process in descendants() {
+            let inodes = Vec::from_iter(own_maps::inodes_in(process));
+            state.files.iter().filter(|it| inodes.contains(&it.inode)).for_each(|it| it.fence(process));
+        }
         insist(|| remapping::remap(&replacements, Pass(Filter::PASS), || ()));
-        (state.life, state.progress, state.paused_at) = (incarnation(), Progress::NONE, Some(Instant::now()));
+        (state.progress, state.stopwatch) = ((usize::MAX, Duration::ZERO), Stopwatch::new());
+        (state.life, state.paused_at) = (incarnation(), Some(Instant::now()));
         HAS_VIEWS.store(!replacements.is_empty(), SeqCst);
         io::Result::Ok(())
     })?;
