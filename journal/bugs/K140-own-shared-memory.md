@@ -26,11 +26,28 @@ and otherwise for ten seconds on each node. Each such cut reads the whole segmen
 
 To have every user carry a copy was weighed. The newest has all that was acknowledged, but none could go on until all were back, and a task that has ended has no checkpoint.
 
-**Still open.** A process that stays on the old machine, such as the driver, keeps the old segment, and is now warned. A maker with no cuts saves others' stores only with its own replies. A user that does not find its maker in eight nodes, or whose maker has ended, dies.
+**Still open.** A maker with no cuts saves others' stores only with its own replies.
 
 **A maker with no cuts** now says so, when another first stores to its segment. It cannot wait for a recovery to do that: what showed that others had stored goes with the machine.
 
 **A maker that asks for pickles** now has cuts too, as one does whose pickle fails (`listed/pickled_maker_loses_finished_stores.py`). Its stores then cost what any maker's do. One with a GPU, or with `__upwell_save__`, is as before.
 To have each user call the maker, so that a pickle went with the reply, would deadlock a maker that waits for that user.
 
-**After a drain** two machines cannot share the memory, so the best would be an error in the process that stays (`listed/drain_splits_shared_memory.py`). Python cannot take a buffer back from an array that has it, and to unmap it would crash the script. That was not built.
+## Parted from its maker
+
+Two machines cannot share memory, so the process that stays behind raises (`_core/attached_segments.py`, `listed/drain_splits_shared_memory.py`).
+A maker signs its segment with its ID. Once the segment has been put aside, a user asks the cluster where that maker is: at each use of `buf`, each result and each call. It must ask, since a maker that has ended leaves the same signs as one that has moved.
+
+- **An array cannot be made to raise,** and to unmap it would crash the script. So while anything else holds the map, the next result raises instead, once.
+- **`upwell drain` refuses** while a process outside the node has attached a segment that the node's work has made (`listed/drain_spares_an_attached_segment.py`). SIGTERM does not, since whoever sends that will kill the node anyway.
+
+## A user's recovery
+
+**It follows its maker.** It asks where that is, waits while it is on its way, and tells its node to prefer that one (`Op::UnfitBut`, `commands/user_follows_its_segments_maker.py`). It used to try eight nodes for ten seconds each.
+Two things failed first. A worker's session has no addresses of other nodes, so it asks as its commands would, by its node's. And a soft affinity gave way, since the actor had last moved by a spillback.
+
+**Or it has its own copy,** if its maker has ended and no other process has the segment. It then removes the name, and snapshots carry the memory (`commands/user_keeps_an_ended_makers_segment.py`).
+
+**A user that has stored waits for its maker's snapshot** for as long as that process lives, and tells the driver after 20 s. It used to go on then.
+
+**Still open.** A user dies if it is lost together with a maker that is not recovered (`commands/user_is_lost_with_a_mortal_maker.py`). A copy in each of its own snapshots would not do: it would lack what others had stored since, and nothing would show that any had.

@@ -57,6 +57,10 @@ def running_here() -> str | None:
 def sampled_spans(address: str) -> str:
     """The runs that the cluster's nodes remember, as JSON. `ConnectionError` if none answers."""
 
+def locate(id: bytes, address: str, key_file: str | None) -> tuple[str, str, bool] | bool:
+    """Asks every node for a task or an actor. Returns its node, that one's machine and whether it has a worker, or else
+    whether it may yet have one."""
+
 def allow_tracing_by(pid: int) -> None:
     """PR_SET_PTRACER, which also lets in that process's descendants."""
 
@@ -1359,7 +1363,7 @@ class Capturer:
     def end(self, state: Outgoing | None, base: tuple[ObjectRef[Any], Outgoing] | None) -> None: ...
     def is_under_way(self) -> bool: ...
     def was_kept(self) -> bool: ...
-    def report_unfit(self) -> None: ...
+    def report_unfit(self, fit: str | None = None) -> None: ...
     def await_resumed(self, step: bytes, cursor: bytes) -> Run | None:
         """Says that a savepoint has been loaded, and takes the next order if it is to go on with that step."""
 

@@ -46,6 +46,11 @@ pub enum Error {
     #[error("too few other machines are left to take over from node {0}; add one first, or end it with SIGTERM")]
     NoSuccessor(NodeId),
     #[error(
+        "node {0} has work whose shared memory could not move with it: {1}. Have that closed first, or end the node \
+         with SIGTERM, after which its use raises"
+    )]
+    SharesMemory(NodeId, String),
+    #[error(
         "node {0} ended, or was taken for dead, before it had handed everything over; its log says why. The cluster \
          treats that as a crash. If it comes back, drain it again"
     )]

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, mem, net::SocketAddr, thread};
 
 use upwell_client::Viewing;
 use upwell_link::tls::Tls;
+use upwell_protocol::debug::Inquiry;
 use upwell_protocol::{Awaited, Command, Duty, NodeId, Outage, View};
 
 use crate::args::{Forget, Subject};
@@ -144,6 +145,11 @@ pub fn drain(Subject { node, target }: &Subject) -> Result<(), Error> {
     };
     if !view.can_spare(*node) {
         return Err(refusal(&view));
+    }
+    // A node of an earlier release does not answer.
+    let users = upwell_client::inquire(peer.address, &console.tls, Inquiry::SharedSegments, ANSWER_TIMEOUT);
+    if let Some(users) = users.ok().and_then(Result::ok).filter(|it| !it.is_empty()) {
+        return Err(Error::SharesMemory(*node, String::from_utf8_lossy(&users).lines().collect::<Vec<_>>().join(", ")));
     }
     upwell_client::command(peer.address, &console.tls, Command::Drain, ANSWER_TIMEOUT)?;
     let (began, mut was_relieved, mut was_needed) = (Instant::now(), false, false);

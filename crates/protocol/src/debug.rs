@@ -16,6 +16,8 @@ pub enum Inquiry {
     Stack { pid: u32, with_locals: bool },
     /// A flame graph of one of the node's workers, as SVG.
     Profile { pid: u32, seconds: u32, with_native: bool },
+    /// The processes outside the node that have attached shared memory which its work has made, as text.
+    SharedSegments,
 }
 
 /// The bytes that were asked for, or why there are none.

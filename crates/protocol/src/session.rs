@@ -272,6 +272,8 @@ pub enum Op {
     /// The step `within` has made a change that would show if it were made twice, such as an append or a commit. If the
     /// step keeps crashing, it fails rather than forget that.
     HasChanged(When),
+    /// As [`Op::Unfit`], but that node has what the image needs, so the work item is to prefer it from now on.
+    UnfitBut(NodeId),
 }
 
 /// Of an [`Op::HasChanged`].
@@ -431,6 +433,7 @@ impl Op {
             | Op::Restored
             | Op::BeginCheckpoint
             | Op::Unfit
+            | Op::UnfitBut(_)
             | Op::ExpectFarewell
             | Op::Append(_)
             | Op::Synced(_)

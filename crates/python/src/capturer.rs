@@ -111,8 +111,9 @@ impl Capturer {
         Ok(self.client().stage().or_raise()? == CaptureStage::Kept)
     }
 
-    fn report_unfit(&self) -> PyResult<()> {
-        self.client().report_unfit().or_raise()
+    #[pyo3(signature = (fit=None))]
+    fn report_unfit(&self, fit: Option<&str>) -> PyResult<()> {
+        self.client().report_unfit(fit.map(crate::text::parse_id).transpose()?).or_raise()
     }
 
     fn await_resumed<'py>(

@@ -124,6 +124,33 @@ mod _native {
     }
 
     #[pyfunction]
+    fn locate<'py>(
+        py: Python<'py>,
+        id: &[u8],
+        address: &str,
+        key_file: Option<std::path::PathBuf>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        use pyo3::IntoPyObjectExt;
+        use upwell_watch::{Line, Whereabouts};
+
+        let id = crate::refs::id_from(id)?;
+        let ask = || {
+            let address: upwell_link::Address = address.parse()?;
+            let key = key_file.map_or_else(|| address.key(), |it| upwell_link::Key::load(&it))?;
+            upwell_watch::locate(&mut Line::new(address.resolve()?, &key), id)
+        };
+        match py
+            .detach(|| upwell_interpose::exempt(ask))
+            .map_err(|error| PyConnectionError::new_err(error.to_string()))?
+        {
+            Whereabouts::Placed { node, machine, has_worker } => {
+                (node.to_string(), machine, has_worker).into_bound_py_any(py)
+            }
+            other => matches!(other, Whereabouts::Unknown).into_bound_py_any(py),
+        }
+    }
+
+    #[pyfunction]
     fn allow_tracing_by(pid: i32) {
         // This fails only where the kernel has no such restriction.
         _ = Pid::from_raw(pid).map(|pid| set_ptracer(PTracer::ProcessID(pid)));

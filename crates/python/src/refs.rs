@@ -116,8 +116,13 @@ fn current_or_parents(py: Python) -> PyResult<Py<session::Session>> {
 
 #[pyfunction]
 pub fn adopt(py: Python, id: &[u8]) -> PyResult<ObjectRef> {
-    let id = id.try_into().map_err(|_| PyValueError::new_err(format!("an ID has {} bytes", ObjectId::BYTES)))?;
-    Ok(ObjectRef(session::current(py)?.get().client.adopt(ObjectId::from_bytes(id))))
+    let id = id_from(id)?;
+    Ok(ObjectRef(session::current(py)?.get().client.adopt(id)))
+}
+
+pub fn id_from(bytes: &[u8]) -> PyResult<ObjectId> {
+    let error = |_| PyValueError::new_err(format!("an ID has {} bytes", ObjectId::BYTES));
+    bytes.try_into().map(ObjectId::from_bytes).map_err(error)
 }
 
 pub fn id_bytes(py: Python<'_>, id: ObjectId) -> Bound<'_, PyBytes> {

@@ -57,6 +57,34 @@ pub fn resolve(line: &mut Line, id_or_name: &str) -> Result<ObjectId, Error> {
     }
 }
 
+pub enum Whereabouts {
+    Placed {
+        node: NodeId,
+        machine: String,
+        has_worker: bool,
+    },
+    /// It is on its way, or no node that knows of it has answered.
+    Unknown,
+    Ended,
+}
+
+/// Of a task or an actor.
+pub fn locate(line: &mut Line, id: ObjectId) -> Result<Whereabouts, Error> {
+    let (sightings, view) = (line.ask_all(&Query { about: Some(id), ..Query::default() })?, line.view()?);
+    let Some((node, work_item)) =
+        sightings.iter().find_map(|it| Some((it.node(), it.seen.account.work_items.first()?)))
+    else {
+        let has_ended =
+            |it: &Sighting| it.seen.account.outcome.as_ref().is_some_and(|it| !matches!(it, Outcome::Pending));
+        return Ok(if sightings.iter().any(has_ended) { Whereabouts::Ended } else { Whereabouts::Unknown });
+    };
+    Ok(match view.living(node) {
+        _ if matches!(work_item.state, State::Dead(_)) => Whereabouts::Ended,
+        Some(info) => Whereabouts::Placed { node, machine: info.machine.clone(), has_worker: work_item.pid.is_some() },
+        None => Whereabouts::Unknown,
+    })
+}
+
 pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error> {
     let mut explanation = Explanation {
         chain: Vec::new(),

@@ -14,7 +14,7 @@ mod programs;
 mod site;
 pub mod words;
 
-pub use explain::{Explanation, explain, resolve};
+pub use explain::{Explanation, Whereabouts, explain, locate, resolve};
 pub use line::{Error, Line, NODES_PER_S, Sighting, unix_s};
 pub use monitor::{Monitor, Snapshot};
 pub use programs::{FunctionRow, ProgramRow};

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import importlib
 import os
 import sys
@@ -10,7 +11,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell._core import base, child_notes, environments, heritage, marks, node_labels, upcalls
+from upwell._core import attached_segments, base, child_notes, environments, heritage, marks, node_labels, upcalls
 from upwell._core.directories import planters
 from upwell._core.process import Attachment, Environment, Program, attached, process
 from upwell._core.sources import importer, storing
@@ -20,6 +21,7 @@ from upwell._driver.printing import Printer
 from upwell._native import Session, running_here
 from upwell._remote import option_parsing
 from upwell._remote.method import ActorMethod
+from upwell._worker.patching.import_hooks import when_imported
 from upwell.exceptions import SessionLost
 from upwell.job_config import JobConfig
 
@@ -315,6 +317,7 @@ def _connect(address: str | None, size: Size, namespace: str | None, log_to_driv
     )
     program = program.changed(directory_owners=tuple(sorted(planters(program.directory))))
     if address is not None:
+        _watch_segments()
         return Driver(address, program, None, log_to_driver)
     node = EmbeddedNode(size)
     try:
@@ -322,6 +325,11 @@ def _connect(address: str | None, size: Size, namespace: str | None, log_to_driv
     except BaseException:
         node.stop()
         raise
+
+
+@functools.cache
+def _watch_segments() -> None:
+    when_imported("multiprocessing.shared_memory", attached_segments.adapt)
 
 
 def shutdown(_exiting_interpreter: bool = False) -> None:

@@ -1,7 +1,6 @@
-# Bug K140: open, now and then.
-# Symptom: "got (2, 1), expected"
-"""The script has attached an actor's shared memory. Their node is drained, and the actor moves. It counts 2, and the
-script reads 1. Right: both have 2, or the script's read raises."""
+# Bug K140: fixed.
+"""The script has attached an actor's shared memory. Their node is drained, and the actor moves. It counted 2, and the
+script read 1. Right: both have 2, or the script's read raises."""
 
 from _tools import *
 from multiprocessing.shared_memory import SharedMemory

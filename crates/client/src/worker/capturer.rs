@@ -140,8 +140,9 @@ impl Capturer<'_> {
         Ok(state.session.capture_stage())
     }
 
-    pub fn report_unfit(self) -> Result<(), Error> {
-        self.0.submitter.exchange.open()?.speak().tell(self.0.submitter.contexts.get().step, Op::Unfit);
+    pub fn report_unfit(self, fit: Option<upwell_protocol::NodeId>) -> Result<(), Error> {
+        let op = fit.map_or(Op::Unfit, Op::UnfitBut);
+        self.0.submitter.exchange.open()?.speak().tell(self.0.submitter.contexts.get().step, op);
         Ok(())
     }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::appends::FileId;
 use upwell_protocol::session::{CallSite, Finish, InputStream, Warning};
 use upwell_protocol::{
-    ActorId, BlobId, CallerId, Cancel, Digest, Epoch, Failure, GroupId, Name, ObjectId, Peer, ShardId, SourceOffer,
-    Spec, TaskId, Value, Yield,
+    ActorId, BlobId, CallerId, Cancel, Digest, Epoch, Failure, GroupId, Name, NodeId, ObjectId, Peer, ShardId,
+    SourceOffer, Spec, TaskId, Value, Yield,
 };
 
 use super::absences::Absence;
@@ -271,6 +271,8 @@ pub enum Record {
     Append(FileId, AppendRecord),
     /// The waypoint that the work item has gone back to is of no use, so it goes to the one before.
     GoBack(TaskId),
+    /// That node has what the work item's image needs, so it has a soft affinity for it from now on.
+    Prefer(TaskId, NodeId),
 }
 
 /// Who asked, and so who holds what was made.

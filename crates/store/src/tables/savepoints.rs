@@ -4,7 +4,7 @@
 //! skipped, and its actor must then go on as if it had not been called.
 
 use serde::{Deserialize, Serialize};
-use upwell_protocol::{Conditions, Kind, ObjectId, Peer, TaskId, Value};
+use upwell_protocol::{Conditions, Kind, NodeId, ObjectId, Peer, Placement, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::retained_log::{self, Cut};
@@ -83,6 +83,16 @@ pub(super) fn save(tables: &mut Tables, id: StepId, covered: Prefix, state: Valu
         freed.extend(work_item.cut_before(index, None));
     }
     tables.objects.release_gradually(freed.into_iter().chain(blob), tables.release_ration());
+}
+
+pub(super) fn prefer(tables: &mut Tables, id: TaskId, node: NodeId) {
+    let work_item = tables.work_items.named(id);
+    work_item.last_move = None; // An affinity gives way to a spillback.
+    if let Kind::Task(demand) | Kind::Actor(demand, _) = &mut work_item.spec_mut().kind {
+        let mut conditions = Conditions::clone(&demand.constraints);
+        conditions.unfit.retain(|earlier| earlier.node != node);
+        (demand.constraints, demand.placement) = (conditions.into(), Placement::Node { node, soft: true });
+    }
 }
 
 /// The work item is to be placed again, and never on this life of that node.

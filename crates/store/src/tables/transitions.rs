@@ -93,6 +93,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::DropChain(work_item) => cuts::discard(tables, work_item),
         Record::FallBackFromChain(work_item) => cuts::fall_back(d, work_item),
         Record::TurnToReserve(work_item) => cuts::turn_to_reserve(tables, work_item),
+        Record::Prefer(work_item, node) => savepoints::prefer(tables, work_item, node),
         Record::Unfit { work_item, node } => savepoints::shun(d, work_item, node),
         Record::ExpectFarewell(actor) => super::actor_messages::expect_farewell(d, actor),
         Record::Farewell(actor) => super::actor_messages::bid_farewell(d, actor),

@@ -562,6 +562,8 @@ def go_on(outcome: Outcome | None) -> None:
                 owned.warn_of_displacement(path)
         for link in filter(os.path.islink, outcome.rebuilt if outcome.newly_displaced else ()):
             owned.redirect_link(link)
+        for path in filter(segments.is_segment, [*outcome.rebuilt, *outcome.in_place]):
+            segments.sign(path)
         for path in outcome.rebuilt if _mounts else ():
             if segments.is_segment(path) and disks.is_lost(path, disks.disk_among(_mounts, path)):
                 segments.warn_of_move(path)

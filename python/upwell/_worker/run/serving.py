@@ -10,7 +10,7 @@ import sys
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell._core import errors, recording
+from upwell._core import attached_segments, errors, recording
 from upwell._core.process import process, thread
 from upwell._core.recording import Excuse, told
 from upwell._core.submission import unpack
@@ -264,6 +264,7 @@ class Worker:
                     if maps.of_children:
                         ChildMaps.pass_input()
                     if maps.paths:
+                        attached_segments.look()
                         maps.begin_call()
                     if process.actor.recovered:
                         process.actor.begin_recovered_call(run)

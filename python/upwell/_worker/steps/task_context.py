@@ -10,7 +10,7 @@ import pickle
 from collections.abc import Callable, Coroutine
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from upwell._core import errors
+from upwell._core import attached_segments, errors
 from upwell._core.generators import DynamicObjectRefGenerator
 from upwell._core.process import process
 from upwell._core.recording import site_of
@@ -78,6 +78,8 @@ class TaskRun:
         while True:
             try:
                 self._yielded = []
+                if maps.paths:
+                    attached_segments.look()
                 positional, keywords = unpack(self._args, self._needed)
                 if self.begin and retries == self.manner.retries:
                     self.begin(positional, keywords)

@@ -2,7 +2,7 @@
 //! one.
 
 use upwell_protocol::session::Reply;
-use upwell_protocol::{Body, Placement, Purpose, SessionId, TaskId};
+use upwell_protocol::{Body, NodeId, Placement, Purpose, SessionId, TaskId};
 use upwell_store::tables::{Prefix, Record, StepId};
 
 use super::checkpoints::{Point, retained_logs};
@@ -201,6 +201,7 @@ pub(crate) fn handle_unfit(
     executor: &mut Executor,
     worker: SessionId,
     within: Option<TaskId>,
+    fit: Option<NodeId>,
 ) {
     let rerun = within.filter(|task| task.is_rerun());
     let Some(work_item) = being_restored(executor, worker).or(rerun).and_then(|id| shard_log.tables().work_item(id))
@@ -212,6 +213,11 @@ pub(crate) fn handle_unfit(
     {
         retained_logs::fall_back(cx, shard_log, id);
     } else if let Some(me) = cx.view.living(cx.me()) {
+        // One that it has preferred already cannot take it, and to forget that it is unfit would never end.
+        let placement = work_item.demand().placement;
+        if let Some(node) = fit.filter(|node| placement != Placement::Node { node: *node, soft: true }) {
+            shard_log.commit(cx, Record::Prefer(id, node));
+        }
         shard_log.commit(cx, Record::Unfit { work_item: id, node: me.peer });
     }
 }

@@ -438,7 +438,10 @@ impl RequestHandler<'_> {
                 self.interruptions,
                 id.session,
             ),
-            Op::Unfit => captures::handle_unfit(cx, self.shard_log, self.executor, id.session, reader.task),
+            Op::Unfit => captures::handle_unfit(cx, self.shard_log, self.executor, id.session, reader.task, None),
+            Op::UnfitBut(node) => {
+                captures::handle_unfit(cx, self.shard_log, self.executor, id.session, reader.task, Some(node))
+            }
             Op::Exit { .. } if captures::handle_failure(cx, self.shard_log, self.executor, id.session) => {}
             Op::Exit { reason } => {
                 let task =

@@ -87,9 +87,8 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         substitutes = moved + engine.substitutes + (files.substitutes() if files else [])
         substitutes += [it for it in header.wanted.removed() if it[0] not in dict(substitutes)]
         substitutes = [*blanks.items(), *(it for it in substitutes if it[0] not in blanks)]
-        lacks = (
-            lost or header.wanted.await_segments(warn_of_wait) or _native.image_lacks(header.requirements, substitutes)
-        )
+        lacks, fit_node = (lost, None) if lost else header.wanted.await_segments(session, warn_of_wait)
+        lacks = lacks or _native.image_lacks(header.requirements, substitutes)
         if lacks and not order.has_retained_log and (missing := header.wanted.missing()):
             substitutes += missing
             lacks = _native.image_lacks(header.requirements, substitutes)
@@ -121,9 +120,9 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             "waits for you to start or restart one that has."
         )
         nondeterminism.trace(f"No restore: this node lacks {', '.join(lacks)}")
-        if not order.has_retained_log:
+        if not order.has_retained_log and not fit_node:
             session.warn_once(order.driver, f"unfit:{header.subject}", warning)
-        capturer.report_unfit()
+        capturer.report_unfit(fit_node)
         time.sleep(_RECHECK_S)
 
 

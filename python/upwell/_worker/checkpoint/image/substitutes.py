@@ -15,9 +15,10 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+from upwell._core.attached_segments import Maker, machine_of
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import memory_file
+from upwell._native import Session, memory_file
 from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.effects.files import handles
@@ -27,7 +28,7 @@ from upwell._worker.replay import disks, native_reads, owned
 _MISSING = "missing input"
 _MAX_SEARCHED_NAMES = 100_000
 _RECHECK_S = 1.0
-_MAKER_TIMEOUT_S = 10.0
+_MAKER_TIMEOUT_S, _RESTORE_TIMEOUT_S = 10.0, 60.0
 _MAX_SPARED_BYTES = 768 << 20
 """As in `crates/snapshot`. No machine keeps spares of inputs that come to more."""
 
@@ -42,18 +43,35 @@ class Wanted(NamedTuple):
     """The work item has no choice of node."""
     leftovers: tuple[tuple[str, disks.Disk], ...] = ()
     """The files that earlier tasks have left open for writing, each with its disk."""
+    makers: tuple[tuple[str, Maker], ...] = ()
+    """Of those segments that are signed."""
 
-    def await_segments(self, warn: Callable[[str], object]) -> list[str]:
-        """Their makers may be on their way here. Returns those that have not come."""
+    def await_segments(self, session: Session, warn: Callable[[str], object]) -> tuple[list[str], str | None]:
+        """Their makers may be on their way here. Returns those that have not come, and a node to which one has gone."""
 
         def absent() -> list[str]:
             return [path for path, maker in self.segments if owned.maker_of(path) != maker]
 
+        waited_s = beside_s = 0.0
+        while (paths := absent()) and (maker := dict(self.makers).get(paths[0])) and not self.is_in_bundle:
+            if (found := maker.find()) is False:
+                return paths, None
+            if found is None:
+                break
+            if found is not True and found[1] == machine_of(session):
+                # It may be waiting for the very room that this work item has, or have removed the segment.
+                if not found[2] or (beside_s := beside_s + _RECHECK_S) > _RESTORE_TIMEOUT_S:
+                    break
+            elif found is not True and found[2]:
+                return paths, found[0]
+            sleep_while(absent, _RECHECK_S)
+            if (waited_s := waited_s + _RECHECK_S) > _MAKER_TIMEOUT_S:
+                warn(paths[0])
         sleep_while(absent, _MAKER_TIMEOUT_S)
         if self.is_in_bundle and (paths := absent()):
             warn(paths[0])
             sleep_while(absent)
-        return absent()
+        return absent(), None
 
     def moved(self, rebuilt: list[str]) -> list[tuple[str, str]]:
         """Another file may have taken the old path, as when a full buffer is put aside."""
@@ -159,4 +177,6 @@ def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable
     opened = [] if process.actor else [it for it in list(handles.by_descriptor.values()) if it.path in maps]
     left = {it.path for it in opened if it.path} - {it.path for it in opened if not it.is_earlier_steps_output()}
     leftovers = tuple((path, disks.disk_of(path)) for path in sorted(left))
-    return Wanted(maps, {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}, others, is_in_bundle, leftovers)
+    makers = tuple((path, maker) for path, _ in others if (maker := Maker.of(path)))
+    places = {it: (Identity.of(it), disks.disk_of(it)) for it in inputs}
+    return Wanted(maps, places, others, is_in_bundle, leftovers, makers)

@@ -16,7 +16,8 @@ import time
 from collections.abc import Iterable
 from typing import Any
 
-from upwell._core.process import process
+from upwell._core import attached_segments
+from upwell._core.process import process, thread
 from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, memory_file
 from upwell._worker.effects.files import maps
@@ -26,7 +27,7 @@ from upwell._worker.replay import children, disks, owned
 _FOLDER = os.path.realpath("/dev/shm")
 _TRACKER_WAIT_S = 1
 """A tracker lives on with a frozen worker, or with a child that has outlived a dead one."""
-_ASIDE = ".upwell-attached-"
+_ASIDE = os.path.basename(attached_segments.ASIDE)
 _TRACKERS_COMMAND = "from multiprocessing.resource_tracker import"
 _IN_THE_TRACKER = f"""
 import contextlib, fcntl, multiprocessing.resource_tracker, os, signal, time
@@ -71,6 +72,7 @@ is_trial = False
 
 def install() -> None:
     when_imported("_posixshmem", _note_creations)
+    when_imported("multiprocessing.shared_memory", attached_segments.adapt)
     when_imported("multiprocessing.shared_memory", _begin_stretches)
     when_imported("multiprocessing.util", _instruct_tracker)
     when_imported("multiprocessing.resource_tracker", _track_only_own)
@@ -99,9 +101,16 @@ def _note_creations(module: Any) -> None:
             if process.actor:  # No pickle could be made for each store by another process.
                 process.actor.allow_cuts()
             ProtectedMaps.carry(file)
+            sign(file)
         return descriptor
 
     module.shm_open = shm_open
+
+
+def sign(path: str) -> None:
+    """So that its users can find this work item, wherever it is recovered."""
+    if work_item := process.actor.id if process.actor else thread.run and thread.run.id:
+        attached_segments.sign(path, work_item)
 
 
 def _begin_stretches(module: Any) -> None:

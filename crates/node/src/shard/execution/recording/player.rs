@@ -159,7 +159,7 @@ impl Player {
             Op::Warn { warning, .. } if !self.held_back.is_empty() => {
                 self.cues.push_back(Cue::Show(Notice::Warning(warning.text)))
             }
-            Op::Unfit => self
+            Op::Unfit | Op::UnfitBut(_) => self
                 .cues
                 .push_back(Cue::GiveUp("this machine cannot restore its snapshot, so use one like its node".into())),
             Op::Outdated => self.cues.push_back(Cue::GiveUp("its worker has loaded the wrong modules".into())),
