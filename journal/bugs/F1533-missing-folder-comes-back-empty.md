@@ -12,6 +12,8 @@ a new listing or walk that could have shown one, a question whether one exists, 
 At first every listing raised. That broke an actor which looks only for its own files there (`moves/moved_actor_cannot_list_its_own_files.py`), as would refusing every use of the folder.
 Then only an empty listing did, which left the rest silent (`moves/lost_folder_is_listed_in_part.py`, `moves/command_finds_a_lost_folder_empty.py` and `moves/lost_folder_answers_other_questions.py`).
 
+A second reading found that `os.access` was still silent, which is mended. It also showed the price: a command that needs only the actor's own files raises too, since nothing tells what a command will look for. The error says how to go on.
+
 **Tests.** `moves/missing_folder_comes_back_empty.py` and `moves/missing_folder_is_missed_after_a_checkpoint.py`.
 
 ## Cloned volumes
@@ -36,7 +38,7 @@ To part them only at an overwrite made all three right, but would still split a 
 
 ## Left
 
-Those names. A listing by native code or a fork. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
+Those names. A listing by native code or a fork, and code that catches the error and takes a default. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
 
 **Dangling links** under the lost names were tried, so that any listing would show those and any use would fail by name. The command's program was then right.
 But `cp` refuses to write through such a link and `mkdir -p` fails on one, so the user could not put the files back, and other programs would meet them. That was not kept.

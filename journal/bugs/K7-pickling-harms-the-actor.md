@@ -44,4 +44,4 @@ That costs such an actor a fork for each reply (not measured). Hooks that fail i
 Hooks that only fail there are still run: to refuse those would take the checkpoints from every actor whose `__getstate__` copies weights off its GPU.
 Simply to pass over an actor's own hooks whenever its attributes can be pickled does not help here, since they cannot.
 
-**Still open.** The needed hooks of other classes: `checkpoints/hook_of_a_part_harms_its_actor.py`. Each instance would need a fork at each reply.
+**Still open.** The needed hooks of other classes: `checkpoints/hook_of_a_part_harms_its_actor.py`. No fix has been tried. One fork at each reply could ask them all, and its cost is not known.

@@ -23,6 +23,7 @@ def main():
     questions = [
         lambda: os.path.exists("train/shard[0]"),
         lambda: Path("train").is_dir(),
+        lambda: os.access("train", os.R_OK),
         lambda: list(os.walk(".")),
         lambda: subprocess.Popen(["ls"], stdout=subprocess.PIPE).stdout.read(),
         lambda: os.system("ls"),
@@ -30,7 +31,7 @@ def main():
         lambda: subprocess.run("true", cwd="/").returncode,
     ]
     found = [outcome(loader.ask.remote(it)) for it in questions]
-    return differs(["missed" if "/data" in str(it) else it for it in found], ["missed"] * 5 + [False, 0])
+    return differs(["missed" if "/data" in str(it) else it for it in found], ["missed"] * 6 + [False, 0])
 
 
 run(main)

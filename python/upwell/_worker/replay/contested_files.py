@@ -24,7 +24,7 @@ def note_reading(path: str) -> None:
     if not process.actor or OwnFiles.is_empty():
         return
     if known and (disk := known.get(disks.place_of(path))) and disks.is_another(path, disk):
-        raise OSError(errno.ESTALE, "Another actor also rewrote it, on a disk that is lost", path)
+        raise OSError(errno.ESTALE, "Another also rewrote it, on a disk that is lost. Write it afresh", path)
     if OwnFiles.has(path) and owned.maker_of(owned.find(path)) not in (None, owned.work_item_name()):
         _read.add(disks.place_of(path))
 

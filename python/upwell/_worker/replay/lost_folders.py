@@ -22,7 +22,7 @@ _SUBSTITUTE = "user.upwell.substitute"
 _MAX_FOLDERS, _MAX_NAMES = 4096, 256
 _MORE = ""
 """Among a folder's names, it stands for any beyond the most that are kept."""
-_REASON = "Its files were on a disk that is lost"
+_REASON = "Its files were on a disk that is lost. Put one of them back, or work in another folder"
 
 Stock = tuple[disks.Disk, dict[str, bool]]
 """Some names in a folder, each with whether it is a folder too."""

@@ -113,6 +113,8 @@ def _asking(real: Any, name: str) -> Any:
             return _each(site, ask, path) if is_lazy else _listing(site, ask, path)
         if is_status:
             return former_inodes.observe(site, ask, path, path)
+        if name == "access":
+            return outside.observe(site, lambda: _is_there(ask, path), path)
         if name not in _OF_PRESENCE:
             return outside.observe(site, ask, path)
         was_there, disk = outside.observe(site, lambda: (_is_there(ask, path), disks.disk_of(path)), path)
