@@ -52,6 +52,7 @@ and a process that ends itself lets them out at once. With 4 MB held, each print
 
 - Anything of a program that runs ahead, but for its prints' stay in the node.
 - A native draw on standard error, or on a connection: gloo and gRPC would take a cut for each packet, and a cut finds its connections reset. Standard error also passes inputs that wait for a cut.
+- A print whose cut has been obstructed for 20 s. To fail a task for it, as for an output, would end programs that only log their progress.
 - A step's inputs, from a change to a file under `unrecorded`. That is meant to be made in every attempt.
 - Stores to memory that is shared with a child, and the handlers of signals that cannot be postponed.
 

@@ -2,7 +2,9 @@
 
 import ctypes
 import functools
+import re
 import threading
+import time
 
 import pytest
 
@@ -70,6 +72,24 @@ def test_an_output_outwaits_an_obstacle_that_goes(testbed, folder, output, matri
     (folder / "clear").touch()
     kill_paused(folder)
     assert [upwell.get(result)] == program.shown(folder, ledger)
+
+
+@pytest.mark.program(seconds=25)
+def test_a_print_waits_for_an_obstacle_but_fails_no_task(testbed, folder, capsys):
+    @upwell.remote
+    def talk():
+        make_obstacle()
+        ctypes.CDLL(None).getrandom(drawn := ctypes.create_string_buffer(8), 8, 0)
+        print("drew", drawn.raw.hex())
+        while ctypes.CDLL(None).access(bytes(folder / "heard"), 0):
+            time.sleep(0.05)
+        return drawn.raw.hex()
+
+    result = talk.remote()
+    shown = until(lambda: re.search(r"drew (\w+)", capsys.readouterr().out))
+    (folder / "heard").touch()
+    assert upwell.get(result) == shown[1]
+    assert any("waits for a snapshot" in it for it in testbed.warnings())
 
 
 class Keeper:

@@ -110,7 +110,7 @@ impl Gate {
     }
 
     fn report_obstacle(&self, reason: &str) -> PyResult<()> {
-        self.client().report_obstacle(reason).or_raise()
+        self.client().report_obstacle(reason, false).or_raise()
     }
 
     fn is_quiet(&self) -> PyResult<bool> {

@@ -292,6 +292,16 @@ impl Gate {
         self.held = rest;
     }
 
+    /// For anything but prints.
+    fn needs_cut(&self) -> bool {
+        let lacks_state = |(it, _): &(Request, _)| match &it.op {
+            Op::Finish(finish) => finish.checkpoint.is_none(),
+            Op::Flush => true,
+            op => class_of(it) == Class::Output && !matches!(op, Op::Release(_) | Op::Checkpoint { .. }),
+        };
+        self.is_urgent || self.held.iter().any(lacks_state)
+    }
+
     fn holds_any_output(&self) -> bool {
         self.held.iter().any(|(it, _)| class_of(it) == Class::Output && !matches!(it.op, Op::Release(_)))
     }
@@ -381,12 +391,7 @@ impl<I: RecordedInputs> Session<I> {
     /// that is current stays so if nothing waits, and a reply that has a checkpoint needs no cut.
     pub fn forgo_cut(&mut self, reason: &str, is_change: bool) -> bool {
         self.sort_outputs();
-        let lacks_state = |(it, _): &(Request, _)| match &it.op {
-            Op::Finish(finish) => finish.checkpoint.is_none(),
-            Op::Flush | Op::Notify { .. } => true,
-            op => class_of(it) == Class::Output && !matches!(op, Op::Release(_) | Op::Checkpoint { .. }),
-        };
-        let needs_cut = is_change || self.gate.is_urgent || self.gate.held.iter().any(lacks_state);
+        let needs_cut = is_change || self.gate.needs_cut() || self.gate.held.iter().any(|(it, _)| is_print(it));
         if needs_cut && !self.work.may_diverge {
             return false;
         }
@@ -400,7 +405,12 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// For one that has been waited for in vain. The node fails the steps that are running, and then ends the worker.
-    pub fn report_obstacle(&mut self, reason: &str) {
+    /// No step fails for a print: if only those wait, they leave, and the chain stays as it is.
+    pub fn report_obstacle(&mut self, reason: &str, is_change: bool) {
+        self.sort_outputs();
+        if !is_change && !self.gate.needs_cut() && self.gate.held.iter().any(|(it, _)| is_print(it)) {
+            return self.gate.release_those(is_print);
+        }
         self.gate.release(Some((Op::Obstructed(reason.into()), Vec::new())), 0);
     }
 

@@ -148,8 +148,8 @@ impl<'a> Gate<'a> {
         self.0.submitter.exchange.open().map(|mut state| state.session.forgo_cut(reason, is_change))
     }
 
-    pub fn report_obstacle(self, reason: &str) -> Result<(), Error> {
-        self.0.submitter.exchange.open().map(|mut state| state.session.report_obstacle(reason))
+    pub fn report_obstacle(self, reason: &str, is_change: bool) -> Result<(), Error> {
+        self.0.submitter.exchange.open().map(|mut state| state.session.report_obstacle(reason, is_change))
     }
 
     pub fn is_quiet(self) -> Result<bool, Error> {

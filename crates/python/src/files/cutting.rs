@@ -94,7 +94,7 @@ fn may_do_without() -> bool {
     let Some(gate) = gate() else { return true };
     let may_go_on = gate.forgo_cut(KEPT, true).unwrap_or(true);
     TIMEOUTS.fetch_add(may_go_on.into(), SeqCst);
-    (!may_go_on).then(|| gate.report_obstacle(KEPT));
+    (!may_go_on).then(|| gate.report_obstacle(KEPT, true));
     may_go_on
 }
 
