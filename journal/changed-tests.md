@@ -262,3 +262,5 @@ These could not be restored, since the first check was wrong.
 All were first run as they stood. Those that failed asserted a pickle, a hook or a warning of one, but for `image_imports_from_a_taken_name.py`, whose snapshot waits for a machine that fits. Three parametrized tests have both, and `reply_waits_for_room_for_ever.py` keeps the old word.
 
 Nine programs of open hangs and errors failed 8 runs of 8, and are now strict. These passed at least once in four to eight runs, and are not: M2's, F258's, R278's, R22's, S2804's, and M2502's displaced group. S2461's has passed before.
+
+`test_released.py`'s task and script, and the unseeded rollout of `test_hard_cases.py`, make calls that differ on purpose, to test how those are matched. They now ask for `on_divergence="warn"`, which was their default, and assert what they did.

@@ -86,7 +86,7 @@ def test_a_seeded_rollout_killed_half_way_never_steps_its_simulator_twice(victim
 
 
 def test_an_unseeded_rollout_may_go_on_differently_but_no_saved_call_is_applied_twice(victim, tmp_path):
-    steps, applied = kill_rollout_half_way(victim, tmp_path, lambda _: unreplayable())
+    steps, applied = kill_rollout_half_way(victim, tmp_path, lambda _: unreplayable(), on_divergence="warn")
     assert len(set(applied)) == len(applied) == STEPS
     assert [reply for _, reply in steps] == list(enumerate(applied, 1))
     assert [action for action, _ in steps][STEPS // 2 :] == applied[STEPS // 2 :]

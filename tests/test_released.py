@@ -14,6 +14,7 @@ import sysconfig
 import textwrap
 import venv
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -83,7 +84,8 @@ class Installation(LocalCluster):
     def begin_work(self):
         self.up(3, 2)
         self.digest = json.loads(self.run(PROGRAMS / "before.py", self.address, self.folder))
-        self.job = self.command("submit", PROGRAMS / "script.py", self.folder).split()[0]
+        with mock.patch.dict(os.environ, UPWELL_ON_DIVERGENCE="warn"):  # One of its calls differs in a replay.
+            self.job = self.command("submit", PROGRAMS / "script.py", self.folder).split()[0]
         until((self.folder / "script.began").exists)
         origins = {name: row["restores_from"] for name, row in self.actors().items()}
         assert (origins["constructed"], origins["pickled"]) == ("constructor", "pickle")

@@ -14,6 +14,7 @@ from upwell.util.queue import Queue
 
 address, folder = sys.argv[1], Path(sys.argv[2])
 upwell.init(address, namespace="kept")
+PICKLE_EVERY_CALL = "every_call" if upwell.__version__ < "0.3" else "pickle_every_call"
 
 
 def unreplayable():
@@ -74,7 +75,7 @@ class Imaged:
             return pool.submit(abs, -3).result(), getattr(executor, "RELEASE", "old")
 
 
-@upwell.remote(num_cpus=0)
+@upwell.remote(num_cpus=0, on_divergence="warn")
 def in_mid_run(notes, queue):
     """Its calls differ when it is run again, so only their sites tell that they have been made."""
     drawn = time.time(), os.urandom(4).hex()
@@ -98,7 +99,7 @@ def detached(name, cls, *args, **options):
 
 (folder / "lines").write_text("first\nsecond\n")
 constructed = detached("constructed", Notes, "made")
-pickled = detached("pickled", Pickled, constructed, checkpoint="every_call")
+pickled = detached("pickled", Pickled, constructed, checkpoint=PICKLE_EVERY_CALL)
 imaged = detached("imaged", Imaged, checkpoint="snapshot")
 of_task, of_script = detached("of task", Notes), detached("of script", Notes)
 upwell.get([constructed.add.remote("called"), pickled.add.remote("called")])
