@@ -55,7 +55,7 @@ CASES = {
 
 
 def run_job(cluster, tmp_path, script):
-    (folder := tmp_path / "project" / "data").mkdir(parents=True)
+    (folder := tmp_path / "project" / "data").mkdir(parents=True, exist_ok=True)
     folder = folder.parent
     for name, text in (SUBMITTED | {"main.py": script}).items():
         (folder / name).write_text(text)
@@ -75,3 +75,34 @@ def test_only_the_jobs_own_changes_count(action, expected, shared_cluster, tmp_p
 @pytest.mark.parametrize("path", ["os.getcwd()", "os.path.dirname(os.path.abspath(__file__))"])
 def test_a_computed_working_dir_is_as_it_was_submitted(path, shared_cluster, tmp_path):
     assert run_job(shared_cluster, tmp_path, SCRIPT.format("").replace('"."', path)) == SUBMITTED
+
+
+WRITERS = {
+    "a database": "import sqlite3; sqlite3.connect('made.txt', isolation_level=None).execute('create table t (n)')",
+    "DuckDB": "import duckdb; duckdb.connect('made.txt').execute('create table t (n int)').close()",
+    "HDF5": "import h5py; h5py.File('made.txt', 'w').close()",
+    "Parquet": "import polars; polars.DataFrame({'n': [1]}).write_parquet('made.txt')",
+    "an array": "import numpy; numpy.zeros(3).tofile('made.txt')",
+    "a map": "import numpy; numpy.memmap('made.txt', 'u1', 'w+', shape=3).flush()",
+    "a replacement": "write('/tmp/' + str(os.getpid())); shutil.move('/tmp/' + str(os.getpid()), 'made.txt')",
+    "a link": "os.symlink('data/a.txt', 'made.txt')",
+    "a thread": "import threading; (thread := threading.Thread(target=write)).start(); thread.join()",
+    "a command that is still running": "subprocess.Popen('printf own > $(echo made).txt; sleep 100', shell=True)\n"
+    "while not os.path.exists('made.txt'): time.sleep(0.05)",
+    "a pool": "multiprocessing.get_context('fork').Pool(1).apply(pathlib.Path('made.txt').touch)",
+}
+
+
+@pytest.mark.parametrize("action", WRITERS.values(), ids=WRITERS)
+def test_whatever_the_job_makes_is_there(action, shared_cluster, tmp_path):
+    script = SCRIPT.format(action).replace("it.read_text()", "it.read_text('latin-1')")
+    files = run_job(shared_cluster, tmp_path, script)
+    assert files.pop("made.txt") is not None and files == SUBMITTED
+
+
+def test_a_folder_that_the_job_has_replaced_from_above_is_its_own(shared_cluster, tmp_path):
+    action = "os.makedirs('new/inner'); write('new/inner/made.txt'); os.rename('data', 'old'); os.rename('new', 'data')"
+    script = SCRIPT.format(action).replace('"."', '"data/inner"')
+    (inner := tmp_path / "project/data/inner").mkdir(parents=True)
+    (inner / "first.txt").touch()
+    assert run_job(shared_cluster, tmp_path, script) == {"made.txt": "own"}

@@ -17,6 +17,8 @@ A computed `working_dir` was never sent. Now the submitter's directory and the s
 
 **Tests.** `extras/sweep_runs_the_last_config.py`, `tests/test_submitted_folders.py`.
 
-**Limits.** Another computed folder is read at `init`. What the script itself opens is on the disk: to run it in the copy, as Ray does, would leave its results under `/tmp`.
+A second reading found that a SQLite file of the script's was left out, and so was a folder that it had replaced by moving one above it.
+
+**Limits.** A database that the script has only opened counts as its own. Another computed folder is read at `init`. What the script itself opens is on the disk: to run it in the copy, as Ray does, would leave its results under `/tmp`.
 
 **Cost.** A script that computes its `working_dir` is submitted with up to two folders that it may not use. The walk stops at the limit of size.

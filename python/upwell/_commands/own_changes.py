@@ -49,6 +49,8 @@ class OwnChanges:
                 if Path(path) not in read:
                     site = site_of("versions", path, excludes)
                     self._versions.setdefault(path, {}).update(replayed(site, lambda: _versions_of(path, excludes)))  # noqa: B023
+            if not self._versions:  # All have been read.
+                made.on_change = None
 
     @unrecorded()
     def within(self, folder: Path, excludes: tuple[str, ...], *, is_shared: bool) -> tuple[set[Path], set[Path]]:
@@ -68,7 +70,9 @@ class OwnChanges:
                 if Path(it).is_relative_to(top)
             }
 
-        return inside(paths), inside(self._trees.copy())
+        trees = self._trees.copy()
+        is_replaced = any(top.is_relative_to(it) for top in (folder, real) for it in trees)
+        return inside(paths), {folder} if is_replaced else inside(trees)
 
 
 @unrecorded()

@@ -25,6 +25,8 @@ _COMPUTED = object()
 
 
 def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) -> Submitter | None:
+    sources = list(sources)
+    has_runtime_env = any(b"runtime_env" in source for source in sources)  # The other word has many uses.
     if not (sources := [source for source in sources if any(key.encode() in source for key in _KEYS)]):
         return None
     from upwell._core import archives
@@ -34,7 +36,7 @@ def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) 
     for fields in (fields for source in sources for fields in _fields(source)):
         excludes = tuple(_strings(fields.get("excludes")))
         named = [(text, key == "py_modules") for key in _KEYS for text in _strings(fields.get(key))]
-        if fields.get("working_dir") is _COMPUTED:
+        if has_runtime_env and fields.get("working_dir") is _COMPUTED:
             named += [(directory, False), (os.path.dirname(script), False)]
         for text, is_module in named:
             # The script is told if it comes to use one that could not be sent.

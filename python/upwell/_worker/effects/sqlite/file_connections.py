@@ -20,7 +20,7 @@ from upwell._native import Borrowing, Recorder
 from upwell._worker.effects.sqlite import connections, open_databases, own_queries
 from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
 from upwell._worker.patching import sites
-from upwell._worker.replay import disks, lost_folders, notices, outside, owned
+from upwell._worker.replay import disks, lost_folders, made, notices, outside, owned
 
 _ATTRIBUTES = "row_factory", "text_factory"
 
@@ -170,6 +170,7 @@ def _open_file(connection: Connection, asker: Any, database: Any, path: str, opt
             open_databases.add(connection)
         return connection._upwell_session.disk
 
+    made.note_changes(path + it for it in ("", *open_databases.SUFFIXES))
     if not asker:
         connect(database)
         return
