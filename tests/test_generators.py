@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 
 import numpy as np
 import pytest
@@ -143,9 +144,11 @@ def test_a_rerun_that_yields_other_values_ends_its_stream_unless_it_is_to_go_on(
     ids=["the same", "another order", "other values", "fewer", "readings"],
 )
 @pytest.mark.parametrize("on_divergence", [None, "warn"])
-def test_a_retry_gives_no_new_item_until_it_has_repeated_the_earlier(on_divergence, first, retry, read, is_one_run):
+@pytest.mark.parametrize("draws", [True, False])
+def test_a_retry_mixes_no_two_draws(draws, on_divergence, first, retry, read, is_one_run):
     @remote(retry_exceptions=True, on_divergence=on_divergence)
     def deal(tries):
+        os.urandom(8) if draws else None
         if get(tries.add.remote()) == 1:
             yield from first
             raise OSError
@@ -153,8 +156,8 @@ def test_a_retry_gives_no_new_item_until_it_has_repeated_the_earlier(on_divergen
 
     counting = {"numbers": itertools.count(1), "add": lambda self: next(self.numbers)}
     refs = list(deal.remote(remote(type("Tries", (), counting)).remote()))
-    if is_one_run or on_divergence:
-        assert get(refs) == list(read)
+    if is_one_run or on_divergence or not draws:
+        assert get(refs) == list(read) or (not draws and is_one_run and sorted(get(refs)) == list(read))
     else:
         assert get(refs[:-1]) == list(first)
         with pytest.raises(NondeterminismError, match=r"deal yielded something different.*on_divergence"):

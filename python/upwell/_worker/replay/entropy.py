@@ -23,6 +23,7 @@ _SEED_BYTES = 32
 _REFUSAL = b"no room to record this: "
 
 real_urandom = excused(os.urandom)
+draws = 0
 _inherited: tuple[bytes, Iterator[int]] | None = None
 """In a step's forked child, which can record nothing: a seed that is recorded, and the count of draws from it."""
 
@@ -52,6 +53,8 @@ def fresh(size: int) -> bytes:
 
 
 def draw(site: int, size: int) -> bytes:
+    global draws
+    draws += 1
     entropy = Recorder.recall(site)
     if entropy is None:
         if size > room.TRIFLE_BYTES and Recorder.input_stream():

@@ -7,12 +7,16 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Any
 
+from upwell._core.recording import site_of
 from upwell._core.serialization import detached
-from upwell._native import digest
+from upwell._native import Recorder, digest
+from upwell._worker.effects.randomness import streams
+from upwell._worker.replay import entropy
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing
 
+_RESTS_ON_DRAWS = site_of("a stream rests on draws")
 _FINGERPRINT_BYTES = 8
 _MAX_HELD_BYTES = 256 << 20
 _PATIENCE_S = 30
@@ -26,11 +30,32 @@ class Streamed:
         self.count = 0
         self.digest: bytes | None = None
         self._prints = bytearray() if may_retry else None
+        self._earlier_draws, self._has_drawn = entropy.draws, False
 
     def note(self, item: Outgoing, so_far: bytes) -> None:
         self.count, self.digest = self.count + 1, so_far
         if self._prints is not None:
             self._prints += _fingerprint_of(item)
+            self._has_drawn = entropy.draws != self._earlier_draws or bool(streams.drawn)
+
+    def rests_on_draws(self) -> bool:
+        """A retry draws anew, so its items may not fit those that the reader has."""
+        return self.count > 0 and Recorder.decide(_RESTS_ON_DRAWS, self._has_drawn)
+
+    def _earlier(self) -> list[bytes]:
+        prints = bytes(self._prints or b"")
+        return [prints[start : start + _FINGERPRINT_BYTES] for start in range(0, len(prints), _FINGERPRINT_BYTES)]
+
+    async def pass_over(self, take: Callable[[], Awaitable[Any]], saved: SavedItems) -> bool:
+        """Drops as many of a retry's items as the reader has. Returns whether they were the same."""
+        earlier, are_same = self._earlier(), True
+        saved.expect(list(enumerate(earlier)), 0)
+        for place, fingerprint in enumerate(earlier):
+            if not (item := await take()):
+                return False
+            saved.exchange(item, place)
+            are_same &= _fingerprint_of(item) == fingerprint
+        return are_same
 
     async def catch_up(self, take: Callable[[], Awaitable[Any]]) -> tuple[list[Outgoing], bool]:
         """Runs a retry until it has yielded all that the reader has, in any order.
@@ -38,8 +63,7 @@ class Streamed:
         Returns the other items that it has yielded by then, and whether it got so far. If not, as many of those are
         dropped as it has failed to repeat.
         """
-        prints = bytes(self._prints or b"")
-        earlier = [prints[start : start + _FINGERPRINT_BYTES] for start in range(0, len(prints), _FINGERPRINT_BYTES)]
+        earlier = self._earlier()
         for place, fingerprint in enumerate(earlier):
             if not (item := await take()):
                 return [], False
@@ -75,7 +99,7 @@ async def _find_out_of_order(
 
 
 class SavedItems:
-    """For a replay that goes on after it has differed. The node takes its first items for the saved ones.
+    """For a replay or a retry that goes on after it has differed. Its first items are taken for the saved ones.
 
     One of them that was never saved is held back here. If a saved item then comes late, it was only the order that
     differed, and a held one goes out in its place.

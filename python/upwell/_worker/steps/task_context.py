@@ -145,8 +145,13 @@ class TaskRun:
 
     async def _stream(self, items: _Items) -> list[Outgoing | Failure]:
         streamed, saved, backpressure = self._streamed, SavedItems(), self.manner.backpressure
-        held, has_caught_up = await streamed.catch_up(items.take)
-        if not has_caught_up:  # An end that comes too soon has the node judge it as a replay that differs.
+        if streamed.rests_on_draws():
+            held, has_caught_up = await streamed.catch_up(items.take)
+            if not has_caught_up:
+                self._task_context.report_read_afresh()
+        else:
+            held, has_caught_up = [], await streamed.pass_over(items.take, saved)
+        if not has_caught_up:  # An end that comes too soon has the node judge the difference.
             self._task_context.yield_item(streamed.count - 1, None, streamed.digest)
         held.reverse()
         while item := held.pop() if held else await items.take():

@@ -51,7 +51,10 @@ impl Asks<'_> {
 
 enum Difference {
     Reply,
-    Items,
+    /// A retry follows an exception, in the same attempt, and reads new inputs.
+    Items {
+        is_retry: bool,
+    },
     /// `number` counts the step's calls from 1, and `before` is what it called next the first time.
     Request {
         number: usize,
@@ -242,11 +245,12 @@ impl Replay<'_> {
     }
 
     /// A generator has not repeated its saved items. Returns false if its stream is to end there.
-    pub fn pass_over_items(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> bool {
+    pub fn pass_over_items(&mut self, cx: &mut Context, shard_log: &mut ShardLog, is_retry: bool) -> bool {
+        let items = Difference::Items { is_retry };
         let is_exact = shard_log.tables().step(self.attempt.step).is_none_or(must_be_exact);
-        let goes_on = !is_exact && self.response(shard_log, &Difference::Items) == Response::GoOn;
+        let goes_on = !is_exact && self.response(shard_log, &items) == Response::GoOn;
         if goes_on {
-            self.judge(cx, shard_log, &Difference::Items);
+            self.respond(cx, shard_log, &items, Response::GoOn);
         }
         goes_on
     }
@@ -294,7 +298,8 @@ impl Replay<'_> {
         let can_fail_alone = work_item.actor.is_none() || (id.index > 0 && work_item.has_one_thread());
         if is_open && can_fail_alone {
             let is_interrupted = tables.cancellation(id).is_some();
-            let is_excused = lacks_inputs || is_interrupted || is_excused_actor(work_item);
+            let is_retry = matches!(difference, Difference::Items { is_retry: true });
+            let is_excused = lacks_inputs || is_interrupted || is_retry || is_excused_actor(work_item);
             let goes_on = (is_excused && !self.would_mix(step)) || (is_meant_to_differ(step) && !is_reported);
             return if goes_on { Response::GoOn } else { failure };
         }
@@ -466,7 +471,9 @@ fn going_on(work_item: &WorkItem, step: &Step, difference: &Difference) -> Strin
         (Progress::Open, Difference::Values { .. }) => {
             "That is taken for the call which was made there before, so it is not applied, and gets that one's reply."
         }
-        (Progress::Open, Difference::Items) => "Its reader keeps those that were saved, and is given the later ones.",
+        (Progress::Open, Difference::Items { .. }) => {
+            "Its reader keeps those that were saved, and is given the later ones."
+        }
         (Progress::Open, Difference::Omission { .. }) => "Those stay applied, and its result may not agree with them.",
         (Progress::Open, _) => "It goes on, and its result may differ from what it would have been.",
         _ => "The actor goes on, and its state may differ from before. No call that it made is repeated.",
@@ -478,7 +485,7 @@ fn going_on(work_item: &WorkItem, step: &Step, difference: &Difference) -> Strin
 impl fmt::Display for Difference {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Difference::Items => write!(f, "it did not yield the same values"),
+            Difference::Items { .. } => write!(f, "it did not yield the same values"),
             Difference::Reply => write!(f, "its reply was different"),
             Difference::Values { number, callee } => write!(f, "its call number {number}, to {callee}, was different"),
             Difference::Reported(reason) | Difference::Repeat(reason) => write!(f, "{reason}"),

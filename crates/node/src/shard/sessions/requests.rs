@@ -292,7 +292,9 @@ impl RequestHandler<'_> {
                 }
             }
             Op::Yield(yielded) => {
+                let mut is_retry = false;
                 if let Some(attempt) = reader.task.and_then(|task| self.executor.attempts.get_mut(&task)) {
+                    is_retry = yielded.index < attempt.items;
                     attempt.items = attempt.items.max(yielded.index.saturating_add(1));
                 }
                 if let (By::Step { step, .. }, Some(_)) = (by, reader.task)
@@ -303,14 +305,14 @@ impl RequestHandler<'_> {
                         .filter(|work_item| is_news(work_item, step.index, &yielded))
                 {
                     let differs = yielded.index < work_item.yielded(step.index);
-                    let replay = self.executor.replay(id.session, reader.task).filter(|_| differs);
+                    let replay = self.executor.replay(id.session, reader.task).filter(|_| differs && !is_retry);
                     if replay.is_some_and(|mut it| it.turns_to_reserve(cx, self.shard_log) || it.tries_cold_worker())
                         || cuts::outruns_replay(cx, self.shard_log, self.executor, step)
                     {
                         return self.end_process(asker);
                     }
                     let replay = self.executor.replay(id.session, reader.task).filter(|_| differs);
-                    if !replay.is_some_and(|mut replay| replay.pass_over_items(cx, self.shard_log)) {
+                    if !replay.is_some_and(|mut replay| replay.pass_over_items(cx, self.shard_log, is_retry)) {
                         self.shard_log.commit(cx, Record::Yield { step, yielded });
                     }
                 }
