@@ -88,8 +88,13 @@ def test_rows_with_drawn_keys_are_added_once(testbed, folder, host, journal, mom
     testbed.kill_node(node)
     query(folder / "keys", "select * from keys")  # As a rule it is the last to close, and so removes the WAL.
     (folder / "go").touch()
+    if (journal, moment) == ("wal", "commit"):  # Another's equal commit would have left the same file.
+        with pytest.raises(upwell.exceptions.OutcomeUnknownError, match="a commit to"):
+            upwell.get(result, timeout=90)
+        keys = query(folder / "keys", "select * from notes")
+        assert len(keys) == 3 and query(folder / "keys", "select * from keys") == [(key.upper(),) for (key,) in keys]
+        return
     keys, has_foreign_keys, changes = upwell.get(result, timeout=90)
     assert query(folder / "keys", "select * from keys") == [(key.upper(),) for key in keys]
     assert query(folder / "keys", "select * from notes") == [(key,) for key in keys]
     assert (os.listdir(folder / "made"), has_foreign_keys, changes) == (keys[-1:], 1, 6)
-    assert all(moment == "commit" and "had been about to commit" in it for it in testbed.warnings())

@@ -1,5 +1,5 @@
 # Bug G2008: open.
-# Symptom: "got 'an error', expected"
+# Symptom: "got an error, expected"
 """A generator draws a name for its episode, and raises half way. Its retry draws another, so the stream ends with an
 error. All the items should have one name."""
 

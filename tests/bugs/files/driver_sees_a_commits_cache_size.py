@@ -1,6 +1,5 @@
-# Bug F2700: open.
-# Symptom: "got [(509,)]"
-"""A task commits to a WAL database that suggests no cache size. The driver's next connection has one all the same.
+# Bug F2700: fixed.
+"""A task commits to a WAL database that suggests no cache size. The driver's next connection had one all the same.
 Right: it has SQLite's default."""
 
 import sqlite3

@@ -1,7 +1,6 @@
-# Bug F1513: open, now and then.
-# Symptom: "got [(1,)]"
+# Bug F1513: fixed.
 """A task that has attached a second database adds one to a counter, and its machine dies as SQLite begins to write. The
-script then adds one too, which the task takes for its own. Right: 2."""
+script then adds one too, which the task took for its own. Right: 2."""
 
 import sqlite3
 

@@ -1,10 +1,9 @@
 """Tells whether a commit to SQLite took effect, if its attempt died between the log's "begun" and "done".
 
 While it has the write lock, a commit leaves a *witness* in an attribute of the file: the version of the database that
-it builds on, and a digest of some rows as it leaves them. It has failed if the database still has that version, or if a
-later commit has found so. It has succeeded if it went on to say so, or if those rows are there.
-A rollback journal leaves no doubt, since the very call that commits moves it to the name of the commit's *proof*.
-Nor does a WAL, where the commit flips a *toggle*. Each settles the witnesses of others before it flips that again.
+it builds on. It has failed if the database still has that version, or if a later commit has found so. It has succeeded
+if it went on to say so. A rollback journal leaves no doubt, since the very call that commits moves it to the name of
+the commit's *proof*. A WAL's `frames` tell until it is begun again. Rows show nothing: another may have made the same.
 See journal/bugs/F1513-commit-in-doubt.md.
 """
 
@@ -16,18 +15,18 @@ import errno
 import json
 import os
 import time
-import zlib
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from upwell._native import Nondeterminism, OwnFiles
-from upwell._worker.effects.sqlite import temporary_tables, toggles
-from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query, quoted, text_of
+from upwell._worker.effects.sqlite import frames
+from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction, query, text_of
 from upwell._worker.replay import disks, entropy, owned
 
 _ATTRIBUTE = "user.upwell.commit."
 _MAX_WITNESSES, _KEPT_S = 8, 3600
 """A death may leave one behind. If a file has so many, those go that are older."""
+_FULL = 2
 _CHANGE_COUNTER = slice(24, 28)
 _LAST_FRAME, _CHECKSUM_AND_SALT, _INDEX_HEADER_BYTES = slice(16, 20), slice(24, 40), 48
 
@@ -44,12 +43,11 @@ class Witness(NamedTuple):
     state: str
     version: str | None = None
     rows: Sequence[Sequence[Any]] = ()
-    """The table and the number of each."""
     digest: int | None = None
+    """Format 37 has these two. Nothing reads them."""
     counts: Sequence[Any] | None = None
     """What a statement that commits by itself has returned."""
-    toggle: int | None = None
-    """As the commit leaves it."""
+    mark: frames.Mark | None = None
 
 
 class Intent(NamedTuple):
@@ -72,22 +70,6 @@ def version_of(connection: Any, path: str) -> str | None:
     return None
 
 
-def witness_of(connection: Any, path: str, rows: Sequence[Sequence[Any]], *, has_new_schema: bool) -> Witness:
-    """Within the transaction."""
-    digest = _digest_of(connection, rows) if rows or has_new_schema else None
-    return Witness(COMMITTING, version_of(connection, path), rows, digest)
-
-
-def _digest_of(connection: Any, rows: Sequence[Sequence[Any]]) -> int | None:
-    with contextlib.suppress(_sqlite3.Error, ValueError):
-        found = [] if rows else query(connection, "select cast(sql as blob) from main.sqlite_master")
-        for table in sorted({table for table, _ in rows}):
-            numbers = ",".join(str(int(number)) for name, number in rows if name == table)
-            found += temporary_tables.sample(connection, quoted(table), f"rowid in ({numbers})")
-        return zlib.crc32(repr(found).encode())
-    return None
-
-
 def begin(path: str, checksum: int, witness: Witness) -> Intent:
     intent = Intent(checksum, f"{_ATTRIBUTE}{int(time.time())}.{entropy.real_urandom(6).hex()}", witness)
     testify(path, intent, witness)
@@ -96,9 +78,8 @@ def begin(path: str, checksum: int, witness: Witness) -> Intent:
 
 def testify(path: str, intent: Intent, witness: Witness) -> None:
     """If the file has no room for it, an earlier state must not stay."""
-    for version in witness, witness._replace(rows=(), digest=None):
-        with contextlib.suppress(OSError):
-            return os.setxattr(path, intent.name, _encoded(version))
+    with contextlib.suppress(OSError):
+        return os.setxattr(path, intent.name, _encoded(witness))
     return end(path, intent)
 
 
@@ -140,29 +121,20 @@ def _read(path: str, name: str) -> Witness | None:
     return None
 
 
-def settle_others(path: str, version: str | None) -> None:
+def settle_others(connection: Any, path: str, version: str | None) -> None:
     """With the write lock, and ahead of a commit, which would hide that those have failed."""
     with contextlib.suppress(OSError, ValueError):
         names = [name for name in os.listxattr(path) if name.startswith(_ATTRIBUTE)]
         for name in names:
             if len(names) > _MAX_WITNESSES and int(name.split(".")[-2]) < time.time() - _KEPT_S:
                 os.removexattr(path, name)
-            elif version and (other := _read(path, name)) and other[:2] in _undone_at(version):
-                _replace(path, name, Witness(FAILED))
-
-
-def next_toggle(connection: Any, path: str) -> int | None:
-    """With the write lock. None if that must stay as it is, since another's witness may rest on it."""
-    if not disks.exists(f"{path}-wal") or (toggle := toggles.read(connection)) is None:
-        return None
-    with contextlib.suppress(OSError):
-        for name in os.listxattr(path):
-            if name.startswith(_ATTRIBUTE) and (other := _read(path, name)) and other.toggle:
-                if is_made := other.toggle == toggle:
+            elif other := _read(path, name):
+                is_made = frames.is_committed(connection, path, other.mark) if other.mark else None
+                if is_made:
                     sync([path])
-                _replace(path, name, Witness(DONE if is_made else FAILED, counts=other.counts))
-        return toggles.after(toggle)
-    return None
+                    _replace(path, name, Witness(DONE, counts=other.counts))
+                elif is_made is False or (version and other[:2] in _undone_at(version)):
+                    _replace(path, name, Witness(FAILED))
 
 
 def _replace(path: str, name: str, witness: Witness) -> None:
@@ -191,22 +163,27 @@ def verdict(connection: Any, path: str, intent: Intent) -> tuple[bool | None, Wi
         witness = _read(path, intent.name) or intent.witness._replace(state=COMMITTING)
         if witness.state in (DONE, FAILED, PREPARING):
             return witness.state == DONE, witness
-        if witness.toggle and (toggle := toggles.read(connection)) is not None:
-            return toggle == witness.toggle, witness._replace(state=MADE)
         query(connection, "pragma schema_version")  # SQLite rolls a hot journal back.
+        if witness.mark and (is_made := frames.is_committed(connection, path, witness.mark)) is not None:
+            return is_made, witness
         if witness.version and witness.version == version_of(connection, path):
             return False, witness
         if disks.exists(_proof_of(path, intent)):
-            return True, witness._replace(state=MADE)
+            return True, witness
         if witness.state == PROVING:
             return False, witness
-        if witness.version and witness.state == MADE:
-            return True, witness
-        sample = witness if witness.digest is not None else intent.witness
-        return (sample.digest is not None and sample.digest == _digest_of(connection, sample.rows)) or None, witness
+        return bool(witness.version and witness.state == MADE) or None, witness
     finally:
         if is_own and is_in_transaction(connection):
             query(connection, "rollback")
+
+
+def is_synced_by_sqlite(connection: Any, path: str) -> bool:
+    """Whether a commit that has returned would outlast a power cut."""
+    with contextlib.suppress(IndexError, _sqlite3.Error):
+        is_alone = len(query(connection, "pragma database_list")) == 1
+        return is_alone and disks.exists(f"{path}-wal") and query(connection, "pragma synchronous")[0][0] >= _FULL
+    return False
 
 
 def _lock(connection: Any) -> None:

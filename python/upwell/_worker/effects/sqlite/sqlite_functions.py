@@ -1,4 +1,4 @@
-"""Defines a connection's `random()` and `randomblob()` by SQLite's own interface, and learns which rows it changes.
+"""Defines a connection's `random()` and `randomblob()` by SQLite's own interface, and asks what Python cannot.
 
 Python's cannot say that a function is innocuous, as those are. A schema that is not trusted could not use it.
 """
@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import _sqlite3
 import ctypes
+import os
 import threading
 from collections.abc import Callable
 from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_ssize_t, c_void_p
@@ -15,7 +16,7 @@ from typing import Any
 _UTF8_AND_INNOCUOUS = 1 | 0x200000
 _COPY_IT = c_ssize_t(-1)
 _LENGTH_LIMIT, _BUSY, _WRITING = 0, 5, 2
-_MAX_CHANGED_ROWS = 16
+_PAGES_WRITTEN = 9
 
 _library = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
 _functions: dict[tuple[int, int], Callable[..., Any]] = {}
@@ -23,8 +24,6 @@ _functions: dict[tuple[int, int], Callable[..., Any]] = {}
 
 SQLite could say when one is closed. But an exception may be on its way just then, and a callback would swallow it.
 """
-_changed_rows: dict[int, dict[tuple[str, int], None]] = {}
-"""By the address of a connection too."""
 _opening = threading.local()
 
 
@@ -47,10 +46,11 @@ def last_opened() -> int:
     return getattr(_opening, "database", 0)
 
 
-def watch_rows(database: int) -> None:
-    """Ahead of a transaction. The connection must be open."""
-    _changed_rows[database] = {}
-    _ask("update_hook", c_void_p, c_void_p(database), _note_row, c_void_p(database))
+def pages_written(database: int, *, resets: bool = False) -> int:
+    """To all its files, since the count was last reset. The connection must be open."""
+    count, highest = c_int(), c_int()
+    _ask("db_status", c_int, c_void_p(database), _PAGES_WRITTEN, ctypes.byref(count), ctypes.byref(highest), resets)
+    return count.value
 
 
 def flush(database: int) -> bool:
@@ -58,11 +58,11 @@ def flush(database: int) -> bool:
     return bool(_ask("db_cacheflush", c_int, c_void_p(database)) != _BUSY)
 
 
-def is_writing(database: int) -> bool:
-    """Whether it is known to have the write lock of its main file."""
+def is_writing(database: int, schema: str = "main") -> bool | None:
+    """Whether it has the write lock of that file. None before SQLite 3.34."""
     if not hasattr(_library, "sqlite3_txn_state"):
-        return bool(changed_rows(database))
-    return bool(_ask("txn_state", c_int, c_void_p(database), b"main") == _WRITING)
+        return None
+    return bool(_ask("txn_state", c_int, c_void_p(database), os.fsencode(schema)) == _WRITING)
 
 
 def run(database: int, text: str) -> bool:
@@ -77,19 +77,6 @@ def has_open_blob(database: int) -> bool:
         if not _ask("sql", c_void_p, c_void_p(statement)):
             return True
     return False
-
-
-def changed_rows(database: int) -> list[tuple[str, int]]:
-    """The first few since then, each by its table and its number."""
-    return list(_changed_rows.get(database, ()))
-
-
-@CFUNCTYPE(None, c_void_p, c_int, c_char_p, c_char_p, c_int64)  # type: ignore[untyped-decorator]
-def _note_row(database: int, _action: int, schema: bytes, table: bytes, row: int) -> None:
-    if schema == b"main":
-        (rows := _changed_rows[database])[table.decode(errors="replace"), row] = None
-        if len(rows) >= _MAX_CHANGED_ROWS:
-            _ask("update_hook", c_void_p, c_void_p(database), None, None)
 
 
 def _ask(name: str, returns: Any, *args: Any) -> Any:

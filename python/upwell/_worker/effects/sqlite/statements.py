@@ -21,16 +21,16 @@ from collections.abc import Callable, Iterator, Sequence
 from types import FrameType
 from typing import Any, NamedTuple
 
-from upwell._core.process import attached, process, thread
+from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded, with_excused_methods
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.effects.sqlite import (
     commits,
     conflicts,
     connections,
+    frames,
     sqlite_functions,
     temporary_tables,
-    toggles,
     vacuums,
 )
 from upwell._worker.effects.sqlite.commits import Intent, Witness
@@ -63,7 +63,6 @@ _BESIDE_NAMES = re.compile(rf"{_BLANK}|[\ufeff'\"`[\]]", re.DOTALL)
 _LASTING_PRAGMAS = "user_version", "schema_version", "application_id"
 _UNBOUND = re.compile(r"Incorrect number of bindings supplied. The current statement uses (\d+)")
 _SETTING = re.compile(r";*pragma([\w.]+)[=(]")
-_CACHE_SIZE = re.compile(r";*pragma(\w+\.)?(default_)?cache_size;*")
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
 """Outcomes that were taken from the log in search of another."""
@@ -83,10 +82,6 @@ class Statement(NamedTuple):
         """The name of the pragma to which it gives a value, if any."""
         found = self.verb == "pragma" and _SETTING.match(_BESIDE_NAMES.sub("", self.text).lower())
         return found[1] if found else ""
-
-    @property
-    def asks_cache_size(self) -> bool:
-        return self.verb == "pragma" and bool(_CACHE_SIZE.fullmatch(_BESIDE_NAMES.sub("", self.text).lower()))
 
     @property
     def is_rollback(self) -> bool:
@@ -190,8 +185,8 @@ class Session:
         """The file has been removed since, and the connection has a database in memory in its place."""
         self._has_written = self._has_defined = False
         """In the open transaction."""
-        self._toggle: int | None = None
-        """What its commit is to leave, once that has been tried."""
+        self._mark: frames.Mark | None = None
+        """Of its commit to a WAL."""
         self._earlier_changes = 0
         self._last_skipped: Outcome | None = None
         self._private = PrivateState()
@@ -401,11 +396,8 @@ class Session:
                         witness = self._witness(connection, path)._replace(state=commits.PREPARING)
                     elif is_wrapped:
                         witness = Witness(commits.PREPARING)
-                    else:  # Even if it has committed nothing, it may have called the user's functions.
-                        witness = Witness(
-                            commits.RUNNING,
-                            None if _has_callbacks(connection) else commits.version_of(connection, path),
-                        )
+                    else:
+                        witness = Witness(commits.RUNNING, commits.version_of(connection, path))
                     intent = commits.begin(path, checksum, witness)
             request.was_begun = False  # Each attempt has a witness of its own.
             if isinstance(request, Request):
@@ -432,27 +424,28 @@ class Session:
         why = f"another process changed what it had read in {self.path} while its own was being recovered"
         return Outcome(error=_sqlite3.OperationalError(f"the transaction has been rolled back: {why}"), disk=self.disk)
 
-    def _witness(self, connection: Any, path: str) -> Witness:
-        rows = sqlite_functions.changed_rows(self.address)
-        witness = commits.witness_of(connection, path, rows, has_new_schema=self._has_defined)
-        if rows:  # So it has the write lock.
-            commits.settle_others(path, witness.version)
-        return witness._replace(version=None) if self._private.attached and not rows else witness
+    def _has_write_lock(self, connection: Any) -> bool:
+        is_writing = sqlite_functions.is_writing(self.address) if self.address else None
+        return not self._private.attached and self._has_changed_rows(connection) if is_writing is None else is_writing
 
-    def _flip_toggle(self, connection: Any) -> int | None:
-        """Only if the transaction has changed rows of its one file, so that it takes no lock and spoils no snapshot."""
-        has_changed = self._has_changed_rows(connection)
-        if has_changed and not self._private.attached and self.address and sqlite_functions.is_writing(self.address):
-            self._toggle = self._toggle or commits.next_toggle(connection, self.files()[0])
-            if self._toggle and toggles.write(connection, self._toggle):
-                return self._toggle
-        return None
+    def _witness(self, connection: Any, path: str) -> Witness:
+        version = commits.version_of(connection, path)
+        if has_lock := self._has_write_lock(connection):
+            commits.settle_others(connection, path, version)
+        return Witness(commits.COMMITTING, None if self._private.attached and not has_lock else version)
 
     @contextlib.contextmanager
     def _announced(self, connection: Any, intent: Intent, witness: Witness, *, is_final: bool) -> Iterator[None]:
         """Around a commit. It waits for readers first, so that a death meanwhile leaves no doubt."""
-        witness = witness._replace(toggle=self._flip_toggle(connection))
-        is_late = is_final and self.address and witness.rows and not sqlite_functions.flush(self.address)
+        self._mark, is_late = None, False
+        if not self._has_changed(connection):  # It may as well be made again, so it stays in preparation.
+            yield
+            return
+        if is_final and self.address and self._has_write_lock(connection):
+            has_spilled = sqlite_functions.pages_written(self.address)
+            if not (is_late := not sqlite_functions.flush(self.address)) and not has_spilled:
+                self._mark = frames.mark(connection, self.address, self.files()[0])
+        witness = witness._replace(mark=self._mark)
         if timeout_ms := is_late and query(connection, "pragma busy_timeout")[0][0]:
             query(connection, "pragma busy_timeout = 0")
         try:  # With several files, another call commits.
@@ -469,7 +462,7 @@ class Session:
 
         def execute_wrapped() -> tuple[Outcome, Any]:
             nonlocal witness
-            self._watch_rows(connection)
+            self._begin_counts(connection)
             query(connection, "begin")
             outcome, cursor = self._execute(connection, statement)
             if is_in_transaction(connection):  # Even one that has failed may keep some of its changes.
@@ -497,8 +490,8 @@ class Session:
             if is_wrapped:  # It may have been interrupted.
                 _roll_back(connection)
         if not outcome.error and not outcome.in_transaction:
-            if not self._toggle:
-                commits.testify(path, intent, witness._replace(state=commits.MADE, counts=_counts_of(outcome)))
+            state = commits.DONE if commits.is_synced_by_sqlite(connection, path) else commits.MADE
+            commits.testify(path, intent, witness._replace(state=state, counts=_counts_of(outcome), mark=self._mark))
             commits.sync(self.files())
             commits.testify(path, intent, Witness(commits.DONE, counts=_counts_of(outcome)))
         elif outcome.in_transaction and statement.method != "executescript":
@@ -512,20 +505,21 @@ class Session:
         with unrecorded():  # Formats 35 and 36 have no witness.
             is_known = isinstance(intent, Intent)
             is_done, witness = commits.verdict(connection, self.files()[0], intent) if is_known else (None, None)  # type: ignore[arg-type]
-        # With no rows to look for, as in a table that has no row numbers, its own changes would make it differ.
-        held, has_rows = self.held, isinstance(intent, Intent) and intent.witness.digest is not None
-        if is_done is None and (has_rows or not self.go_live(connection, may_differ=True)):
-            try:
-                repeats.allow(f"a commit to {self.path}")
-            except OutcomeUnknownError as refusal:
-                self.held = []
-                _roll_back(connection)
-                return Outcome(error=refusal)
+        held, what = self.held, f"a commit to {self.path}"
+        try:
+            if is_done is None:
+                raise OutcomeUnknownError(
+                    f"{what} was under way when a worker or its machine died, and the file does not show whether it "
+                    "took effect. It is not made again. Catch this, and look for its changes."
+                )
+            if not is_done and is_lone and _has_callbacks(connection):  # It may have called the user's functions.
+                repeats.allow(what)
+        except OutcomeUnknownError as refusal:
+            self.held = []
+            _roll_back(connection)
+            return Outcome(error=refusal)
+        if not is_done:
             return None
-        if is_done is False:
-            return None
-        if not witness or witness.state not in (commits.MADE, commits.DONE):
-            self._warn_of_commit()
         commits.sync(self.files())
         self.held = []
         with unrecorded():
@@ -540,14 +534,6 @@ class Session:
         )
         self._last_skipped = outcome = outcome._replace(last_changes=max(rowcount, 0))
         return outcome
-
-    def _warn_of_commit(self) -> None:
-        if thread.run:
-            warning = (
-                f"{thread.label} was recovered after a failure, and had been about to commit to {self.path}. That has "
-                "changed since, so it goes on as if it had, though another may have made the change."
-            )
-            attached().session.warn_once(thread.run.driver, f"commits:{thread.label}", warning)
 
     def _execute_and_copy(self, connection: Any, statement: Statement, **how: bool) -> tuple[Outcome, Any]:
         return self._private.run(connection, statement, functools.partial(self._execute, connection, statement, **how))
@@ -658,10 +644,10 @@ class Session:
         _give_inputs(connection, past)
         return self._execute_and_copy(connection, statement)[0]
 
-    def _watch_rows(self, connection: Any) -> None:
+    def _begin_counts(self, connection: Any) -> None:
         if self.address and not self.transaction.is_open and not connection._upwell_setup.is_closed:
-            sqlite_functions.watch_rows(self.address)
-            self._toggle, self._earlier_changes = None, _sqlite3.Connection.total_changes.__get__(connection)
+            sqlite_functions.pages_written(self.address, resets=True)
+            self._earlier_changes = _sqlite3.Connection.total_changes.__get__(connection)
 
     def _execute(self, connection: Any, statement: Statement, *, goes_on: bool = False) -> tuple[Outcome, Any]:
         """If it `goes_on` with a batch, it shares that one's seed."""
@@ -671,7 +657,7 @@ class Session:
         method, text, parameters = statement
         before, cursor, outcome = connection.total_changes, None, Outcome()
         earlier_readings = len(dice.times_ns)
-        self._watch_rows(connection)
+        self._begin_counts(connection)
         try:
             if method == "backup":
                 parameters()
@@ -689,8 +675,6 @@ class Session:
                     only_reads = statement.verb in _READS and not (statement.verb == "with" and self.use.may_write)
                     batch = _batch_of(cursor) if only_reads else (cursor.fetchall(), False)
                 outcome = Outcome(*batch, cursor.description, cursor.rowcount, cursor.lastrowid)
-                if statement.asks_cache_size:
-                    outcome = outcome._replace(rows=toggles.hidden_from(outcome.rows))
         except Exception as error:
             outcome = Outcome(error=error)
         has_ended = (
@@ -774,22 +758,18 @@ class Session:
         self.skipped_changes -= connection.total_changes - before
         self.transaction = Transaction()
 
-    def go_live(self, connection: Any, *, may_differ: bool = False, ahead_of: Statement | None = None) -> bool:
-        """Returns whether the open transaction has come out otherwise. If it `may_differ`, it is then rolled back."""
+    def go_live(self, connection: Any, *, ahead_of: Statement | None = None) -> None:
         if self.is_missing:
             raise _sqlite3.OperationalError(f"unable to open database file: {self.path} was on a disk that is lost")
         if not self.held and not self._last_skipped:
-            return False
+            return
         held, self.held, last, self._last_skipped = self.held, [], self._last_skipped, None
         with unrecorded():
             if last and not is_in_transaction(connection):
                 self._set_last_row(connection, last.lastrowid, last.last_changes)
             is_same = all([self._run_again(connection, *each) for each in held])  # noqa: C419
-        if not is_same and may_differ:
-            _roll_back(connection)
-        elif not is_same:
+        if not is_same:
             self._resolve_conflict(connection, held, ahead_of)
-        return not is_same
 
     def _resolve_conflict(
         self, connection: Any, held: list[tuple[Statement, Outcome]], next_: Statement | None

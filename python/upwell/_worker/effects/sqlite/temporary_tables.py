@@ -11,7 +11,6 @@ from typing import Any, NamedTuple
 
 from upwell._worker.effects.sqlite.own_queries import query, quoted
 
-_SAMPLED_BYTES = 256
 _FIRST_ROW = -(1 << 63)
 _LITERAL = """case typeof({0}) when 'text' then 'cast(x''' || hex({0}) || ''' as text)'
     when 'real' then replace(quote({0}), 'Inf', '9e999') else quote({0}) end"""
@@ -92,13 +91,6 @@ def _read(connection: Any, rows: Rows, limit: int) -> list[bytes]:
     values = " || ',' || ".join(map(_LITERAL.format, rows.columns.split("\0")))
     text = f"select cast({values} as blob) from {rows.place} where {rows.condition} limit {limit}"
     return [row for (row,) in query(connection, text)]
-
-
-def sample(connection: Any, table: str, condition: str) -> list[Any]:
-    """Enough to know some of the file's rows by."""
-    part = "length({0}), substr(cast({0} as blob), 1, {1}), substr(cast({0} as blob), -{1})"
-    parts = [part.format(column, _SAMPLED_BYTES) for column in _columns_of(connection, "main", table)]
-    return query(connection, f"select {', '.join(['rowid', *parts])} from main.{table} where {condition} order by 1")
 
 
 def put_back(connection: Any, rows: Rows) -> None:
