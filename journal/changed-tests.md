@@ -264,3 +264,17 @@ All were first run as they stood. Those that failed asserted a pickle, a hook or
 Nine programs of open hangs and errors failed 8 runs of 8, and are now strict. These passed at least once in four to eight runs, and are not: M2's, F258's, R278's, R22's, S2804's, and M2502's displaced group. S2461's has passed before.
 
 `test_released.py`'s task and script, and the unseeded rollout of `test_hard_cases.py`, make calls that differ on purpose, to test how those are matched. They now ask for `on_divergence="warn"`, which was their default, and assert what they did.
+## A replay that differs raises
+
+[That decision](raising-on-divergence.md) changes these right answers.
+
+| Test | Successor |
+|---|---|
+| In `test_divergence.py`, `test_replay.py`, `test_generators.py` and `test_crashes.py`, those of work that goes on after it differs | The same assertions with `on_divergence="warn"`, and one for the default, which must raise with each call applied once |
+| The cold cache that asks for more, and the wrong reply that is taken back | They tested refutations. Each must raise, with no call added and no other's reply given |
+| Ten of the matcher's own, on keys and refutations | Deleted with those. The rest stay |
+| The simulator's unseeded tasks, and three of the chaos load | They ask to go on, so the workloads are the same. The scenes that asked to fail now take the default |
+| `test_uncut_changes.py`, and F85's and F3's programs that accepted a warning | An error, and the file as it was. The first keeps its warning under `"warn"` |
+| The file that is too large to keep; `test_drawn_rows.py`'s commit to a WAL that is removed | An error that names it, with the rows there once |
+| Open programs of R1403, R540, F11, F12, F13, F85 and G2008 | Their symptom is the error alone, so the old wrong answer fails them |
+| Two cases of `lone_transaction_is_rolled_back.py`, whose statements give other results when they are run again | An error, and no row committed |

@@ -1,5 +1,7 @@
 # A replay that differs is never silent
 
+Tasks and open calls [now raise](raising-on-divergence.md) where this has them go on.
+
 **Problem.** Three programs showed three holes. An actor that flushed a buffer by the clock delivered items twice with no word, since a
 replayed call that *left out* its calls counted as faithful. A task with a timestamp in its actors' arguments forked in silence, and
 then hung for ever, because the first run's actors kept the resources that the second asked for. And the one warning that there was

@@ -249,7 +249,9 @@ def test_a_change_that_has_followed_a_marker_is_made_again_only_if_that_was_aske
         return crash() if is_first else "past it"
 
     (tmp_path / "rows").touch()
-    with contextlib.nullcontext() if on_divergence else pytest.raises((NondeterminismError, WorkerCrashedError)):
+    # A commit ends a marker, so there the task would have to forget its inputs.
+    error = WorkerCrashedError if change is commit else NondeterminismError
+    with contextlib.nullcontext() if on_divergence else pytest.raises(error):
         assert get(work.remote(), timeout=100) == "past it"
     assert count_changes(change, tmp_path / "rows") == (2 if on_divergence else 1)
 

@@ -37,3 +37,9 @@ To cut the files that its command names back to their first sizes, before it is 
 
 The tester of the known issues showed both. A command with no retries now has a filter as any other has (`listed/command_with_no_retries_loses_its_file.py`).
 What a command leaves on a local disk is kept in the store unless cuts have it, and a replay puts that back and does not run it (`listed/finished_command_makes_another_file.py`). That costs a copy of those files. If they exceed a step's room for inputs, it runs again as before.
+
+## Files that are too large to keep
+
+The bytes are gone, so the right answer is given up. The command's trace has a checksum of what it left, and a second run that makes other bytes fails the task, the call or the actor, naming the file. One that makes the same needs no warning now.
+
+**Cost.** One reading of those files, only in work with no snapshots. A pool's piece is not compared.

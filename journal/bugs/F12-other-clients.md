@@ -78,3 +78,7 @@ so the request raced with the end of its worker. Both are mended.
 **Still open** with a GPU. Such work has no cuts, and by default goes on after any divergence, with a warning. We did not make it fail: that would end a training run for the sake of one repeated metric.
 
 `listed/gpu_tasks_request_differs.py` shows what is still open.
+
+## With a GPU
+
+A task or a call in progress now [raises](../raising-on-divergence.md) ahead of the second version. The right result would take a snapshot, which a GPU cannot have.

@@ -41,3 +41,7 @@ A job with no cut now fails before it repeats such a write (`job_with_no_cuts_re
 
 **Updates to a file that Python had begun,** by native reads and writes, were repeated in silence if there could be no cut. Such a write now leaves an attribute until the file is closed. A replay that finds it sets the file aside, and makes it again from its beginning (`files/gpu_work_counts_in_a_file_twice.py`).
 An actor that had the file open in its pickle still repeats its last call's updates, now with a warning.
+
+## With no snapshot
+
+A task or a call in progress now [raises](../raising-on-divergence.md) ahead of a native change that it had made before, with a GPU too, and for a log's line or a store as well (`tests/net/test_uncut_changes.py`).

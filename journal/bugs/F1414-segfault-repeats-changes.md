@@ -11,6 +11,18 @@ Code that exits is treated as before, since it may be counting its attempts in t
 
 **Cost.** A new request. Such a task has no free re-runs.
 
-**What is left.** A task that read anything before its last change, even a clock, still forgets both, with a warning. Its change may rest on the fatal input. So does an actor's call.
+## Second fix
 
-`listed/crashing_task_with_a_clock_writes_again.py` shows what is still open.
+A task that had read anything, even a clock, still forgot its changes, and so did an actor's call. Only other inputs get past such a crash, and the changes rested on the old ones. So it now fails, if a change is *lasting*: an append, a commit, a request, or a command whose changes would show twice.
+
+| Where it was repeated | Now |
+|---|---|
+| The node forgets inputs | Each exact replay says that it has passed such a change (`Op::HasChanged`), so a first run pays nothing. Last words say so for one before a savepoint. The node then fails the step |
+| A chain goes back to a waypoint | A cut with such a change ends the waypoints |
+| All that followed a marker is done again | The sites of those changes are logged, and the attempt raises if it comes to one |
+
+**Tried.** To count every change needs no word from the worker, but fails code that only writes a file whole, and gets past its crash rightly. To count an append to a file that is gone by now, or a command that only removes, broke two programs of [F3](F3-own-changes.md). To keep the inputs and use up the retries would never end with `max_retries=-1`.
+
+**Tests.** `listed/crashing_task_with_a_clock_writes_again.py`, and two in `tests/test_crashes.py`.
+
+**What is left.** A file that is read and written whole with one more looks just like a count of attempts, which is a marker (`listed/crashing_task_increments_again.py`). A fork's append, and a native one after a marker, are not counted.

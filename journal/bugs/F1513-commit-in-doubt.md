@@ -34,4 +34,23 @@ A WAL's commit is a store to shared memory, and another's equal change leaves th
 
 **Cost.** One more page and five or six pragmas for each such commit. Not timed. Programs could see the bit, which is [F2700](F2700-commit-changes-the-cache-size.md).
 
-**Still open** are connections with attached databases (`moves/equal_increment_hides_a_commit_to_two_files.py`), statements that cannot be given a transaction, and a SQLite that was built without that pragma.
+It has been taken out, since it changed the user's database.
+
+## Frames, and no guess
+
+Equal rows may be another's, so they no longer count. Without them, every death inside a WAL's commit would raise, even for a file's only writer. But the frames of the two commits are not the same after all. Ours has had its pages written by `sqlite3_db_cacheflush`, so its commit is a further frame, for page 1. Any other has its pages in order, and marks the last.
+
+The witness now has the number and the header of the last such frame, whose checksum covers all before it (`effects/sqlite/frames.py`). Other workers' commits have that shape too, so each settles the witnesses that it finds before it writes.
+
+| The WAL has | Verdict |
+|---|---|
+| No commit beyond that frame, or another page or a commit in its place | Not made |
+| That very frame, and then page 1 | Made |
+| Another salt, or anything else | Unknown |
+
+**Unknown raises `OutcomeUnknownError`.** A commit that changes nothing is simply made again.
+
+**Given up** is the right answer where the WAL has been begun again or removed before the recovery, the transaction has spilled pages or written two files, a lone statement cannot be given a transaction, or the file system has no attributes. Two equal commits then leave the same files (`moves/commit_to_a_removed_wal_is_unknown.py`).
+A hard link would keep a removed WAL, but not its index, and complete frames may never have been committed.
+
+**Cost.** Two pragmas and three short reads for each such commit, in place of the toggle's page and a query of up to 16 rows. Not timed.

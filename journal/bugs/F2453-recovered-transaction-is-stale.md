@@ -15,3 +15,8 @@ The tester of this fix found that a transaction which had only read could no lon
 **Cost.** Some forty bytes for each logged statement, a look at the file's version for each transaction, and a second replay after such a conflict.
 
 **Still open** is a transaction that began in an earlier call, or before the snapshot from which its process goes on. The code has the old rows, and cannot go back. Its commit now raises and rolls back, so the other's commit stays and the actor lives (`assumptions/transaction_over_two_calls_is_rolled_back.py`). Only a lock that outlasts its holder would avoid that, and SQLite in a driver or an outside program would not know of one.
+
+## What it had written to files
+
+Those kept the old values, while the database and the result had the new. Now the checksums of writes, and the names of changed files, are logged while a transaction is open. One that is run afresh raises at the first that differs (`replay/open_transactions.py`, `assumptions/file_keeps_a_row_that_was_rolled_back.py`).
+To raise for any write at all was rejected: most, such as a PID or a heartbeat, rest on no row. A change that the second run leaves out, a command and a request are not compared.

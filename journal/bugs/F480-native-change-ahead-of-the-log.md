@@ -76,3 +76,7 @@ A half-read query is closed with its connection, and run again as in a replay (`
 Python's `Blob` holds a pointer into its connection, so an open one cannot be renewed (`listed/open_blob_kills_its_actor.py`).
 A connection is not renewed if it has had over 64 MB of statements on temporary tables, or has a transaction of over 64 MB. Nor is it while another thread waits for that file's lock, or on Python 3.10, where only its own thread can close it.
 A replay that differs then warns, or its actor dies.
+
+## With no usable snapshot
+
+A task or a call in progress now [raises](../raising-on-divergence.md) where it was warned that rows might be added twice.

@@ -29,3 +29,7 @@ It also counted any shared memory that a child had, so independent children appe
 Those that are still running [go on from a cut](../child-changes.md) (`running_children_share_a_queue.py`).
 
 **Still open.** A job that can have no snapshot at all runs them again, with a warning.
+
+## With no snapshot
+
+A task or a call in progress now [raises](../raising-on-divergence.md) when a child that it has started again comes to a change that would show twice. The child waits two seconds for that verdict, since the worker's interpreter may be held by a thread that waits for the child.

@@ -8,4 +8,6 @@ that held an instance had another digest, and an actor had 83 rows for 60.
 **Fix.** That of [R2](R2-calls-applied-twice.md): such a call takes the place of the logged one from its site. The ID stays in the digest, since
 the callee can tell two such classes apart. So the driver is warned, though the answer is right.
 
-**Test.** `tests/bugs/admitted/cached_class_applies_calls_twice.py`. **Cost.** None of its own.
+**Second fix.** [That guess is gone](../raising-on-divergence.md), and the program then raised. A cached result that is a class made at run time, or an instance of one, now counts as inherited, so its task takes output snapshots.
+
+**Test.** `tests/bugs/admitted/cached_class_applies_calls_twice.py`. **Cost.** A snapshot for each call of such a task on a used worker.

@@ -58,3 +58,7 @@ Tasks that used logging, Gymnasium, pandas, Matplotlib, scikit-learn or PyTorch 
 
 **The tester of the core found two faults in this fix.** To read the context of `decimal` made it, so a later change to `DefaultContext` was ignored (`listed/default_decimal_context_is_ignored.py`). It is now read in a copy.
 And a replay need not import what an earlier task did (`listed/setting_from_anothers_import_is_inherited.py`). What a user's module sets as it is imported now counts for each function that does not lead to that module.
+
+## Given up
+
+Nothing shows whether a call rests on a library's memory, and to compare all of it costs more than a short task. So what is left [raises](../raising-on-divergence.md), with its calls applied once. `checkpoint="every_output"` gives the right result.

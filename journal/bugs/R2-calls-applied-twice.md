@@ -82,3 +82,5 @@ After [R1403](R1403-task-inherits-from-its-worker.md)'s third fix, a node was bu
 Every program of R2, R3 and R9 was still right, so caches and counters rest on the guesses no more. But 18 tests in `tests/recovery/test_divergence.py` failed, out of those 76 in all. Their code differs by a marker, or by noise that it keeps from the log.
 Three of them only ask in another order, or for more, from one line. No rule can tell that from other values, so without a guess one kind fails or the other is applied twice.
 The manual of `9dd278cd` promises that such a task goes on, and the chaos load has such noise. So the guesses stay.
+
+They have since been [deleted](../raising-on-divergence.md), and such a task raises.

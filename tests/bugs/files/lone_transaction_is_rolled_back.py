@@ -1,6 +1,7 @@
 # Bug F2453: fixed.
 """A task with output snapshots is the only user of its database, and is killed inside a transaction. A result that
-merely compares unequal passes for another's change, so the commit raises. Right: all ten rows are committed."""
+merely compares unequal passes for another's change, so the commit raises. Right: all ten rows are committed. If a
+result has really come out otherwise, the task raises and commits none."""
 
 import pickle
 import sqlite3
@@ -26,22 +27,24 @@ def work(path, pause, ledger, value, question):
     return db.execute("select count(*) from items").fetchone()[0]
 
 
-def trial(name, value, question):
+def trial(name, value, question, rows=10):
     pause = Pause(place := folder(name))
     sqlite3.connect(place / "items.db").executescript(
         "pragma journal_mode = wal; create table items (item pickled, name); create table runs (run)"
     )
     result = work.remote(place / "items.db", pause, Ledger.remote(), value, question)
     pause.kill_worker()
-    return differs(name, outcome(result, 100), 10)
+    got = str(outcome(result, 100)).partition(":")[0]
+    ((count,),) = sqlite3.connect(place / "items.db").execute("select count(*) from items")
+    return differs(name, (got, count), (str(rows or "NondeterminismError"), rows))
 
 
 def main():
     start()
     cases = [
         ("object with no __eq__", object(), "select item from items"),
-        ("total_changes", 0, "select total_changes()"),
-        ("own function", 0, "update items set name = uuid() returning name"),
+        ("total_changes", 0, "select total_changes()", 0),
+        ("own function", 0, "update items set name = uuid() returning name", 0),
         ("array", np.zeros(3), "select item from items"),
     ]
     return any([trial(*case) for case in cases])

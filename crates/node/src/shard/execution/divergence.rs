@@ -20,8 +20,8 @@ use crate::shard::log::ShardLog;
 const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cannot be replayed. \
     Have them share state only under a lock or through a queue, or give the class on_divergence=\"warn\" to go on regardless.";
 
-const CURE_FOR_OPEN_STEP: &str = "What it had done before stays done, once. Give on_divergence=\"warn\" to `remote` or \
-    `init` to go on regardless, with the two runs mixed.";
+const CURE_FOR_OPEN_STEP: &str = "What it had done before stays done, once. To go on regardless, with the two runs mixed, give it \
+    on_divergence=\"warn\", or set UPWELL_ON_DIVERGENCE=warn where its script is run or submitted.";
 
 /// Formats 35 and 36 did not record tracebacks, which had the engine's own lines. A worker that reports this has not
 /// differed yet, but is expected to. It is no request of its own, since the engine in an old image must send it.

@@ -362,6 +362,8 @@ class _Child:
         self.pipes: weakref.WeakSet[_Pipe] = weakref.WeakSet()
         self.has_exited, self._has_ended = False, trace is not None
         self.pid = 0
+        self.request: Request | None = None
+        """That started it, unless a library did."""
         self.pipeline = [self]
         """Those that feed each other. They run again together, or not at all."""
         self.received: tuple[bytearray, bytearray] | None = None
@@ -384,7 +386,8 @@ class _Child:
             if isinstance(options.get("stdin"), _Pipe):
                 options["stdin"] = options["stdin"].hand_to(child)
 
-            if asker[1] is sites.Author.USER:
+            child.request = request if asker[1] is sites.Author.USER else None
+            if child.request and request.is_logged and (not trace or trace.is_lasting):
                 request.note_lasting()
             # A library's helper is only being brought back.
             was_under_way = request.was_begun and trace is None and asker[1] is sites.Author.USER
@@ -499,6 +502,8 @@ class _Child:
             changed = [each for trace in traces for each in trace.changed]
             for member, trace, status in zip(members, traces, statuses, strict=True):
                 member._has_ended = True
+                if member.request and trace.is_lasting:
+                    member.request.note_lasting()
                 record(member.token, trace._replace(changed=changed, echo=(b"", b"", status) if status else None))
             outside.save()
             if any(member._is_in_snapshot for member in members):
