@@ -278,3 +278,4 @@ Nine programs of open hangs and errors failed 8 runs of 8, and are now strict. T
 | The file that is too large to keep; `test_drawn_rows.py`'s commit to a WAL that is removed | An error that names it, with the rows there once |
 | Open programs of R1403, R540, F11, F12, F13, F85 and G2008 | Their symptom is the error alone, so the old wrong answer fails them |
 | Two cases of `lone_transaction_is_rolled_back.py`, whose statements give other results when they are run again | An error, and no row committed |
+| The task that ends its worker amid a bundle, which counts its attempts by an append | The same with `"warn"` |

@@ -271,6 +271,22 @@ def test_a_task_that_resumes_from_a_file_of_its_own_loses_no_row(tmp_path):
     assert (tmp_path / "table").read_text().split() == list("012345")
 
 
+@pytest.mark.parametrize("ending", ["exit", "silent exit"])
+def test_so_does_one_that_replaces_that_file_after_each_row(tmp_path, ending):
+    @remote
+    def resume(progress):
+        for row in range(int(progress.read_text()) if progress.exists() else 0, 6):
+            with open(tmp_path / "table", "a") as table:
+                table.write(f"{row}\n")
+            (tmp_path / "new").write_text(str(row + 1))
+            os.replace(tmp_path / "new", progress)
+            if row == 2:
+                ENDINGS[ending]()
+
+    get(resume.remote(tmp_path / "progress"))
+    assert (tmp_path / "table").read_text().split() == list("012345")
+
+
 def test_a_call_that_has_forgotten_its_inputs_fails_alone_rather_than_disagree_with_its_calls():
     def pay():
         get(counter.add.remote(secrets.randbelow(10**9) + 10**9))
@@ -384,7 +400,7 @@ def test_a_bad_call_fails_alone_though_others_are_running(ending, kind):
 
 
 def test_a_task_that_ends_its_worker_amid_a_bundle_has_no_more_retries_than_another(tmp_path):
-    @remote(max_retries=2)
+    @remote(max_retries=2, on_divergence="warn")
     def brief(tally=None):
         if tally:
             _io.open(tally, "ab", buffering=0).write(b".")

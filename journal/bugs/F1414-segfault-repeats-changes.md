@@ -21,8 +21,10 @@ A task that had read anything, even a clock, still forgot its changes, and so di
 | A chain goes back to a waypoint | A cut with such a change ends the waypoints |
 | All that followed a marker is done again | The sites of those changes are logged, and the attempt raises if it comes to one |
 
+Code that keeps its progress in a file is let go on, since forgetting is how it is shown that file: it looks there ahead of all its lasting changes, and changes it after one. The first form of this fix failed such a task, which had been right.
+
 **Tried.** To count every change needs no word from the worker, but fails code that only writes a file whole, and gets past its crash rightly. To count an append to a file that is gone by now, or a command that only removes, broke two programs of [F3](F3-own-changes.md). To keep the inputs and use up the retries would never end with `max_retries=-1`.
 
 **Tests.** `listed/crashing_task_with_a_clock_writes_again.py`, and two in `tests/test_crashes.py`.
 
-**What is left.** A file that is read and written whole with one more looks just like a count of attempts, which is a marker (`listed/crashing_task_increments_again.py`). A fork's append, and a native one after a marker, are not counted.
+**What is left.** A file that is read and written whole with one more looks just like a count of attempts, which is a marker (`listed/crashing_task_increments_again.py`). Code that keeps its progress repeats what followed its last note of it, as it would anywhere. A fork's append, and a native one after a marker, are not counted.

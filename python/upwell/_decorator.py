@@ -51,6 +51,7 @@ def remote(*targets: Any, **options: Any) -> Any:
         num_returns: how many refs a call gives. A generator gives an `ObjectRefGenerator` unless this is a number, or
             "dynamic". `_generator_backpressure_num_objects` limits how far it may run ahead of its reader.
         retry_exceptions: True, or a list of classes, to have those exceptions retried as crashes are.
+        checkpoint: "every_output" for one that no replay can repeat: each output waits for an image of its process.
         max_calls: how many of these tasks a worker runs before it is replaced.
         max_retries: how often its worker may crash (3; -1 for no limit). Losing a machine never counts.
         name: what errors and prints call it.

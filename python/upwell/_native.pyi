@@ -1139,6 +1139,10 @@ class Recorder:
         """It would show if it were made twice. So a step that keeps crashing fails rather than forget it."""
 
     @staticmethod
+    def note_resumable() -> None:
+        """The step goes on from a file of its own, so it may forget its lasting changes after all."""
+
+    @staticmethod
     def note_change_site(site: int) -> None:
         """Its entries say only that a change was made, and give the code nothing that it could die of."""
 

@@ -351,6 +351,23 @@ def test_a_task_that_differs_raises_before_anything_is_repeated(testbed, tmp_pat
     assert len(divergences(testbed)) == 1
 
 
+@pytest.mark.parametrize("kill", ["kill_node_of", "kill_worker_of"])
+def test_a_task_that_is_saved_with_every_output_goes_on_with_what_it_had_sent(testbed, tmp_path, kill):
+    @upwell.remote(checkpoint="every_output")
+    def send(sink):
+        items = [unreplayable() for _ in range(3)]
+        upwell.get([sink.add.remote(item) for item in items])
+        if is_first_run(tmp_path / "ran"):
+            until((tmp_path / "go").exists)
+        return items
+
+    sent = send.remote(sink := Sink.remote())
+    until((tmp_path / "ran").exists)
+    getattr(testbed, kill)("send")
+    (tmp_path / "go").touch()
+    assert upwell.get(sent) == upwell.get(sink.all.remote())
+
+
 def test_a_piece_of_a_pools_work_that_differs_repeats_no_call(testbed, tmp_path):
     @upwell.remote
     def feed_from_pool(sink, path):

@@ -285,6 +285,8 @@ pub enum When {
     Replayed,
     /// It is about to die, and the change may lie before its savepoint.
     Ever,
+    /// But it keeps its progress in a file, which it reads ahead of all such changes. So it may forget them after all.
+    Resumable,
 }
 
 /// A link of a work item's *chain*: an image of its process, and then a delta for each batch of outputs.

@@ -33,9 +33,11 @@ class Manner(NamedTuple):
     backpressure: int | None = None
     max_calls: int = 0
     group: str = DEFAULT_GROUP
+    saves_every_output: bool = False
+    """Only a task has it. An actor may run an earlier release, which takes no more fields than the others."""
 
     def encode(self) -> bytes:
-        return b"" if self == Manner() else pickle.dumps(tuple(self))
+        return b"" if self == Manner() else pickle.dumps(self[: None if self.saves_every_output else -1])
 
     @staticmethod
     @functools.lru_cache(_CACHED_MANNERS)
@@ -82,6 +84,7 @@ def returns_of(options: Options, generator: bool) -> int:
 
 def for_task(recipe: Recipe, options: Options, generator: bool) -> Recipe:
     manner = _manner(portable(options), generator, options.get("max_retries", DEFAULT_RETRIES))
+    manner = manner._replace(saves_every_output=options.get("checkpoint") == "every_output")
     return recipe.with_extra_options(manner=manner.encode(), is_paced=_is_paced(manner))
 
 

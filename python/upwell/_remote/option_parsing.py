@@ -171,7 +171,19 @@ _CALLED: dict[str, _Check] = _EVERYWHERE | {
     "_generator_backpressure_num_objects": _check_backpressure,
 }
 
-TASK = Vocabulary("remote functions", _PLACED | _CALLED | {"max_retries": _at_least(-1), "max_calls": _at_least(0)})
+TASK = Vocabulary(
+    "remote functions",
+    _PLACED
+    | _CALLED
+    | {
+        # "every_output" gains a task that goes on after a failure though no replay could repeat it. Off because each
+        # call, item and side effect then waits for a snapshot. Choose it for a task that has raised
+        # NondeterminismError. See journal/raising-on-divergence.md.
+        "checkpoint": _one_of("auto", "every_output"),
+        "max_retries": _at_least(-1),
+        "max_calls": _at_least(0),
+    },
+)
 METHOD = Vocabulary(
     "actor methods",
     _CALLED | {"concurrency_group": _instance(str), "max_task_retries": _at_least(-1), "tensor_transport": _only()},

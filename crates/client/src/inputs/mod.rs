@@ -16,7 +16,7 @@ mod track;
 use std::time::Instant;
 
 use bytes::Bytes;
-use upwell_protocol::session::{InputStream, Op};
+use upwell_protocol::session::{InputStream, Op, When};
 use upwell_protocol::{Fingerprint, Map, TaskId, codec};
 use upwell_session::{RecordedInputs, Staged};
 
@@ -63,6 +63,7 @@ struct StepInputs {
     sees_marker: bool,
     /// How many outputs it had made at its latest [lasting change](Op::HasChanged).
     changed_at: Option<u64>,
+    is_resumable: bool,
     /// By all its input streams, since it first read any input.
     all_outputs: u64,
     /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
@@ -202,8 +203,10 @@ impl Inputs {
         })
     }
 
-    pub(crate) fn has_changed(&self, step: TaskId) -> bool {
-        self.steps.get(&step).is_some_and(|inputs| inputs.changed_at.is_some())
+    /// For the step's last words.
+    pub(crate) fn changes_of(&self, step: TaskId) -> Option<When> {
+        let inputs = self.steps.get(&step).filter(|inputs| inputs.changed_at.is_some())?;
+        Some(if inputs.is_resumable { When::Resumable } else { When::Ever })
     }
 
     pub(crate) fn is_task_with_only_changes(&self, step: TaskId) -> bool {

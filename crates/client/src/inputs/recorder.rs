@@ -312,6 +312,15 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    /// See [`When::Resumable`].
+    pub fn note_resumable(self) {
+        let Some(mut state) = self.state() else { return };
+        let Some((step, _)) = state.session.work().reader(self.context()) else { return };
+        if !std::mem::replace(&mut state.session.inputs.open(step.id).is_resumable, true) && !step.finished {
+            state.speak().tell(Some(step.id), Op::HasChanged(When::Resumable));
+        }
+    }
+
     /// Whether the input stream has not asked this before.
     pub fn is_first_at(self, site: Site) -> bool {
         self.with_inputs(|inputs, input_stream| inputs.started.insert((input_stream, site), 1).is_none()) == Some(true)

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{mem, ptr};
 
-use upwell_protocol::session::{Op, When};
+use upwell_protocol::session::Op;
 
 use crate::Session;
 use crate::threads::context::Contexts;
@@ -66,8 +66,8 @@ fn speak(is_fault: bool) {
     } else if is_fault && step.is_some_and(|step| state.session.inputs.is_task_with_only_changes(step)) {
         state.session.tell(step, Op::KeepInputs);
     }
-    if step.is_some_and(|step| state.session.inputs.has_changed(step)) {
-        state.session.tell(step, Op::HasChanged(When::Ever));
+    if let Some(when) = step.and_then(|step| state.session.inputs.changes_of(step)) {
+        state.session.tell(step, Op::HasChanged(when));
     }
     state.session.tell(step, Op::Dying);
 }

@@ -183,6 +183,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn note_resumable() {
+        recorder().inspect(|it| it.note_resumable());
+    }
+
+    #[staticmethod]
     fn discard(site: u64) {
         recorder().inspect(|it| it.discard(Site(site)));
     }

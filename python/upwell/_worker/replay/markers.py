@@ -66,6 +66,9 @@ class _Step:
         """Those that followed the one which it has been shown."""
         self.is_changing = False
         """A lasting change is under way."""
+        self.has_lasting = False
+        self.first_looks: set[str] = set()
+        """What it had looked at before its first lasting change, and has not appended to."""
 
     def catch_up(self) -> None:
         while past := self._on_input_log(recall):
@@ -154,8 +157,14 @@ def note_lasting(site: int, *, is_logged: bool) -> None:
     """Ahead of the save for a lasting change, or as a replay passes over one."""
     Recorder.note_lasting_change(is_logged)
     if (input_stream := Recorder.input_stream()) and (step := _steps.get(input_stream.step) or _step()):
-        step.is_changing = not is_logged
+        step.is_changing, step.has_lasting = not is_logged, True
         step.note_lasting(site, is_logged=is_logged)
+
+
+def note_replacement(path: str) -> None:
+    """A step that changes this after a lasting change, and had looked at it before any, keeps its progress there."""
+    if (step := _step()) and step.has_lasting and step.first_looks & {os.path.normpath(path), _listing_with(path)}:
+        Recorder.note_resumable()
 
 
 def refuse_if_forgotten(site: int) -> None:
@@ -184,6 +193,12 @@ def note_request(path: str, restores: int, *, is_logged: bool, asks: bool, chang
         return False
     step.are_changes_known &= not is_logged
     path = os.path.normpath(path) if changes else _name_of(path)
+    if appends:
+        step.first_looks.discard(os.path.normpath(path))
+    elif changes and step.first_looks:
+        note_replacement(path)
+    elif asks and not step.has_lasting:
+        step.first_looks.add(path)
     if changes and not appends and path in step.changed:
         step.relied_on.add(path)
     for name in {path} | (step.asked & {_listing_with(path)} if changes else set()):

@@ -24,9 +24,7 @@ def end(connection: int) -> None:
 def compare(site: int, value: int) -> None:
     if replayed_aside(site_of("in a transaction", site), value) != value:
         for path in filter(None, list(by_connection.values())):
-            notices.refuse(
-                path, f"another process has changed what its transaction had read in {path} and then written"
-            )
+            notices.refuse(path, f"another process has changed rows of {path} on which its writes to files rested")
 
 
 def compare_change(site: int) -> None:

@@ -23,7 +23,7 @@ from upwell._core.recording import recall, record, replayed, replayed_aside, sit
 from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import children, disks, markers, native_races, notices
+from upwell._worker.replay import children, disks, markers, native_races, notices, open_transactions
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
@@ -155,6 +155,8 @@ class Request:
         if (changes or appends) and not asks:
             Recorder.note_change_site(site)
             Recorder.note_change_site(_TOUCHED)
+        if (changes or appends) and open_transactions.by_connection:
+            open_transactions.compare_change(site)
         if markers.is_shown(path):
             Recorder.discard(site)
         self.was_begun = False
@@ -313,6 +315,8 @@ def doubt_changes_ahead() -> None:
 def compare_written(site: int, checksum: int) -> None:
     """The same where it is known what was written."""
     is_other_draw = _has_drawn() and replayed(site_of("written", site), lambda: checksum) != checksum
+    if open_transactions.by_connection:
+        open_transactions.compare(site, checksum)
     has_race = has_raced() or native_races.are_writes_compared()
     if is_other_draw or (has_race and replayed_aside(site_of("written", site), checksum) != checksum):
         _refuse_difference("it came to write other bytes to a file than it had written there")
@@ -332,7 +336,8 @@ def _refuse_difference(reason: str) -> None:
 
 def may_write_otherwise() -> bool:
     """Ahead of each write: whether a replay may come to it with other bytes."""
-    return has_raced() or (not children.is_child and native_races.note_write()) or _has_drawn()
+    has_race = has_raced() or (not children.is_child and native_races.note_write())
+    return has_race or bool(open_transactions.by_connection) or _has_drawn()
 
 
 def has_raced() -> bool:

@@ -286,6 +286,8 @@ class Worker:
                 else:
                     task_run = TaskRun(self._session, run, (label, returns, args, needed))
                     task_run.begin = begin
+                    if task_run.manner.saves_every_output:
+                        self.snapshots.cuts.begin(is_needed=True)
                     self._count_call(function, task_run.manner.max_calls)
                     if process.actor:
                         task_run.save_actor = process.actor.save_in_call

@@ -20,6 +20,7 @@ use crate::shard::log::ShardLog;
 const CURE_FOR_TURNS: &str = "Its threads or calls overlapped in a way that cannot be replayed. \
     Have them share state only under a lock or through a queue, or give the class on_divergence=\"warn\" to go on regardless.";
 
+const CURE_FOR_TASK: &str = " With checkpoint=\"every_output\" it would go on from a snapshot.";
 const CURE_FOR_OPEN_STEP: &str = "What it had done before stays done, once. To go on regardless, with the two runs mixed, give it \
     on_divergence=\"warn\", or set UPWELL_ON_DIVERGENCE=warn where its script is run or submitted.";
 
@@ -359,7 +360,11 @@ impl Replay<'_> {
             }
             _ => {
                 let cause = work_item.why_inexact().map(|it| format!(" It had no output snapshot, since {it}."));
-                let difference = format!("{difference}.{} {CURE_FOR_OPEN_STEP}", cause.unwrap_or_default());
+                let is_curable = work_item.actor.is_none()
+                    && !matches!(difference, Difference::Repeat(_) | Difference::Reported(_))
+                    && work_item.demand().resources.gpus() == 0;
+                let cause = cause.unwrap_or_else(|| if is_curable { CURE_FOR_TASK } else { "" }.into());
+                let difference = format!("{difference}.{cause} {CURE_FOR_OPEN_STEP}");
                 Some(Failure::ReplayDiffered { function: name_of(work_item, step), difference })
             }
         };

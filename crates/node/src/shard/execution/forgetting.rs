@@ -14,11 +14,13 @@ pub(crate) struct Changes {
     has_any: bool,
     /// How many outputs it had made at the latest.
     outputs: Option<u64>,
+    is_resumable: bool,
 }
 
 impl Changes {
     pub fn note(&mut self, when: When, outputs: u64) {
         self.has_any = true;
+        self.is_resumable |= when == When::Resumable;
         self.outputs = if when == When::Ever { self.outputs } else { Some(outputs) };
     }
 }
@@ -38,8 +40,8 @@ impl Remembered {
         Remembered {
             input_bytes: step.inputs.len(),
             has_redrawn: step.has_redrawn(),
-            has_changes: changes.has_any,
-            has_changes_since_output: changes.outputs == Some(outputs),
+            has_changes: changes.has_any && !changes.is_resumable,
+            has_changes_since_output: changes.outputs == Some(outputs) && !changes.is_resumable,
         }
     }
 }

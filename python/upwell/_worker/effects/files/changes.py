@@ -26,7 +26,7 @@ from upwell._native import CoveredChanges, Nondeterminism, Recorder
 from upwell._worker.effects.files import copies, exclusive_files, folders, handles, questions, rewrites
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import disks, entropy, logs, lost_folders, made, outside, owned, rebuilding
+from upwell._worker.replay import disks, entropy, logs, lost_folders, made, markers, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request
 
 _CHANGES = {
@@ -259,6 +259,8 @@ class _Change:
             outside.doubt_changes_ahead()
         Nondeterminism.save_ahead()
         request = request or Request(site, None if self._is_move else self._path, asks=asks, changes=True)
+        if self._is_move:
+            markers.note_replacement(self._path)
         if self._name in _REPLACERS:
             rewrites.note_rewrite(self._path, is_logged=request.is_logged)
         if owned.has_displaced():

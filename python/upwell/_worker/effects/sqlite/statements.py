@@ -39,7 +39,7 @@ from upwell._worker.effects.sqlite.own_queries import is_busy, is_in_transaction
 from upwell._worker.effects.sqlite.private_state import PrivateState, is_committed
 from upwell._worker.effects.sqlite.transactions import Transaction, fixed
 from upwell._worker.patching import sites
-from upwell._worker.replay import disks, native_reads, notices, outside, owned, repeats
+from upwell._worker.replay import disks, native_reads, notices, open_transactions, outside, owned, repeats
 from upwell._worker.replay.outside import Request
 from upwell.exceptions import OutcomeUnknownError
 
@@ -200,6 +200,7 @@ class Session:
         self._last_run: Outcome | None = None
         self._queries: weakref.WeakSet[_sqlite3.Cursor] = weakref.WeakSet()
         """Those that have more rows to give."""
+        weakref.finalize(self, open_transactions.end, id(self))
 
     def can_be_renewed(self) -> bool:
         is_in_use = self.use.depth
@@ -273,6 +274,9 @@ class Session:
         if not outcome.in_transaction:
             self._has_written = self._has_defined = self.has_shown_row = self._has_conflict = False
             self._transaction_id = b""
+            open_transactions.end(id(self))
+        elif frame:
+            open_transactions.by_connection.setdefault(id(self), None)
         if outcome.error:
             raise outcome.error
         return outcome, cursor
@@ -622,6 +626,7 @@ class Session:
                 with unrecorded():
                     commits.end(self.files()[0], request.intent)
             if self._is_void((outcome := request.outcome()).transaction_id):
+                open_transactions.by_connection[id(self)] = self.path
                 continue
             if outcome.checksum == checksum:
                 return outcome, checksum
