@@ -48,7 +48,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md) · [128 and 480 nodes with pickles](runs-before-images.md)
 
 **What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [what was under way at a death](unknown-outcomes.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
-[results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md) ·
+[results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md), and [why they raise](raising-on-divergence.md) ·
 [a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md) · [replay under a debugger](replay-under-a-debugger.md)
 
@@ -219,7 +219,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F2453](bugs/F2453-recovered-transaction-is-stale.md): a recovered transaction undid another's commit. **Still open, in whole or in part.**
 - [F2113](bugs/F2113-read-only-map-misses-replayed-writes.md): a read-only map does not follow a replay's writes.
 - [F2400](bugs/F2400-database-parted-from-its-journal.md): a restore put a SQLite file back apart from its journal.
-- [F2700](bugs/F2700-commit-changes-the-cache-size.md): a commit to a WAL changed the file's suggested cache size. **Still open, in whole or in part.**
+- [F2700](bugs/F2700-commit-changes-the-cache-size.md): a commit to a WAL changed the file's suggested cache size.
 - [F2701](bugs/F2701-childs-map-stops-the-first-cut.md): a child's map kept its parent from having any output snapshot.
 - [F2702](bugs/F2702-finished-transaction-is-replayed-for-ever.md): an actor's replay began again without end.
 - [F2703](bugs/F2703-lock-freed-during-the-save.md): a recovered task was refused the lock file that it had created.

@@ -61,7 +61,8 @@ def refuse_second_version() -> None:
     """The same for one that `differs`. If there is no cut the work item fails, since the other side would get both."""
     turn_to_reserve()
     if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
-        notices.diverge("it made another request to a server than before")
+        notices.refuse("request", reason := "it made another request to a server than before")
+        notices.diverge(reason)
 
 
 def name_of(address: Any) -> str:
