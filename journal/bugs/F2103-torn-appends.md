@@ -6,10 +6,8 @@
 
 **Cause.** ext4 may keep a file's new size without its bytes. A recovery did not find its append there, and made it again. And a run of appends by a bare descriptor is logged with no sync.
 
-**Fix.** A recovery writes a torn append again in its place, and syncs one that it finds (`crates/files/src/appends.rs`). It does the same for the last run (`effects/files/unsynced.py`). To sync each of those would cost every hot loop.
+**Fix.** A recovery writes a torn append again in its place, and syncs one that it finds (`crates/files/src/appends.rs`). Runs are [the node's to make](../node-appends.md).
 
 **Test.** `durability/power_cut_at_each_system_call.py`.
-
-**Left.** A run is put back only as far as no other process's lines lie within it.
 
 The same sweep left HDF5 and DuckDB files unreadable. A cut just ahead of a file's opening had crossed it off as synced, and no later one synced it. Each cut now syncs all that is open for writing, and LMDB's table of locks.

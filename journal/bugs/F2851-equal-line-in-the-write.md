@@ -6,7 +6,10 @@
 
 **Cause.** A mark and a write are two calls, so a death between them leaves only the bytes to go by.
 
-**Still open.** Marks have cut the time of doubt from a save to those calls. To end it, all appenders would need a lock that outlives its holder, and outside programs would not take that.
-Native appends, a bare descriptor's later ones, and files with no room for attributes have no such marks. From reading, the ending of a longer line can still pass for theirs.
+**Fix.** [The node makes](../node-appends.md) Python's appends to local files, so a worker's death leaves no doubt. After the node's own, the file's size is noted before any other node appends to it anew (`files/equal_line_beside_the_nodes_append.py`).
+
+**Still open** for the appends that a worker makes: on a shared disk, in work that takes cuts, over 64 KB, or by native code. The node has the same few microseconds, against an outside writer or a node that was appending already.
+A writer that died just after its write, and one that died just before it and was followed by another with equal bytes, leave the same disk and the same log. To tell them apart, all appenders would need a lock that outlives its holder, and outside programs would not take that.
+Native appends and files with no room for attributes have no marks. From reading, the ending of a longer line can still pass for theirs.
 
 **Test.** `files/equal_line_passes_for_an_unwritten_one.py`.

@@ -764,10 +764,6 @@ class OwnFiles:
         """Where one is that was begun when the file had this size. It is mended if a power cut has torn it."""
 
     @staticmethod
-    def restore_append(path: str, position: int, data: bytes) -> None:
-        """Makes one again that was made there, if a power cut has torn it or dropped it."""
-
-    @staticmethod
     def keep_journal(journal: str, proof: str, is_wanted: bool) -> None:
         """Has the call that ends this rollback journal of SQLite's move it to the other name, or calls that off."""
 
@@ -1175,6 +1171,47 @@ class Recorder:
     @staticmethod
     def save(*, waits: bool = True, has_marker: bool = False, follows_up: bool = False) -> None:
         """Sends the step's inputs so far to the log, and `waits` until they would outlive its machine."""
+
+    @staticmethod
+    def append(
+        site: int,
+        entry: bytes,
+        fallback: bytes,
+        descriptor: int,
+        path: str,
+        data: bytes,
+        has_marker: bool,
+        will_sync: bool,
+        is_deferred: bool,
+    ) -> tuple[int, int, bytes] | int | None:
+        """Saves the `entry`, and has the node make the append. Returns its position, its size and a receipt.
+
+        If the node gives it back, it logs the `fallback`, and this is False or an `errno`. It is True if the append
+        `is_deferred` or the process has gone on from a cut meanwhile, and None if nothing was recorded or asked."""
+
+    @staticmethod
+    def note_unsynced(descriptor: int) -> None:
+        """The worker has appended to it by itself. It is synced before any input or result leaves the process."""
+
+    @staticmethod
+    def follow_own_append() -> int:
+        """As a `save` that does not wait, but it sends nothing. Returns how many bytes of inputs are unsent."""
+
+    @staticmethod
+    def has_news_for_append() -> bool:
+        """Whether an append may show something that is in no log, and that the last one did not."""
+
+    @staticmethod
+    def await_appends() -> None:
+        """Returns once the node has tried those that were deferred."""
+
+    @staticmethod
+    def take_deferred_outcome(descriptor: int) -> tuple[int, int, bytes] | None:
+        """The same, and returns what `append` would have for the last to this file."""
+
+    @staticmethod
+    def note_synced(receipt: bytes) -> None:
+        """The file has been synced since that append, so the log need not keep it."""
 
     @staticmethod
     def doubt_new_change() -> None:

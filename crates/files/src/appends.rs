@@ -14,7 +14,7 @@ const SECTOR_BYTES: u64 = 512;
 /// For one that was begun when the file had this size. Returns where it is, whole and synced, unless it was not made.
 pub fn find(path: &Path, size_bytes: u64, data: &[u8], claim_thread: fn()) -> io::Result<Option<u64>> {
     apart(claim_thread, || {
-        let tail = read(path, size_bytes, u64::MAX)?;
+        let tail = read(path, size_bytes)?;
         let ends_with_sector = !tail.is_empty() && (size_bytes + tail.len() as u64).is_multiple_of(SECTOR_BYTES);
         let may_be_torn = tail.len() >= data.len() || ends_with_sector;
         let position = match memchr::memmem::find(&tail, data) {
@@ -26,21 +26,10 @@ pub fn find(path: &Path, size_bytes: u64, data: &[u8], claim_thread: fn()) -> io
     })
 }
 
-/// For one that is known to have been made at this position.
-pub fn restore(path: &Path, position: u64, data: &[u8], claim_thread: fn()) -> io::Result<()> {
-    apart(claim_thread, || {
-        let found = read(path, position, data.len() as u64)?;
-        if found != data && path.metadata()?.len() >= position {
-            mend(path, position, data, &found)?;
-        }
-        Ok(())
-    })
-}
-
-fn read(path: &Path, position: u64, max_bytes: u64) -> io::Result<Vec<u8>> {
+fn read(path: &Path, position: u64) -> io::Result<Vec<u8>> {
     let (mut file, mut bytes) = (open(path)?, Vec::new());
     file.seek(SeekFrom::Start(position))?;
-    file.take(max_bytes).read_to_end(&mut bytes).map(|_| bytes)
+    file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Returns false if what was `found` from that position on is something else.

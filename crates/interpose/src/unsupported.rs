@@ -52,6 +52,15 @@ pub fn is_accounted_for(_descriptor: i32) -> bool {
     false
 }
 
+/// # Safety
+/// The call must be sound with these arguments.
+pub unsafe fn call_if(number: c_long, arguments: &[usize; 6], condition: extern "C" fn() -> bool) -> Option<i64> {
+    let [a, b, c, d, e, f] = *arguments;
+    // SAFETY: the caller's promise.
+    let result = condition().then(|| unsafe { libc::syscall(number, a, b, c, d, e, f) })?;
+    Some(if result == -1 { -i64::from(io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)) } else { result })
+}
+
 pub fn arm() {}
 
 pub fn disarm() {}

@@ -10,7 +10,7 @@ use upwell_protocol::{
 };
 pub use upwell_store::copies::Limits;
 
-use crate::{Recording, Replay, Replayed};
+use crate::{AppendJob, AppendOutcome, AppendTarget, Recording, Replay, Replayed};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -103,6 +103,8 @@ pub enum Input {
         driver: CallerId,
         notice: Notice,
     },
+    /// Answers [`Output::Append`].
+    Appended(AppendTarget, AppendOutcome),
 
     Command(Command),
 }
@@ -158,6 +160,7 @@ pub enum Output {
     SpareSetApart(SessionId),
     /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
     Favour(SessionId),
+    Append(Box<AppendJob>),
 
     /// Keep this, and the bytes of its blobs, for a debugger. No input follows.
     Keep(Box<Recording>),

@@ -1,5 +1,6 @@
 //! One node, as a pure state machine: the real runtime and the simulator drive this same code.
 
+mod appends;
 mod blobs;
 mod bypasses;
 mod context;
@@ -24,6 +25,7 @@ mod transfer;
 mod usage_reporter;
 mod watermarks;
 
+pub use appends::*;
 pub use io::*;
 pub use node::Node;
 pub use panics::{Applying, Hook};

@@ -188,6 +188,9 @@ impl Node {
                     cx.notify(driver, notice);
                 }
             }
+            Input::Appended(target, outcome) => {
+                self.with_shard(now, target.shard, |shard, cx| shard.handle_appended(cx, target, outcome))
+            }
             Input::KilledForMemory(worker, kill) => self.shards.note_memory_kill(now, &mut self.commons, worker, kill),
             Input::WorkerDied { session, is_own_doing, left_replies_unread, last_result } => {
                 self.shards.testify(now, &mut self.commons, session, is_own_doing, left_replies_unread);

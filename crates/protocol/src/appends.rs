@@ -26,9 +26,11 @@ pub struct Append {
     /// together with it.
     pub inputs: Bytes,
     pub has_marker: bool,
-    /// The worker waits for the outcome. If the node cannot make the append it *gives it back*, by adding these to the
-    /// step's inputs. Without them the node keeps trying, and nothing later counts as saved before it has tried once.
-    pub fallback: Option<Bytes>,
+    /// The node *gives the append back* by adding these to the step's inputs.
+    pub fallback: Bytes,
+    /// The worker does not wait for the outcome. So nothing later counts as saved until the node has tried, and the node
+    /// keeps trying. It is given back only by a primary that cannot reach the file.
+    pub is_deferred: bool,
     /// The worker will sync the file as soon as it is answered.
     pub will_sync: bool,
 }

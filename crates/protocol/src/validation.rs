@@ -35,13 +35,18 @@ pub fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
 impl Request {
     pub fn validate(&self, caller: CallerId, is_driver: bool) -> Result<(), Invalid> {
         // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
-        let is_a_workers = matches!(self.op, Op::Retire | Op::Follow(_) | Op::Outdated | Op::Cut(_));
+        let is_a_workers =
+            matches!(self.op, Op::Retire | Op::Follow(_) | Op::Outdated | Op::Cut(_) | Op::Append(_) | Op::Synced(_));
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && !id.is_farewell(), Invalid::ForeignId(id));
         match &self.op {
             Op::Submit { spec, .. } => own(spec.id).and_then(|()| spec.validate())?,
             Op::Put { id, .. } | Op::FindReference { proposed: id, .. } => own(*id)?,
             Op::EndCheckpoint(Some(capture)) => capture.base.iter().try_for_each(|(id, _)| own(*id))?,
+            Op::Append(append) => require(
+                (1..=crate::appends::MAX_APPEND_BYTES).contains(&append.bytes.len()),
+                Invalid::Other("an append is empty, or too large"),
+            )?,
             Op::Hold(objects) => holdable(objects)?,
             Op::Cut(cut) => holdable(&cut.holds)?,
             Op::Pin(object) => holdable(&[*object])?,

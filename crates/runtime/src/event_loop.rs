@@ -19,6 +19,7 @@ use upwell_protocol::{
     DiskImage, DiskOp, Duration, Incarnation, NodeInfo, Peer, Status, Time, Traffic, View, Volume, earliest,
 };
 
+use crate::appends::Appends;
 use crate::blobs::{Blobs, Partials, WriteMode};
 use crate::debugging::Debugging;
 use crate::disk::clock_note;
@@ -101,6 +102,7 @@ pub struct EventLoop<C> {
     debugging: Debugging,
     blobs: Blobs,
     sessions: Sessions,
+    appends: Appends,
     peers: Peers,
     io_threads: IoThreads,
     senders: Senders,
@@ -195,6 +197,7 @@ impl<C: Core> EventLoop<C> {
             core: new_core(config, image, clock::now()),
             debugging: Debugging::new(options, mailbox.clone()),
             sessions: Sessions::new(peer.node, acceptor, fork_server, registry, io_threads.queue.clone())?,
+            appends: Appends::start(peer.node, mailbox.clone())?,
             peers: Peers::new(
                 peer.address,
                 peer_acceptor,
@@ -539,6 +542,7 @@ impl<C: Core> EventLoop<C> {
                 self.sessions.close(session);
                 inbox.forget(session);
             }
+            Output::Append(job) => self.appends.add(job, self.core.view(), self.write_lease.until_us()),
             Output::Favour(session) => self.sessions.favour(now, session),
             Output::SpareSetApart(session) => self.sessions.spare_set_apart(session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
@@ -567,6 +571,7 @@ impl<C: Core> EventLoop<C> {
     fn write(&mut self, now: Time) {
         if let Some(view) = self.core.view() {
             self.sessions.share_contacts(view, &self.blobs);
+            self.appends.handle_view(view);
             self.contact_lookup = None;
         }
         self.contact_lookup.iter_mut().for_each(|lookup| lookup.poll(now));

@@ -7,6 +7,7 @@
 //! The node catches the panics of its shards. Any other aborts the process, so nothing goes on with a poisoned lock,
 //! and `lock().unwrap()` needs no reason.
 
+mod appends;
 mod blobs;
 mod debugging;
 mod disk;

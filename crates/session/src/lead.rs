@@ -64,7 +64,12 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     fn await_save(&mut self, number: u64) -> Option<Want> {
-        if !self.may_await_save() || self.is_saved_as_of(number) {
+        self.saves.then(|| self.ask_for_save_of(number))?
+    }
+
+    /// Even a node that saves nothing answers only once it has tried the appends before it.
+    pub(crate) fn ask_for_save_of(&mut self, number: u64) -> Option<Want> {
+        if self.lead.is_over || self.is_saved_as_of(number) {
             return None;
         }
         if self.lead.asked < number {

@@ -8,6 +8,7 @@
 //! - Call [`Session::handle_timeout`] at [`Session::deadline`].
 //! - Poll each [`Operation`] again once its [`Want`] is met, and write all that is queued before sleeping for that.
 
+mod appends;
 mod captures;
 mod gate;
 mod io;

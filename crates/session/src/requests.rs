@@ -128,6 +128,11 @@ impl Requests {
         Ticket(number)
     }
 
+    pub fn expect_append(&mut self, number: u64) -> Ticket {
+        self.questions.insert(number, Question::new(number));
+        Ticket(number)
+    }
+
     /// An answer to an abandoned question is dropped, and with it any loans.
     pub fn answer(&mut self, number: u64, answer: Answer) {
         match self.questions.remove(&number) {
@@ -250,6 +255,8 @@ impl Requests {
     pub fn go_on_from_cut(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
         let proposals = self.questions.extract_if(.., |_, question| question.replay_of.is_some());
         self.answers.extend(proposals.map(|(_, question)| (question.ticket, Answer::Identity(None))));
+        let appends = self.questions.extract_if(.., |_, question| question.repeat.is_none());
+        self.answers.extend(appends.map(|(_, question)| (question.ticket, Answer::Appended(None))));
         // Only a pin has a worker told that anything is on the disks.
         if let Some((_, object)) = self.last_pin.filter(|(number, _)| !self.is_saved(*number)) {
             self.send(outputs, None, true, Op::Pin(object), Vec::new());
@@ -260,7 +267,7 @@ impl Requests {
     fn ask_again(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
         self.send(outputs, None, true, Op::Flush, Vec::new());
         for question in mem::take(&mut self.questions).into_values() {
-            let (mut op, within, asked_at) = question.repeat.clone().expect("only an identity is not asked for");
+            let (mut op, within, asked_at) = question.repeat.clone().expect("the others have been answered");
             if let Op::Wait { timeout: Some(timeout), .. } = &mut op {
                 *timeout = timeout.saturating_sub(now - asked_at);
             }

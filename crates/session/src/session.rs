@@ -6,6 +6,7 @@ use std::mem;
 use upwell_protocol::session::{Notice, Op};
 use upwell_protocol::{CallerId, Failure, ObjectId, TaskId, Time, earliest};
 
+use crate::appends::Appends;
 use crate::gate::Gate;
 use crate::lead::Lead;
 use crate::notices::Notices;
@@ -43,6 +44,7 @@ pub struct Session<I = NoInputs> {
     pub(crate) capture: CaptureStage,
     pub(crate) gate: Gate,
     pub(crate) lead: Lead,
+    pub(crate) appends: Appends,
 }
 
 impl<I: RecordedInputs> Session<I> {
@@ -64,6 +66,7 @@ impl<I: RecordedInputs> Session<I> {
             capture: CaptureStage::None,
             gate: Gate::default(),
             lead: Lead::default(),
+            appends: Appends::default(),
         }
     }
 
@@ -178,6 +181,10 @@ impl<I: RecordedInputs> Session<I> {
         self.lone_saves.end();
         self.send_inputs(within, &op);
         self.requests.ask(now, &mut self.outputs, within, op)
+    }
+
+    pub fn take_answer(&mut self, ticket: Ticket) -> Option<Answer> {
+        self.requests.take_answer(ticket)
     }
 
     /// Lets go of what the lease holds. That shows nothing, so nothing need go ahead of it.

@@ -6,7 +6,7 @@ use upwell_protocol::{Duration, SessionId, Time};
 
 use crate::agenda::Agenda;
 use crate::client::{Copies, DriverEvent};
-use crate::cluster::{HostEvent, Network, Packet};
+use crate::cluster::{HostEvent, Logs, Network, Packet};
 use crate::oracle::Oracle;
 use crate::rng::Rng;
 use crate::setup::{Costs, Setup};
@@ -47,6 +47,7 @@ pub struct Context {
     pub library: Rc<Library>,
     pub oracle: Oracle,
     pub copies: Copies,
+    pub logs: Logs,
     pub trace: Trace,
     pub activity: Activity,
     pub tripwire: Tripwire,
@@ -71,6 +72,7 @@ impl Context {
             oracle: Oracle::new(library.clone()),
             library,
             copies: Copies::default(),
+            logs: Logs::new(setup.machines.clone()),
             trace,
             activity: Activity::default(),
             tripwire: Tripwire::default(),

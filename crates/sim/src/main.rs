@@ -5,7 +5,7 @@ use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 use clap::{Parser, ValueEnum};
 use upwell_sim::{
     Detail, Report, run_ahead, run_broken_links, run_dense, run_in_memory, run_outage, run_panics, run_seed, run_seeds,
-    run_sick, run_sparse_links, run_tight_disks, run_with_cuts,
+    run_sick, run_sparse_links, run_tight_disks, run_with_appends, run_with_cuts,
 };
 
 /// Runs simulated clusters through random faults, and checks every promise.
@@ -24,7 +24,7 @@ struct Options {
     // time was not measured. They are off because a run can have only one. Turn one on after a change to what it
     // strikes. See, in their order, journal/broken-links.md, journal/bugs.md, journal/panics.md, journal/two-marks.md,
     // journal/running-ahead.md, journal/bugs/S6-machine-never-returns.md, journal/state-with-outputs.md,
-    // journal/sick-machines.md and journal/full-disks.md.
+    // journal/node-appends.md, journal/sick-machines.md and journal/full-disks.md.
     /// In place of the usual faults, break links and leave them broken until all work is done.
     #[arg(long, group = "faults")]
     broken_links: bool,
@@ -49,6 +49,9 @@ struct Options {
     /// Let most workers send a cut with each batch of their outputs.
     #[arg(long, group = "faults")]
     cuts: bool,
+    /// Let steps have their nodes append to files.
+    #[arg(long, group = "faults")]
+    appends: bool,
     /// Make disks and links slow, and memory short, among the usual faults.
     #[arg(long, group = "faults")]
     sick: bool,
@@ -102,6 +105,7 @@ fn main() -> ExitCode {
         run_ahead: is_ahead,
         outage,
         cuts,
+        appends,
         sick,
         tight_disks,
     } = Options::parse();
@@ -117,6 +121,8 @@ fn main() -> ExitCode {
         run_sick
     } else if cuts {
         run_with_cuts
+    } else if appends {
+        run_with_appends
     } else if panics {
         run_panics
     } else if memory {

@@ -65,6 +65,14 @@ pub fn run_with_reserves(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against_any(Setup { cut_percent: 70, reserve_percent: 50, ..Setup::draw(seed) }, trace.into())
 }
 
+/// The same, and steps have their nodes append to files. A power cut is not to take any of the log.
+pub fn run_with_appends(seed: u64, trace: impl Into<Trace>) -> Report {
+    let mut setup = Setup { append_percent: 70, cut_percent: seed as usize % 2 * 10, ..Setup::draw(seed) };
+    setup.cluster_config.durability = Durability::Disk;
+    let nemeses = [Nemesis::draw, Nemesis::draw_dense, Nemesis::draw_blackouts];
+    run_against(nemeses[seed as usize % nemeses.len()], setup, trace.into())
+}
+
 fn run_against_any(mut setup: Setup, trace: Trace) -> Report {
     let draw_nemesis = match setup.seed % 8 {
         0 | 1 => Nemesis::draw_dense,
@@ -86,6 +94,7 @@ fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) 
     if setup.ahead_percent > 0 {
         workload.add_scenes_for_running_ahead(seed, nodes);
     }
+    workload.library.append_percent = setup.append_percent;
     workload.library.cut_percent = setup.cut_percent;
     workload.library.reserve_percent = setup.reserve_percent;
     let Workload { library, scripts } = workload;
@@ -93,7 +102,8 @@ fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) 
     let verdict = catching_panics(|| {
         simulation.require(Promise::Recovery, RECOVERY_LIMIT, Simulation::is_whole)?;
         nemesis.torment(&mut simulation, &scripts)?;
-        audit(&mut simulation)
+        audit(&mut simulation)?;
+        simulation.audit_logs()
     });
     Report { seed, verdict, simulation }
 }

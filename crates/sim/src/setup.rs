@@ -25,6 +25,7 @@ pub struct Setup {
     /// As in the library.
     pub cut_percent: usize,
     pub reserve_percent: usize,
+    pub append_percent: usize,
     pub limits: Limits,
     pub costs: Costs,
     /// A run that needs more events than this has a storm in it.
@@ -66,6 +67,7 @@ impl Setup {
             ahead_percent: 0,
             cut_percent: 0,
             reserve_percent: 0,
+            append_percent: 0,
             max_events: MAX_EVENTS_PER_MACHINE * machines as u64,
             limits: Limits::default(),
             costs: Costs {

@@ -59,6 +59,15 @@ impl Simulation {
         self.cx.activity
     }
 
+    pub(crate) fn audit_logs(&self) -> Result<(), Violation> {
+        let at_home = self.members().map(|host| host.id).collect();
+        self.cx.logs.audit(&at_home).or_else(|evidence| Promise::Appends.broken(evidence))
+    }
+
+    pub fn repaired_appends(&self) -> usize {
+        self.cx.logs.repaired
+    }
+
     pub fn restores_from_cuts(&self) -> usize {
         self.cx.copies.restores
     }

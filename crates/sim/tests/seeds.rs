@@ -110,6 +110,14 @@ fn so_do_those_whose_cuts_are_kept_in_reserve() {
 }
 
 #[test]
+fn each_append_is_made_once_and_outlasts_a_power_cut() {
+    let (threads, run) = (thread::available_parallelism().map_or(1, usize::from), upwell_sim::run_with_appends);
+    assert_eq!(run_seeds(0..300, threads, run), []);
+    let repairs: usize = (0..50).map(|seed| run(seed, Detail::Nothing).simulation.repaired_appends()).sum();
+    assert!(repairs > 10, "only {repairs} appends were made again after a power cut");
+}
+
+#[test]
 fn slow_disks_and_links_break_no_promise() {
     let mut runs_with_slow_nodes = 0;
     for seed in 0..100 {

@@ -3,6 +3,7 @@ harness."""
 
 import contextlib
 import os
+import resource
 import time
 from pathlib import Path
 
@@ -50,6 +51,11 @@ class Pause:
     def end(self):
         time.sleep(0.1)
         Path(self.over).touch()
+
+
+def make_own_appends():
+    """As on a shared disk. A worker that has a limit on the size of files leaves none to its node."""
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 40, resource.RLIM_INFINITY))
 
 
 def folder(name):

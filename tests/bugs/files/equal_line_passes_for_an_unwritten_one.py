@@ -11,6 +11,7 @@ pause = Pause(DIR)
 
 @ray.remote
 def append(path):
+    make_own_appends()
     with open(path, "ab", buffering=0) as log:
         sys.setprofile(lambda _, event, function: event == "c_call" and function.__name__ == "write" and pause())
         log.write(b"done\n")

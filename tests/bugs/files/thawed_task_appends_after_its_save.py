@@ -17,6 +17,7 @@ def append(place, is_bare, pause):
         outside.save = real
         pause()
 
+    make_own_appends()
     descriptor = os.open(place / "lines", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     with open(place / "lines", "ab", buffering=0) as file:
         write = (lambda line: os.write(descriptor, line)) if is_bare else file.write

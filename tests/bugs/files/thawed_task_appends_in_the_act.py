@@ -12,6 +12,7 @@ pause = Pause(DIR)
 
 @ray.remote
 def append(path):
+    make_own_appends()
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
     os.write(descriptor, b"1")
     sys.setprofile(lambda _, event, function: event == "c_call" and function.__name__ == "write" and pause())

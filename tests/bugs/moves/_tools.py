@@ -13,6 +13,7 @@ HOST = os.environ.get("CASE_HOST", "127.0.0.1")  # Always inside the harness's p
 UPWELL, ADDRESS = f"{os.path.dirname(sys.executable)}/upwell", ",".join(f"{HOST}:780{n}" for n in "1234")
 os.environ.update(UPWELL_KEY_FILE=f"{DIR}/key", HOME=DIR, OMP_NUM_THREADS="1")
 nodes, prefixes, flags = {}, {}, {}
+resources = {n: {"lab": 1000} for n in (2, 3)}
 
 
 def boot(n):
@@ -25,7 +26,8 @@ def boot(n):
         "--cpus=2",
         f"--key-file={DIR}/key",
     ]
-    words += [f"--join={ADDRESS}"] * (n > 1) + ['--resources={"lab": 1000}'] * (n in (2, 3)) + flags.get(n, [])
+    words += [f"--join={ADDRESS}"] * (n > 1) + flags.get(n, [])
+    words += [f"--resources={json.dumps(resources[n])}"] if n in resources else []
     command = [
         "unshare",
         "-m",

@@ -57,6 +57,8 @@ pub struct InputLog {
     /// Those that have something to be logged.
     changed: Vec<Key>,
     fresh_bytes: usize,
+    /// So many of those only say that appends were made, or were no news to them.
+    pub appended_bytes: usize,
     /// For each input stream, how many of its tracks have more to replay.
     unread: Map<u64, usize>,
     /// What is yet to be decoded.
@@ -317,8 +319,15 @@ impl InputLog {
         self.fresh_bytes
     }
 
+    /// A piece that would put this entry after all that the track has now, in place of whatever has come to follow.
+    pub fn sequel(&self, key: Key, entry: &[u8]) -> Bytes {
+        let offset = self.tracks.get(&key).map_or(0, Track::end);
+        codec::encode(&Chunk { key, offset, bytes: codec::encode(&entry).into() }).into()
+    }
+
     /// What is to be logged. Each piece decodes without those that follow it.
     pub fn take_pieces(&mut self) -> Vec<Bytes> {
+        super::unsynced::sync();
         self.close_bursts();
         let (mut pieces, mut piece) = (Vec::new(), Vec::new());
         for key in self.changed.drain(..) {
@@ -332,7 +341,7 @@ impl InputLog {
                 }
             }
         }
-        self.fresh_bytes = 0;
+        (self.fresh_bytes, self.appended_bytes) = (0, 0);
         pieces.extend((!piece.is_empty()).then(|| piece.into()));
         pieces
     }

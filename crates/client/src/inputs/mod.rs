@@ -3,6 +3,7 @@
 //! A step's inputs stay in its worker until it makes an *output*: a submission, an item, an actor's reply. They then go
 //! into the log just ahead of that. So a task that only computes its result logs none.
 
+mod appends;
 mod burst;
 mod contents;
 mod input_log;
@@ -12,6 +13,7 @@ pub mod stint;
 pub mod tally;
 mod timeline;
 mod track;
+mod unsynced;
 
 use std::time::Instant;
 
@@ -20,6 +22,7 @@ use upwell_protocol::session::{InputStream, Op, When};
 use upwell_protocol::{Fingerprint, Map, TaskId, codec};
 use upwell_session::{RecordedInputs, Staged};
 
+pub use self::appends::{Handed, Handover};
 use self::contents::Contents;
 pub use self::input_log::Site;
 use self::input_log::{Cursor, InputLog, Key};

@@ -99,7 +99,7 @@ impl<'a> Recorder<'a> {
     }
 
     /// `work` is also given the input stream.
-    fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64) -> T) -> Option<T> {
+    pub(super) fn with_inputs<T>(self, work: impl FnOnce(&mut StepInputs, u64) -> T) -> Option<T> {
         if IS_PAUSED.get() {
             return None;
         }

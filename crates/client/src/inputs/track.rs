@@ -60,6 +60,11 @@ impl Track {
         self.offset < self.start + self.past.len() || self.replayed_run.count > 0
     }
 
+    /// Where the next entry goes, in a track of bytes.
+    pub fn end(&self) -> usize {
+        self.offset + self.fresh.len()
+    }
+
     pub fn has_logged(&self) -> bool {
         self.offset > 0 || !self.past.is_empty()
     }

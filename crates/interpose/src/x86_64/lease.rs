@@ -3,12 +3,15 @@
 //! A process may be stopped between its look at the lease and its system call. So a change to a file is the last
 //! instruction of a *restartable sequence*, which the kernel abandons if the thread has left its core since the look.
 
+use std::sync::Once;
 use std::sync::atomic::{AtomicIsize, Ordering::SeqCst};
 
 use super::thread::Thread;
 use super::{descriptors, outputs, sys};
 use crate::hooks::LEASE;
 use crate::{Effect, Output, Syscall};
+
+type Condition = extern "C" fn() -> bool;
 
 const TICK: [usize; 2] = [0, 10_000_000];
 /// It must lie just ahead of the place where an abandoned sequence goes on. glibc has chosen it.
@@ -75,25 +78,45 @@ impl Syscall {
             // SAFETY: the caller's promise.
             return unsafe { sys::call(self.number, self.arguments) };
         }
-        let (mut unregistered, thread) = (0_usize, std::ptr::from_ref(Thread::current()).addr());
-        let sequence = match SEQUENCE_OFFSET.load(SeqCst) {
-            0 => sys::address_mut(&mut unregistered),
-            offset => (thread - super::thread::OFFSET).wrapping_add_signed(offset),
-        };
         loop {
             await_lease();
-            // SAFETY: the caller's promise, and the word is this thread's.
-            match unsafe { call_if_held(self.number, &self.arguments, sequence) } {
-                ABANDONED => {}
-                result => return result,
+            // SAFETY: the caller's promise.
+            if let Some(result) = unsafe { try_call(self.number, &self.arguments, is_held) } {
+                return result;
             }
         }
     }
 }
 
+/// Makes the call, unless the condition is false just ahead of it. This needs no net.
+///
+/// # Safety
+/// The call must be sound with these arguments.
+pub unsafe fn call_if(number: i64, arguments: &[usize; 6], condition: Condition) -> Option<i64> {
+    static PREPARED: Once = Once::new();
+    PREPARED.call_once(prepare);
+    // SAFETY: the caller's promise.
+    std::iter::repeat(()).take_while(|()| condition()).find_map(|()| unsafe { try_call(number, arguments, condition) })
+}
+
+unsafe fn try_call(number: i64, arguments: &[usize; 6], condition: Condition) -> Option<i64> {
+    let (mut unregistered, thread) = (0_usize, std::ptr::from_ref(Thread::current()).addr());
+    let sequence = match SEQUENCE_OFFSET.load(SeqCst) {
+        0 => sys::address_mut(&mut unregistered),
+        offset => (thread - super::thread::OFFSET).wrapping_add_signed(offset),
+    };
+    // SAFETY: the caller's promise, and the word is this thread's.
+    Some(unsafe { call_in_sequence(number, arguments, sequence, condition) }).filter(|result| *result != ABANDONED)
+}
+
 /// The kernel clears the word if it interrupts the thread outside the sequence, and abandons that if inside.
 #[unsafe(naked)]
-unsafe extern "C" fn call_if_held(number: i64, arguments: &[usize; 6], sequence: usize) -> i64 {
+unsafe extern "C" fn call_in_sequence(
+    number: i64,
+    arguments: &[usize; 6],
+    sequence: usize,
+    condition: Condition,
+) -> i64 {
     std::arch::naked_asm!(
         ".pushsection .data.rel.ro.upwell_sequence, \"aw\"; .balign 32",
         "2: .quad 0, 3f, 4f - 3f, 5f",
@@ -101,7 +124,7 @@ unsafe extern "C" fn call_if_held(number: i64, arguments: &[usize; 6], sequence:
         ".cfi_startproc",
         "lea rax, [rip + 2b]; mov [rdx], rax",
         "push rdi; push rsi; push rdx; .cfi_adjust_cfa_offset 24",
-        "call {is_held}",
+        "call rcx",
         "test al, al",
         "pop r11; pop rcx; pop rax; .cfi_adjust_cfa_offset -24",
         "jz 5f",
@@ -112,7 +135,6 @@ unsafe extern "C" fn call_if_held(number: i64, arguments: &[usize; 6], sequence:
         ".long {signature}",
         "5: movabs rax, {abandoned}; ret",
         ".cfi_endproc",
-        is_held = sym is_held,
         signature = const SIGNATURE,
         abandoned = const ABANDONED,
     )

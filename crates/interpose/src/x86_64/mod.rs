@@ -27,6 +27,7 @@ mod trap;
 mod vdso;
 
 pub use self::interruptions::resume_wait;
+pub use self::lease::call_if;
 pub use self::prompts::prompt;
 pub use self::secrets::{note_secret, suspend_watch, take_look, take_secret, watch_for_secrets};
 pub use self::servers::sends_to_client;

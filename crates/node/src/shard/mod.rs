@@ -26,8 +26,8 @@ use self::execution::{Executor, FAREWELL_TIMEOUT, Interruptions, captures};
 use self::inspection::Inspection;
 pub(crate) use self::log::Reached;
 use self::log::{
-    Advances, Deferred, Mark, Messenger, NameTimer, ShardLog, ShardMonitor, Snapshots, Sweeper, Waiter, forwarding,
-    retention,
+    Advances, Appender, Deferred, Mark, Messenger, NameTimer, ShardLog, ShardMonitor, Snapshots, Sweeper, Waiter,
+    forwarding, retention,
 };
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
@@ -36,6 +36,7 @@ use self::sessions::{
     Burst, Callers, FlushPredictor, QuotaTimer, Reads, RequestHandler, SessionRouter, TerminationCheck, Throttle,
 };
 use self::upkeep::BlobReplicator;
+use crate::appends::{AppendOutcome, AppendTarget};
 use crate::blobs::Blobs;
 use crate::context::Context;
 use crate::io::Output;
@@ -47,6 +48,7 @@ const LAST_CALLS_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Shard {
     shard_log: ShardLog,
     advances: Advances,
+    appender: Appender,
     callers: Callers,
     termination_check: TerminationCheck,
     executor: Executor,
@@ -79,6 +81,7 @@ impl Shard {
         let leases: Vec<_> = tables.leases().iter().map(|(caller, lease)| (caller, lease.driver)).collect();
 
         let mut shard_log = ShardLog::new(id, tables, end, Snapshots::new(first.epoch, snapshot_entries, cx.now));
+        let appender = Appender::recover(cx.now, first.epoch, &mut shard_log);
         if let Some(through) = saved {
             shard_log.handle_saved(through);
         }
@@ -108,6 +111,7 @@ impl Shard {
             executor: Executor::new(resources.unwrap_or_default()),
             shard_log,
             advances: Advances::default(),
+            appender,
             callers,
             intake: Intake::new(ready, cx.copies.limits().open_work_items),
             interruptions: Interruptions::default(),
@@ -142,6 +146,7 @@ impl Shard {
             quota_timer,
             burst,
             shard_log,
+            appender,
             executor,
             interruptions,
             blob_replicator,
@@ -157,6 +162,7 @@ impl Shard {
             burst,
             handler: RequestHandler {
                 shard_log,
+                appender,
                 executor,
                 interruptions,
                 blob_replicator,
@@ -407,6 +413,7 @@ impl Shard {
             self.executor.pooling.stop(&mut self.shard_log);
         }
         self.messenger.poll(cx, &self.shard_log);
+        self.appender.poll(cx, &mut self.shard_log);
         self.shard_log.poll(cx);
         if self.shard_log.is_flushed() {
             self.executor.pooling.stop(&mut self.shard_log);
@@ -496,6 +503,7 @@ impl Shard {
     pub fn deadline(&self) -> Option<Time> {
         earliest([
             self.shard_log.deadline(),
+            self.appender.deadline(),
             self.callers.deadline(),
             self.termination_check.deadline(),
             self.executor.deadline(),
@@ -529,6 +537,13 @@ impl Shard {
 
     pub fn handle_saved(&mut self, through: Reached) {
         self.shard_log.handle_saved(through);
+    }
+
+    pub fn handle_appended(&mut self, cx: &mut Context, target: AppendTarget, outcome: AppendOutcome) {
+        if let Some(warning) = self.appender.handle(cx, &mut self.shard_log, target, outcome) {
+            self.warn_drivers(cx, &warning);
+            cx.outbox.push(Output::Log(warning));
+        }
     }
 
     pub fn handle_snapshot(&mut self, cx: &mut Context, epoch: Epoch, at: Position, tables: Bytes) {

@@ -198,6 +198,7 @@ pub fn observe() {
 
 /// Ahead of an output or a request. The engine's own do not wait, since the appends' cut may be waiting for those.
 pub fn await_appends() {
+    crate::inputs::await_nodes_appends();
     if !upwell_interpose::is_claimed() {
         deferred::await_all();
         reservations::reserve_for_step();
@@ -341,11 +342,6 @@ impl OwnFiles {
     #[staticmethod]
     fn find_append(path: PathBuf, size_bytes: u64, data: &[u8]) -> io::Result<Option<u64>> {
         upwell_files::appends::find(&path, size_bytes, data, claim_thread)
-    }
-
-    #[staticmethod]
-    fn restore_append(path: PathBuf, position: u64, data: &[u8]) -> io::Result<()> {
-        upwell_files::appends::restore(&path, position, data, claim_thread)
     }
 
     #[staticmethod]

@@ -14,6 +14,7 @@ pub struct Files;
 impl Observer for Files {
     fn before(&self, call: &Syscall) -> Verdict {
         let is_stand_ins = is_stand_ins(call);
+        await_nodes_appends(call, is_stand_ins);
         if let Some(result) = (!call.is_claimed).then(|| deferred::go_ahead_of(call)).flatten() {
             return Verdict::Answer(result);
         }
@@ -65,6 +66,19 @@ impl Observer for Files {
             return result;
         }
         locks::handle_result(call, result, (!is_stand_ins(call)).then(|| native::token_of(call.arguments[0] as i32)))
+    }
+}
+
+/// Ahead of a call that could find them missing. A stand-in asks for a descriptor's status at each append.
+fn await_nodes_appends(call: &Syscall, is_stand_ins: bool) {
+    let descriptor = call.arguments[if call.number == libc::SYS_mmap { 4 } else { 0 }] as i32;
+    let may_show = || match (calls::by_path(call), calls::by_descriptor(call)) {
+        (Some((_, arguments)), _) => !arguments.iter().all(|it| is_machines(call, *it) || it.is_installed(call)),
+        (None, ByDescriptor::Ask { output: Some(_) }) if is_stand_ins => false,
+        (None, _) => descriptor >= 0 && !upwell_interpose::is_accounted_for(descriptor),
+    };
+    if upwell_client::Recorder::has_deferred_appends() && upwell_interpose::may_use_engine() && may_show() {
+        crate::inputs::await_nodes_appends();
     }
 }
 

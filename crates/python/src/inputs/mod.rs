@@ -12,14 +12,18 @@ mod shim;
 mod variable_entries;
 pub mod variables;
 
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use upwell_client::{self as client, Clock, OwnInputLog, Site};
+use upwell_client::{self as client, Clock, Handed, Handover, OwnInputLog, Site};
 use upwell_interpose::Reading;
-use upwell_protocol::TaskId;
+use upwell_protocol::appends::Appended;
 use upwell_protocol::session::{InputStream, PutKind};
+use upwell_protocol::{TaskId, codec};
 
 pub use self::cache_fills::watch_cache_fills;
 pub use self::clock::ClockReader;
@@ -226,6 +230,63 @@ impl Recorder {
     }
 
     #[staticmethod]
+    #[expect(clippy::too_many_arguments, reason = "a hot loop calls it")]
+    fn append<'py>(
+        py: Python<'py>,
+        site: u64,
+        entry: &[u8],
+        fallback: &[u8],
+        descriptor: i32,
+        path: PathBuf,
+        bytes: &[u8],
+        has_marker: bool,
+        will_sync: bool,
+        is_deferred: bool,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (host, site, path) = (Interpreter::new(py), Site(site), path.as_os_str().as_bytes());
+        crate::files::cover_reads();
+        crate::nondeterminism::output_gate::prepare_logged_change(Some(&host)).or_raise()?;
+        let handover = Handover { descriptor, path, bytes, site, entry, fallback, has_marker, will_sync, is_deferred };
+        match recorder().map_or(Ok(Handed::Not), |it| it.append(&host, handover)).or_raise()? {
+            Handed::Not => Ok(py.None().into_bound(py)),
+            Handed::Unanswered | Handed::Deferred => true.into_bound_py_any(py),
+            Handed::Answered(Appended::Refused) => false.into_bound_py_any(py),
+            Handed::Answered(Appended::Failed(errno)) => errno.into_bound_py_any(py),
+            Handed::Answered(made) => describe_made(py, made).into_bound_py_any(py),
+        }
+    }
+
+    #[staticmethod]
+    fn note_unsynced(descriptor: i32) {
+        recorder().inspect(|it| it.note_unsynced(descriptor));
+    }
+
+    #[staticmethod]
+    fn follow_own_append(py: Python) -> PyResult<usize> {
+        recorder().map_or(Ok(0), |it| it.follow_own_append(&Interpreter::new(py))).or_raise()
+    }
+
+    #[staticmethod]
+    fn has_news_for_append() -> bool {
+        crate::nondeterminism::output_gate::has_new_draw() || recorder().is_none_or(|it| it.has_news_for_append())
+    }
+
+    #[staticmethod]
+    fn await_appends() {
+        await_nodes_appends();
+    }
+
+    #[staticmethod]
+    fn take_deferred_outcome(py: Python<'_>, descriptor: i32) -> Option<(u64, u64, Bound<'_, PyBytes>)> {
+        describe_made(py, recorder()?.take_deferred_outcome(descriptor)?)
+    }
+
+    #[staticmethod]
+    fn note_synced(receipt: &[u8]) {
+        recorder().zip(codec::decode(receipt).ok()).inspect(|(it, receipt)| it.note_synced(*receipt));
+    }
+
+    #[staticmethod]
     fn doubt_new_change(py: Python) -> PyResult<()> {
         crate::nondeterminism::output_gate::doubt_new_change(Some(&Interpreter::new(py))).or_raise()
     }
@@ -310,4 +371,20 @@ impl Recorder {
     fn restore_timeline(saved: &[u8]) {
         client::Recorder::restore_timeline(saved);
     }
+}
+
+/// Returns once the node has tried every append that the worker has not waited for.
+pub fn await_nodes_appends() {
+    if client::Recorder::has_deferred_appends() {
+        recorder().inspect(|it| it.await_appends());
+    }
+}
+
+pub fn sync_own_appends() {
+    client::Recorder(session()).sync_own_appends();
+}
+
+fn describe_made(py: Python<'_>, outcome: Appended) -> Option<(u64, u64, Bound<'_, PyBytes>)> {
+    let Appended::Made { position, size_bytes, receipt } = outcome else { return None };
+    Some((position, size_bytes, PyBytes::new(py, &codec::encode(&receipt))))
 }

@@ -399,6 +399,7 @@ impl Nondeterminism {
     #[staticmethod]
     fn take_at_reply(py: Python) -> PyResult<bool> {
         crate::files::await_appends();
+        crate::inputs::sync_own_appends();
         look_at_code();
         let _unheard = BEFORE_OUTPUT.lock().take();
         let is_nondeterministic = Self::take();

@@ -115,6 +115,7 @@ pub fn hold(call: &Syscall, output: Output) {
 /// For every call that others could notice, after any other wait.
 pub fn hold_for_lead(showing: Showing) {
     let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
+    inputs::await_nodes_appends();
     match showing {
         _ if upwell_client::is_checkpointing() => Worker(session).catch_up(),
         Showing::Change => Worker(session).catch_up(),

@@ -24,6 +24,10 @@ impl WriteLease {
         WriteLease { timeouts, until_us: UNLIMITED, lapse: None }
     }
 
+    pub fn until_us(&self) -> u64 {
+        self.until_us
+    }
+
     /// For each turn. `heard_at` is when this node is last known to have been heard, unless it is alone.
     pub fn renew(&mut self, now: Time, heard_at: Option<Time>, memory: BorrowedFd) {
         if let Some(until_us) = self.next(now, write_lease::now_us(), heard_at) {

@@ -278,7 +278,11 @@ impl Runtime {
             }
             Output::RemoveBlob(blob) => _ = self.blobs.remove(&blob),
             Output::StartWorker(_) => self.sessions.fork(now, cx),
-            Output::Favour(_) | Output::SpareSetApart(_) | Output::Keep(_) | Output::Watermarks(_) => {}
+            Output::Append(_)
+            | Output::Favour(_)
+            | Output::SpareSetApart(_)
+            | Output::Keep(_)
+            | Output::Watermarks(_) => {}
             Output::Close(session) | Output::Dismiss(session) => self.sessions.close(session),
             Output::Event(_) | Output::Log(_) => {}
             Output::Panicked(line) => panic!("{line}"),

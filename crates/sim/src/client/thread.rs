@@ -7,8 +7,8 @@ use upwell_protocol::{
     ActorOptions, Cancel, Demand, Duration, Flow, Kind, Name, ObjectId, ShardId, Spec, TaskId, Time, UNIT, Yield,
 };
 use upwell_session::{
-    Confirmation, Get, Got, Made, Operation, Progress, Proposal, Purpose, Question, ReadError, Session, Urgency, Wait,
-    Want,
+    Answer, Confirmation, Get, Got, Made, Operation, Progress, Proposal, Purpose, Question, ReadError, Session, Ticket,
+    Urgency, Wait, Want,
 };
 
 use super::caller::Caller;
@@ -55,6 +55,10 @@ enum Awaited {
     /// The rest of a list in which a get has met an error. The program catches that, waits, and gets them all.
     Rest(Wait),
     Room(Question),
+    /// The node's answer to this line.
+    Append(usize, Ticket),
+    /// A save that follows this line, which it has not waited for.
+    Passing(usize, u64),
 }
 
 /// Where a thread stands between two instructions.
@@ -84,6 +88,11 @@ pub struct Thread {
     next: usize,
     awaited: Option<Awaited>,
     want: Option<Want>,
+}
+
+fn judge(verdict: Result<(), String>, cx: &mut Context) -> Progress<Result<(), ReadError>> {
+    verdict.unwrap_or_else(|evidence| cx.oracle.flag(Promise::Appends, evidence));
+    Progress::Ready(Ok(()))
 }
 
 impl Thread {
@@ -171,6 +180,9 @@ impl Thread {
                     let Some(instruction) = body.get(self.next).or(ending.filter(|_| self.next == body.len())) else {
                         return Pause::Done;
                     };
+                    if matches!(instruction, Instruction::Compute(_)) && self.append(caller, cx).is_some() {
+                        continue;
+                    }
                     self.next += 1;
                     self.execute(instruction, caller, cx)
                 }
@@ -179,6 +191,20 @@ impl Thread {
                 return pause;
             }
         }
+    }
+
+    /// Now and then, and whatever its earlier attempts did. Most are waited for, and a save follows some of the others.
+    fn append(&mut self, Caller { session, pipe, .. }: &mut Caller, cx: &mut Context) -> Option<()> {
+        (cx.library.append_percent > 0 && !session.is_gated() && cx.rng.percent(cx.library.append_percent))
+            .then_some(())?;
+        let (step, _) = session.work().reader(self.context).filter(|(step, _)| !step.finished)?;
+        let is_deferred = cx.rng.percent(40);
+        let (line, append) = cx.logs.ask(pipe.as_ref()?.incarnation.host, session.caller, step.id, is_deferred);
+        self.awaited = match session.append(step.id, append) {
+            Some(ticket) => Some(Awaited::Append(line, ticket)),
+            None => cx.rng.percent(50).then(|| Awaited::Passing(line, session.ask_for_save())),
+        };
+        Some(())
     }
 
     /// Ends a step before its time. The oracle must first hear whether its last proposal stood.
@@ -261,6 +287,15 @@ impl Thread {
                 indices.map(|indices| indices.iter().for_each(|index| self.memory.learn(u64::from(*index))))
             }),
             Awaited::Rest(wait) => wait.poll(now, session).map(|indices| indices.map(|_| self.next -= 1)),
+            Awaited::Append(line, ticket) => match session.take_answer(*ticket) {
+                Some(Answer::Appended(Some(outcome))) => judge(cx.logs.answered(*line, outcome), cx),
+                Some(_) => Progress::Ready(Ok(())),
+                None => Progress::Pending(Want::Answer(*ticket), None),
+            },
+            Awaited::Passing(line, number) => match session.is_met(Want::Replicated(*number)) {
+                true => judge(cx.logs.passed(*line), cx),
+                false => Progress::Pending(Want::Replicated(*number), None),
+            },
             Awaited::Room(question) => question.poll(now, session).map(|answer| answer.map(drop)),
         }
     }

@@ -1,7 +1,7 @@
 //! What can happen to a host, and how the trace tells what its node hears and does.
 
 use bytes::Bytes;
-use upwell_node::{Input, Output, Replay};
+use upwell_node::{AppendJob, AppendOutcome, AppendTarget, Input, Output, Replay};
 use upwell_protocol::events::LogEvent;
 use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Time, Variables, Volume};
 
@@ -27,6 +27,9 @@ pub enum HostEvent {
     BlobWritten(BlobId, u64),
     BlobCopied(BlobId, Bytes),
     RotFound(BlobId),
+    /// With when it was asked for.
+    Append(Box<AppendJob>, Time),
+    Appended(AppendTarget, AppendOutcome),
     Dialled(DriverId, Option<CallerId>),
     WorkerUp(Variables),
     FromClient(SessionId, Upload),

@@ -285,6 +285,7 @@ impl Host {
     /// The machine falls silent.
     pub fn power_off(&mut self, cx: &mut Context) {
         self.powered = false;
+        cx.logs.lose_power(self.id, &mut cx.rng);
         self.lose_page_cache(cx);
         let silence = cx.rng.around(DRIVER_TIMEOUT);
         self.end_process(silence, cx);

@@ -187,6 +187,14 @@ impl Process {
             }
             HostEvent::Replay(replay) => self.input(Input::Replayed(replay.run()), cx),
             HostEvent::BlobCopied(blob, bytes) => self.store(blob, bytes, cx),
+            HostEvent::Append(job, asked_at) => {
+                let outcome = cx.logs.carry_out(self.incarnation.host, &job, cx.now() - asked_at, &mut cx.rng);
+                cx.after_about(cx.costs.sync, Event::Host(self.incarnation, HostEvent::Appended(job.target, outcome)));
+            }
+            HostEvent::Appended(target, outcome) => {
+                cx.logs.report(self.incarnation.host, &outcome);
+                self.input(Input::Appended(target, outcome), cx)
+            }
             HostEvent::Command(command) => self.input(Input::Command(command), cx),
             HostEvent::Terminate => self.input(Input::Terminate, cx),
             HostEvent::MemoryPressure(pressure) => self.input(Input::MemoryPressure(pressure), cx),
@@ -390,6 +398,9 @@ impl Process {
                 {
                     cx.in_order(&mut last_reply, Event::Driver(driver, DriverEvent::Broken(id)));
                 }
+            }
+            Output::Append(job) => {
+                cx.after_about(cx.costs.sync, Event::Host(self.incarnation, HostEvent::Append(job, cx.now())))
             }
             Output::Favour(_) | Output::SpareSetApart(_) | Output::Keep(_) => {}
             Output::Dismiss(id) => {

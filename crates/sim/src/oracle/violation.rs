@@ -12,6 +12,8 @@ pub enum Promise {
     NeverDropped,
     #[error("a replay is exact, or its driver is told")]
     Loudness,
+    #[error("an append is made once, ahead of all that follows it")]
+    Appends,
     #[error("a name has one living actor")]
     Names,
     #[error("what is reserved has one holder")]

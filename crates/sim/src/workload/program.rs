@@ -142,7 +142,9 @@ pub struct Library {
     pub capture_percent: usize,
     /// How often a step has its worker send cuts with its outputs from then on.
     pub cut_percent: usize,
-    /// How many of those are only kept in reserve.
+    /// How often a step appends to its machine's log as it begins to compute.
+    pub append_percent: usize,
+    /// How many cuts are only kept in reserve.
     pub reserve_percent: usize,
     /// A worker may find that it cannot restore those, or any checkpoint that has the history behind it.
     pub has_unlike_machines: bool,

@@ -303,10 +303,10 @@ impl Copies {
     }
 
     /// A failure keeps all the records that are appended in a transaction, or none. Nothing may be flushed meanwhile.
-    pub fn set_in_transaction(&mut self, shard: ShardId, is_in_transaction: bool) {
-        if let Some((primary, ..)) = self.copies.get_mut(&shard).and_then(ShardCopy::leading) {
-            primary.set_in_transaction(is_in_transaction);
-        }
+    /// Returns whether it was in one.
+    pub fn set_in_transaction(&mut self, shard: ShardId, is_in_transaction: bool) -> bool {
+        let leading = self.copies.get_mut(&shard).and_then(ShardCopy::leading);
+        leading.is_some_and(|(primary, ..)| primary.set_in_transaction(is_in_transaction))
     }
 
     /// Sends and writes the open batch. A long one goes in parts, so a failure may keep only its first records.

@@ -57,6 +57,8 @@ pub enum Duty {
     Keep,
     /// It has been given back. Its bytes only help to find others that may have been written with it.
     None,
+    /// It is given back only if the file is out of reach, and its step has not ended.
+    Defer(StepId, Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,7 +84,8 @@ pub enum AppendRecord {
     Fail,
     /// This primary cannot reach the file, and so cannot tell whether they are in it.
     Strand,
-    /// This primary has looked for each, the placed ones first. It is to write those that have no position.
+    /// This primary has looked for each, the placed ones first. It is to write those that have no position, and
+    /// their steps will take them for made.
     Settle {
         epoch: Epoch,
         positions: Vec<Option<u64>>,
@@ -108,15 +111,19 @@ impl AppendedFile {
         }
     }
 
-    fn give_back(&mut self) -> Vec<(StepId, Bytes)> {
-        let take = |it: &mut Unplaced| match it.duty.clone() {
-            Duty::GiveBack(step, inputs) => {
-                it.duty = Duty::None;
-                Some((step, inputs))
-            }
-            Duty::Keep | Duty::None => None,
+    /// The latest come first, since the inputs of each replace those of later ones.
+    fn give_back(&mut self, may_give: impl Fn(StepId) -> bool) -> Vec<(StepId, Bytes)> {
+        let take = |it: &mut Unplaced| {
+            let (duty, given) = match it.duty.clone() {
+                Duty::GiveBack(step, inputs) => (Duty::None, Some((step, inputs))),
+                Duty::Defer(step, inputs) if may_give(step) => (Duty::None, Some((step, inputs))),
+                Duty::Defer(..) | Duty::Keep => (Duty::Keep, None),
+                Duty::None => (Duty::None, None),
+            };
+            it.duty = duty;
+            given
         };
-        self.unplaced.iter_mut().filter_map(take).collect()
+        self.unplaced.iter_mut().rev().filter_map(take).collect()
     }
 
     fn settle(&mut self, positions: Vec<Option<u64>>) {
@@ -125,7 +132,8 @@ impl AppendedFile {
         for (it, position) in all.into_iter().zip(positions) {
             match position {
                 Some(position) => self.placed.push_back(Placed { number: it.number, position, bytes: it.bytes }),
-                None => self.unplaced.push_back(it),
+                None if it.duty == Duty::None => {}
+                None => self.unplaced.push_back(Unplaced { duty: Duty::Keep, ..it }),
             }
         }
     }
@@ -166,10 +174,14 @@ pub(super) fn apply(tables: &mut Tables, id: FileId, record: AppendRecord) {
         }
         AppendRecord::Place { position, size_bytes } => file.place(position, size_bytes),
         AppendRecord::Fail => {
-            given_back = file.give_back();
+            given_back = file.give_back(|_| false);
             file.renumber(next_number);
         }
-        AppendRecord::Strand => given_back = file.give_back(),
+        AppendRecord::Strand => {
+            let is_open =
+                |step: StepId| tables.work_items.get(&step.work_item).is_some_and(|it| it.is_open(step.index));
+            given_back = file.give_back(is_open);
+        }
         AppendRecord::Settle { epoch, positions } => {
             file.epoch = epoch;
             file.settle(positions);

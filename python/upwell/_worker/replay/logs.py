@@ -31,7 +31,7 @@ from upwell._worker.replay import contents, disks, owned, rebuilding
 _ATTRIBUTE = "user.upwell.lines."
 _PROGRESS = struct.Struct("<2q")
 """Where in the stream the last piece that was added begins, and where in the file. It is written ahead of the piece."""
-_INLINE_BYTES = 16 << 10
+_INLINE_BYTES, _JOINED_BYTES = 16 << 10, 2 << 10
 _MAX_SHORT_BATCHES, _BATCH_BYTES = 16, 16 << 20
 """So many in a row are joined, unless they would be larger than this."""
 
@@ -44,6 +44,8 @@ class Piece(NamedTuple):
     position: int
     """In the file to which it was written."""
     data: bytes
+    is_exact: bool = True
+    """Otherwise that is its position only if nobody else was appending."""
 
 
 class Saved(NamedTuple):
@@ -117,11 +119,32 @@ def end_task() -> None:
 
 def note(path: str, inode: int, position: int, size_bytes: int) -> None:
     """The work item has appended these to the file that is here."""
+    log = _log_in(path, inode)
+    log.unread.extend((log.total_bytes, position, size_bytes))
+    log.total_bytes += size_bytes
+
+
+def note_bytes(path: str, disk: disks.Disk, inode: int, position: int, data: bytes, *, is_exact: bool) -> None:
+    """The same for one that may lie elsewhere. It was deferred, or may have been made again after a power cut."""
+    log = _log_in(path, inode)
+    piece, last = Piece(log.total_bytes, disk, inode, position, data, is_exact), log.pieces[-1:]
+    if last and _follows(piece, last[0]) and len(last[0].data) < _JOINED_BYTES:
+        log.pieces[-1] = Piece(*last[0][:4], last[0].data + data, is_exact)
+    else:
+        log.pieces.append(piece)
+    log.total_bytes += len(data)
+
+
+def _follows(piece: Piece, last: Piece) -> bool:
+    is_alike = (piece.disk, piece.inode, piece.is_exact) == (last.disk, last.inode, last.is_exact)
+    return is_alike and piece.start - last.start == piece.position - last.position == len(last.data)
+
+
+def _log_in(path: str, inode: int) -> _Log:
     if (log := _log_at(path)).inode != inode:  # The earlier ones have gone with the file that was rotated.
         log.forget()
         log.inode = inode
-    log.unread.extend((log.total_bytes, position, size_bytes))
-    log.total_bytes += size_bytes
+    return log
 
 
 def note_removal(path: str) -> None:
@@ -129,10 +152,10 @@ def note_removal(path: str) -> None:
         log.forget()
 
 
-def append_again(path: str, disk: disks.Disk, inode: int, position: int, data: bytes) -> None:
+def append_again(path: str, disk: disks.Disk, inode: int, position: int, data: bytes, *, is_exact: bool) -> None:
     """A replay has come to an append that was made on a disk which is lost."""
     log = _log_at(path)
-    piece = Piece(log.total_bytes, disk, inode, position, data)
+    piece = Piece(log.total_bytes, disk, inode, position, data, is_exact)
     log.total_bytes += len(data)
     if (now := _put_back(path, log, piece)) is None:
         log.pieces.append(piece)
@@ -169,7 +192,7 @@ def _put_back(path: str, log: _Log, piece: Piece, *, may_join: bool = True) -> i
                     inode,
                     not (is_former or is_open or OwnFiles.has(path) or disks.is_remade(path)),
                 )
-            if log.is_apart:
+            if log.is_apart or (is_former and not piece.is_exact):
                 return None
             done_bytes = max(_given_bytes(file, name, piece), _found_bytes(file, piece) if is_former else 0)
             if done_bytes >= len(piece.data):

@@ -164,7 +164,7 @@ class Request:
         """What the attempt that began the change noted of what it found."""
         while (past := recall(site)) and isinstance(past[0], _Begun):
             self.was_begun, self.intent = True, past[0].intent
-        if self.was_begun and path:
+        if self.was_begun and path and not self.is_handed_over():
             self._is_another_change()
         if past and isinstance(past[0], _Large):
             past = (pickle.loads(whole),) if (whole := Recorder.fetch(past[0].kept)) else None
@@ -209,6 +209,32 @@ class Request:
     def _is_another_change(self) -> bool:
         """Than an earlier attempt had begun at this point."""
         return replayed_aside(_CHANGES, self._site) != self._site
+
+    def is_handed_over(self) -> bool:
+        return type(self.intent) is tuple
+
+    def hand_over(
+        self, intent: tuple[Any, ...], ask: Callable[[int, bytes, bool], T], *, is_last_save: bool
+    ) -> T | None:
+        """In place of `begin`, for a change that the node makes. `ask` is given the site, the entry, and whether the
+        step has a marker. It saves those, unless it returns None."""
+        if Nondeterminism.has_drawn():  # Only `begin` can tell that a replay has come to another change.
+            return None
+        if has_raced() and not (self._path and disks.is_remade(self._path)):
+            Recorder.doubt_new_change()
+        has_marker = prepare_save(None if is_last_save else self._path, is_done=is_last_save, waits=True)
+        answer = ask(self._site, pickle.dumps(_Begun(intent)), has_marker)
+        self.was_begun, self.intent = (False, None) if answer is None else (True, intent)
+        return answer
+
+    def settle(self, outcome: Any) -> None:
+        """For one that was handed over. That is saved, so its outcome can wait for the next save."""
+        record(self._site, outcome)
+        self.is_logged, self._outcome = True, outcome
+
+    def begin_anew(self, intent: Any = None) -> None:
+        """For one that was given back. With an `intent`, the change may have been made all the same."""
+        self.is_logged, self.was_begun, self.intent = False, intent is not None, intent
 
     def carry_out(self, act: Callable[[], Any], entry_of: Callable[[Any], Any] = lambda value: value) -> Any:
         """Logs what `act` raises, or `entry_of` what it returns, and saves that if a change was begun."""
@@ -267,6 +293,14 @@ def observe(site: int, act: Callable[[], T], path: str | None = None) -> T:
 
 def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, follows_up: bool = False) -> None:
     """For the sake of a change, which may be to just one `path`. An empty one stands for a memory map."""
+    has_marker = prepare_save(path, is_done=is_done, waits=waits)
+    # A replay's scratch is no new change. To turn to a cut for it would leave it lying.
+    follows_up = follows_up or bool(path and disks.is_remade(path))
+    Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
+
+
+def prepare_save(path: str | None, *, is_done: bool, waits: bool) -> bool:
+    """Returns whether the step has a marker."""
     global _saves
     _saves += 1
     if waits:
@@ -282,9 +316,7 @@ def save(path: str | None = None, *, is_done: bool = True, waits: bool = True, f
     if (logical_thread := here.logical_thread) and logical_thread.is_background:
         with logical_thread.turns.mutex:
             logical_thread.record_inputs()
-    # A replay's scratch is no new change. To turn to a cut for it would leave it lying.
-    follows_up = follows_up or bool(path and disks.is_remade(path))
-    Recorder.save(waits=waits, has_marker=has_marker, follows_up=follows_up)
+    return has_marker
 
 
 def send_background_inputs() -> None:

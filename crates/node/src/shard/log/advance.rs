@@ -53,7 +53,9 @@ impl Advances {
         while shard_log.is_flushed()
             && let Some(to) = self.written_to.pop_first()
         {
-            if shard_log.stopwatch.mean() >= SLOW_SAVE && self.is_regular(cx.now, to, shard_log.stopwatch.mean()) {
+            // The copies know nothing of what is held.
+            let is_apt = shard_log.stopwatch.mean() >= SLOW_SAVE && shard_log.held().is_none();
+            if is_apt && self.is_regular(cx.now, to, shard_log.stopwatch.mean()) {
                 let advance = self.prepare(cx, shard_log, to, messenger.saved_shard_messages(to));
                 self.waiting.extend(advance);
             }

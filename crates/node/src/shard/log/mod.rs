@@ -1,6 +1,7 @@
 //! The shard's log: what it holds, how much of it is saved, and the shard messages that follow from it.
 
 mod advance;
+mod appender;
 pub(crate) mod borrow_route;
 mod flush;
 pub(crate) mod forwarding;
@@ -19,6 +20,7 @@ mod sweeper;
 mod visibility;
 
 pub(crate) use self::advance::Advances;
+pub(crate) use self::appender::{AppendAsker, Appender};
 pub(crate) use self::flush::{AT_ONCE, LAZY_FLUSH};
 pub(crate) use self::messenger::Messenger;
 pub(crate) use self::name_timer::NameTimer;

@@ -30,7 +30,9 @@ pub(crate) struct ShardLog {
     appended: Lsn,
     flush_timer: FlushTimer,
     /// `None` until the shard has enough copies to save anything.
-    reached: Option<Reached>,
+    copied: Option<Reached>,
+    /// Neither this record nor any later one counts as saved, since an append that it follows is not in its file.
+    held: Option<Lsn>,
     /// Somebody is waiting for the log to reach one mark or the other this far.
     awaited: Lsn,
     /// The end of the log when a caller was last refused.
@@ -89,7 +91,8 @@ impl ShardLog {
             inherited: end,
             appended: end,
             flush_timer: FlushTimer::new(end),
-            reached: None,
+            copied: None,
+            held: None,
             awaited: end,
             last_refusal: Lsn(0),
             private: PrivateChildren::default(),
@@ -117,7 +120,28 @@ impl ShardLog {
     }
 
     pub fn has_reached(&self, mark: Mark, lsn: Lsn) -> bool {
-        self.reached.is_some_and(|reached| reached.of(mark) >= lsn.max(self.inherited))
+        self.reached().is_some_and(|reached| reached.of(mark) >= lsn.max(self.inherited))
+    }
+
+    fn reached(&self) -> Option<Reached> {
+        let limit = Lsn(self.held.map_or(u64::MAX, |held| held.0 - 1));
+        self.copied.map(|it| Reached { replicated: it.replicated.min(limit), saved: it.saved.min(limit) })
+    }
+
+    /// How far the copies have the log, whatever is held.
+    pub fn copied(&self) -> Option<Reached> {
+        self.copied
+    }
+
+    pub fn held(&self) -> Option<Lsn> {
+        self.held
+    }
+
+    /// A record that has counted as saved cannot be held.
+    pub fn hold_from(&mut self, held: Option<Lsn>) {
+        if std::mem::replace(&mut self.held, held) != held {
+            self.release();
+        }
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -173,9 +197,14 @@ impl ShardLog {
         self.defer(mark, lsn, deferred);
     }
 
-    pub fn handle_saved(&mut self, reached: Reached) {
-        self.reached = Some(reached);
-        self.provisional.handle_replicated(reached.replicated);
+    pub fn handle_saved(&mut self, copied: Reached) {
+        self.copied = Some(copied);
+        self.provisional.handle_replicated(copied.replicated);
+        self.release();
+    }
+
+    fn release(&mut self) {
+        let Some(reached) = self.reached() else { return };
         self.agenda.extend(std::iter::from_fn(|| self.gate.release(reached)));
     }
 
@@ -186,7 +215,8 @@ impl ShardLog {
 
     /// Call it ahead of all else that a save lets out, since a driver may end on a result.
     pub fn release_prints(&mut self, cx: &mut Context) {
-        let is_saved = |lsn| self.reached.is_some_and(|reached| reached.replicated >= lsn);
+        let reached = self.reached();
+        let is_saved = |lsn| reached.is_some_and(|reached| reached.replicated >= lsn);
         while let Some((driver, notice)) = self.prints.release(is_saved) {
             cx.notify(driver, notice);
         }
@@ -287,7 +317,7 @@ impl ShardLog {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        if let Some(took) = self.stopwatch.poll(cx.now, self.reached.map(|reached| reached.replicated)) {
+        if let Some(took) = self.stopwatch.poll(cx.now, self.copied.map(|copied| copied.replicated)) {
             cx.event_buffer.totals.saves.note(took);
         }
         let is_due = |deadline: Option<Time>| deadline.is_some_and(|at| at <= cx.now);
@@ -313,7 +343,7 @@ impl ShardLog {
     fn attach_provisional_blobs(&mut self, cx: &mut Context) {
         self.provisional.attach(cx, self.shard, self.appended);
         // No save need follow, if no record has named them yet.
-        self.provisional.handle_replicated(self.reached.map_or(Lsn(0), |reached| reached.replicated));
+        self.provisional.handle_replicated(self.copied.map_or(Lsn(0), |copied| copied.replicated));
     }
 
     pub fn handle_snapshot(&mut self, cx: &mut Context, epoch: Epoch, at: Position, tables: Bytes) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use upwell_protocol::appends::Appended;
 use upwell_protocol::session::{CallSite, Notice, Op, PutKind, Reply, Request};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
@@ -19,7 +20,9 @@ use crate::context::Context;
 use crate::shard::execution::{
     Asks, Executor, Interruptions, Question, Verdict, captures, cuts, judge_background, unwinding,
 };
-use crate::shard::log::{AT_ONCE, Deferred, Mark, ShardLog, Visibility, borrow_route, name_route};
+use crate::shard::log::{
+    AT_ONCE, AppendAsker, Appender, Deferred, Mark, ShardLog, Visibility, borrow_route, name_route,
+};
 use crate::shard::placement::Surveys;
 use crate::shard::upkeep::BlobReplicator;
 use crate::{Output, Recording};
@@ -32,6 +35,7 @@ const YOUNG_TASK: Duration = Duration::from_millis(250);
 /// The parts of a shard that serve requests.
 pub(crate) struct RequestHandler<'a> {
     pub shard_log: &'a mut ShardLog,
+    pub appender: &'a mut Appender,
     pub executor: &'a mut Executor,
     pub interruptions: &'a mut Interruptions,
     pub blob_replicator: &'a mut BlobReplicator,
@@ -188,7 +192,18 @@ impl RequestHandler<'_> {
             Op::Consume { task, count } => self.shard_log.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) => {}
             Op::Flush => {}
-            Op::Append(_) | Op::Synced(_) => {}
+            Op::Append(append) => match (by, lease) {
+                (By::Step { step, .. }, By::Lease { caller, .. }) if self.is_open(step) => {
+                    let asker = AppendAsker { session: id.session, request: id.number, caller, step };
+                    self.appender.add(cx, self.shard_log, asker, *append)
+                }
+                _ => cx.reply(id.session, Reply::Appended { number: id.number, outcome: Appended::Refused }),
+            },
+            Op::Synced(receipt) => {
+                if matches!(lease, By::Lease { caller, .. } if caller == receipt.caller) {
+                    self.appender.handle_receipt(cx, self.shard_log, receipt);
+                }
+            }
             Op::AwaitSave => {
                 let reply = Deferred::Reply(id.session, Reply::SavedAsOf(id.number).into());
                 self.shard_log.wait_for(Mark::Replicated, self.shard_log.appended(), reply)
@@ -265,11 +280,7 @@ impl RequestHandler<'_> {
             }
             Op::Inputs { piece, is_provisional, has_marker } => {
                 if let By::Step { step, .. } = by
-                    && self
-                        .shard_log
-                        .tables()
-                        .work_item(step.work_item)
-                        .is_some_and(|work_item| work_item.is_open(step.index))
+                    && self.is_open(step)
                 {
                     self.shard_log.commit(cx, Record::Inputs { step, piece, is_provisional, has_marker });
                 }
@@ -559,6 +570,10 @@ impl RequestHandler<'_> {
         }
     }
 
+    fn is_open(&self, step: StepId) -> bool {
+        self.shard_log.tables().work_item(step.work_item).is_some_and(|work_item| work_item.is_open(step.index))
+    }
+
     fn is_replaying(&mut self, Asker { id, reader, .. }: Asker) -> bool {
         self.executor.attempt(id.session, reader.task).is_some_and(|attempt| attempt.replaying)
     }
@@ -587,8 +602,10 @@ impl RequestHandler<'_> {
 
     /// See [`unwinding::fails_trial`]. Whether a submission is new is known only later.
     fn fails_trial(&mut self, cx: &mut Context, asker: Asker, op: &Op) -> bool {
-        let (By::Step { step, .. }, Op::Finish(_) | Op::Yield(_) | Op::Inputs { is_provisional: true, .. }) =
-            (asker.by, op)
+        let (
+            By::Step { step, .. },
+            Op::Finish(_) | Op::Yield(_) | Op::Append(_) | Op::Inputs { is_provisional: true, .. },
+        ) = (asker.by, op)
         else {
             return false;
         };

@@ -343,10 +343,12 @@ impl SessionRouter<'_> {
 
     pub fn detach(&mut self, cx: &mut Context, session: SessionId, died: bool) {
         self.handler.flush_predictor.forget(session);
-        let RequestHandler { shard_log, executor, interruptions, blob_replicator, reads, .. } = &mut self.handler;
+        let RequestHandler { shard_log, appender, executor, interruptions, blob_replicator, reads, .. } =
+            &mut self.handler;
         let Some(caller) = self.callers.remove(session) else { return };
         caller.backlog.iter().flat_map(blobs_of).for_each(|blob| blob_replicator.let_go(shard_log, blob));
         if !caller.driver {
+            appender.remove_worker(cx, shard_log, session);
             executor.remove_worker(cx, shard_log, blob_replicator, session, died);
             interruptions.remove_worker(session);
         }

@@ -49,9 +49,10 @@ impl Batch {
         self.lsn
     }
 
-    pub fn set_in_transaction(&mut self, is_in_transaction: bool) {
-        self.is_in_transaction = is_in_transaction;
+    pub fn set_in_transaction(&mut self, is_in_transaction: bool) -> bool {
+        let was_in_transaction = std::mem::replace(&mut self.is_in_transaction, is_in_transaction);
         self.close_entry_if_full();
+        was_in_transaction
     }
 
     pub fn is_entry_full(&self) -> bool {

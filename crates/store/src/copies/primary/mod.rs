@@ -159,8 +159,8 @@ impl Primary {
         self.batch.append(record, self.cluster_config.durability != Durability::None)
     }
 
-    pub fn set_in_transaction(&mut self, is_in_transaction: bool) {
-        self.batch.set_in_transaction(is_in_transaction);
+    pub fn set_in_transaction(&mut self, is_in_transaction: bool) -> bool {
+        self.batch.set_in_transaction(is_in_transaction)
     }
 
     /// Whether there was anything to flush.

@@ -19,7 +19,7 @@ from typing import NamedTuple
 from upwell._core import script_files
 from upwell._core.process import process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import ChildMaps, ProtectedMaps
+from upwell._native import ChildMaps, ProtectedMaps, Recorder
 from upwell._worker.checkpoint.image import locked_files
 from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 from upwell._worker.effects.files import handles, maps
@@ -168,6 +168,7 @@ class OpenFiles:
             return any(Identity.of(path) != identity for path, identity in self.identities.items())
 
     def before_snapshot(self) -> list[int]:
+        Recorder.await_appends()
         actor, (held, others) = process.actor, _sort()
         self.rewritten = [it for it in handles.placed_writers() if it._is_rewritten]
         removed, shared, self.maps = list[_File](), list[_File](), {}

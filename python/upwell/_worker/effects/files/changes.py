@@ -354,6 +354,8 @@ class _Change:
                     intent = intent._replace(
                         removed=disks.identity_of(self._removed), disk=disks.disk_of(self._removed)
                     )
+            if self._name == "truncate":
+                handles.sync_appends(self._path)
             was_begun |= request.begin(intent)
 
         def change() -> _Done:

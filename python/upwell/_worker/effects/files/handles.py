@@ -35,8 +35,8 @@ from upwell._worker.effects.files import (
     large_files,
     mapped_copies,
     maps,
+    node_appends,
     rewrites,
-    unsynced,
 )
 from upwell._worker.replay import appends, disks, logs, markers, outside, owned, rebuilding
 from upwell._worker.replay.outside import Request, Summary
@@ -52,8 +52,10 @@ _MAX_EXPOSED_LOG_BYTES = 32 << 10
 nondeterminism."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
 _MARK = struct.Struct("<4Q")
-"""An attribute of a file, which says how far a run of appends has come: their input stream, the handle's bytes before
-and after the last, and the file's size before that."""
+"""An attribute of a file, which says how far a run of the worker's own appends has come: their input stream, the
+handle's bytes before and after the last, and the file's size before that."""
+_MAX_UNSENT_BYTES = 32 << 10
+"""Of the entries of such a run, which wait for a sync."""
 UPDATED = "user.upwell.updated"
 """An attribute of a file that native code has read back and changed, with no cut: see `files/read_back.rs`."""
 _OUTLIVED = (None,)
@@ -119,6 +121,13 @@ def appended_bytes(path: str) -> int:
     return sum(it._total_bytes + it._unfinished_bytes for it in list(by_descriptor.values()) if it._name == path)
 
 
+def sync_appends(path: str) -> None:
+    """Ahead of a change that may undo some. A node that took that for a power cut would make them again."""
+    for handle in [it for it in list(by_descriptor.values()) if it._receipt and it.path == os.path.normpath(path)]:
+        if find(handle.descriptor) is handle and handle.sync():
+            outside.save(is_done=False)
+
+
 @excused
 def open_real_files() -> None:
     """In the place of their placeholders, unless the log says that they were closed."""
@@ -179,11 +188,22 @@ class Handle:
         self._known_status: os.stat_result | None = None
         """What its user was last told of the file."""
         self.is_trace = False
-        """A bare descriptor that appends, as hot loops have. A run of those waits only for inputs that are new."""
+        """A bare descriptor that appends, as hot loops have. A run of those is left to the node to sync."""
         self._written_at = time.monotonic()
         self._last: tuple[int, _Written] | None = None
         """The latest write, and the input stream that made it."""
         self._cuts_tried = 0
+        self._receipt: bytes | None = None
+        """The node's, for the latest append, unless that has been synced."""
+        self._run: node_appends.Run | None = None
+        self._is_estimated = False
+        """Its last append was deferred, so its position leaves out what others have appended."""
+        self._replayed_line = b""
+        """That append, if an earlier attempt made it."""
+        self._doubted_from: int | None = None
+        """Appends that were given back may be in the file, from here on."""
+        self._refused_writer: int | None = None
+        """The node has given back an append of this input stream's, which makes its own from then on."""
         self._may_have_tail = False
         """An earlier attempt may have appended more than the log has."""
         self._marks: set[str] = set()
@@ -224,7 +244,6 @@ class Handle:
         """The size and the age that the real file had when it was recorded whole."""
         self._is_long_log = self._is_too_large = self._is_copy = self._is_superseded = False
         by_descriptor[descriptor] = self
-        unsynced.forget(descriptor)
 
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
         """It has just been opened, and had this size the first time."""
@@ -237,6 +256,7 @@ class Handle:
     def serve(self, raw: io.FileIO) -> None:
         """Puts itself between this object and its file."""
         reference, self.has_object, self.is_trace = weakref.ref(raw), True, False
+        self._run = None
 
         def close_object() -> None:
             if (itself := reference()) is None:  # It is garbage in a cycle, and may be closed more than once.
@@ -276,7 +296,7 @@ class Handle:
         self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
         self.path = self.path and owned.find(self.path)
         self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
-        self._may_have_tail, self._disk = not self.is_lost, None
+        self._may_have_tail, self._disk, self._run = not self.is_lost, None, None
         self._keep_inode()
 
     def _keep_inode(self) -> None:
@@ -539,13 +559,19 @@ class Handle:
 
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
-        request, has_news = None, self.is_trace and (Recorder.usage() or (1,))[0]
+        if self._run and self._defer(self._run, data):
+            return len(data)
+        request, has_news = None, self.is_trace and Recorder.has_news_for_append()
         is_append = bool(self._flags & os.O_APPEND)
         is_line = is_append and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
         while self._logged_bytes <= self._total_bytes:
-            if not (request := Request(self._writes, self._name, changes=not is_line, appends=is_append)).is_logged:
+            request = self._next_write(data, is_line=is_line)
+            if not request.is_logged:
                 break
             past: _Written = request.outcome()
+            self._is_estimated, self._doubted_from, self._run = type(past) is tuple, None, None
+            if self._is_estimated:
+                past = self._written(past[0], self.tell() + past[0])._replace(disk=past[1], inode=past[2])  # type: ignore[arg-type]
             is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
             self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
             self._last, self._may_have_tail = (_writer(), past), not self.is_lost
@@ -559,14 +585,13 @@ class Handle:
         else:
             assert request is not None
             self._go_live(may_create=True)
-            if (is_run := self._is_in_run() and not request.was_begun) and self._is_in_tail(data):
+            self._is_estimated, self._replayed_line = False, b""
+            if self._was_given_back_in_vain(request, data):
+                count = len(data)
+            elif self._is_in_run() and not request.was_begun and self._is_in_tail(data):
                 request.end(self._written(count := len(data)))
-            elif is_run and self._cuts_tried == process.cuts_tried and self._mark(data, has_news=bool(has_news)):
-                count = request.carry_out(lambda: write(self.descriptor, data), self._written)
-                outside.save(waits=False)
             else:
-                self._cuts_tried = process.cuts_tried  # A process that went on from one would look for no mark.
-                count = self._write_between_saves(request, data)
+                count = self._append_by_node(request, data) or self._write_by_itself(request, data, has_news=has_news)
                 if is_line:
                     markers.note_line(self._name)
             self._written_at = time.monotonic()
@@ -575,6 +600,102 @@ class Handle:
             self._logged_bytes = self._total_bytes + count
         self._total_bytes += count
         return count
+
+    def _next_write(self, data: Any, *, is_line: bool) -> Request:
+        doubted_from = None
+        while True:
+            request = Request(self._writes, self._name, changes=not is_line, appends=bool(self._flags & os.O_APPEND))
+            if request.is_logged and type(doubt := request.outcome()) is list:
+                self._doubted_from = None if disks.is_another(self.path or "", doubt[0]) else doubt[1]
+                continue
+            if not request.is_handed_over():
+                if doubted_from is not None and not request.was_begun:
+                    request.was_begun, request.intent = True, doubted_from
+                return request
+            size_bytes, count, disk, inode = request.intent
+            if not request.is_logged:
+                end = node_appends.find(self.path, disk, size_bytes, bytes(data[:count])) + count
+                request.settle(self._written(count, end)._replace(disk=disk, inode=inode))
+            if isinstance(outcome := request.outcome(), _Written):
+                return request
+            doubted_from = size_bytes if outcome is node_appends.MAY_BE_MADE else None
+
+    def _defer(self, run: node_appends.Run, data: Any) -> bool:
+        if not self.path or run.writer != _writer() or (position := run.defer(self._writes, data)) is None:
+            return False
+        self._is_estimated = True
+        if owned.is_log(self._flags):
+            logs.note_bytes(self.path, self._present_disk(), self.inode, position, bytes(data), is_exact=False)
+        self._logged_bytes = self._total_bytes = self._total_bytes + len(data)
+        self._written(len(data), position + len(data))
+        return True
+
+    def _was_given_back_in_vain(self, request: Request, data: Any) -> bool:
+        doubted_from, self._doubted_from = self._doubted_from, None
+        if doubted_from is None or not self._was_appended(data, doubted_from):
+            return False
+        request.settle(self._written(len(data)))
+        self._doubted_from = self.tell()
+        record(self._writes, [self._present_disk(), self._doubted_from])
+        return True
+
+    def _append_by_node(self, request: Request, data: Any) -> int:
+        """Returns 0 if the worker is to make it."""
+        if request.was_begun or not self._flags & os.O_APPEND or not self.path or not (disk := self._present_disk()):
+            return 0
+        if self._refused_writer is not None and self._refused_writer == _writer():
+            return 0
+        run, self._run = self._run, None
+        syncs, intent = not self._is_in_run(), (fstat(self.descriptor).st_size, len(data), disk, self.inode)
+        made = node_appends.hand_over(request, intent, self.descriptor, self.path, data, syncs=syncs)
+        if not isinstance(made, tuple):
+            self._refused_writer = _writer() if made is node_appends.NOT_MADE else None
+            return 0
+        position, count, self._receipt = made
+        lseek(self.descriptor, position + count, os.SEEK_SET)
+        if syncs:
+            request.carry_out(self.sync, lambda _: self._written(count, position + count))
+        else:
+            request.settle(self._written(count, position + count))
+            self._run = run or node_appends.Run(_writer(), self.descriptor, self.path, disk, self.inode)
+            self._run.note_awaited(position + count)
+        return count
+
+    def _write_by_itself(self, request: Request, data: Any, *, has_news: bool) -> int:
+        is_run = self._is_in_run() and not request.was_begun and self._cuts_tried == process.cuts_tried
+        if not (is_run and self._mark(data, has_news=has_news)):
+            self._cuts_tried = process.cuts_tried  # A process that went on from one would look for no mark.
+            return self._write_between_saves(request, data)
+
+        def write_now() -> int:
+            count = write(self.descriptor, data)
+            # A replay could not tell where a torn one lies among others' lines.
+            is_alone = self._last and self._last[1].position + count == self.tell()
+            Recorder.note_unsynced(self.descriptor) if is_alone else disks.sync(self.descriptor)
+            return count
+
+        count = int(request.carry_out(write_now, self._written))
+        outside.prepare_save(None, is_done=True, waits=False)
+        if Recorder.follow_own_append() > _MAX_UNSENT_BYTES or not Recorder.is_durable():
+            outside.save(waits=False)
+        return count
+
+    def _find_position(self) -> None:
+        line, self._replayed_line = self._replayed_line, b""
+        if line:
+            self._was_appended(line, max(self.tell() - len(line), 0))
+        elif self._is_estimated and (made := Recorder.take_deferred_outcome(self.descriptor)):
+            position, count, self._receipt = made
+            lseek(self.descriptor, position + count, os.SEEK_SET)
+
+    def sync(self) -> bool:
+        """Returns whether the log had appends that it can now let go of."""
+        self._find_position()
+        receipt, self._receipt, self._run = self._receipt, None, None
+        disks.sync(self.descriptor)
+        if receipt:
+            Recorder.note_synced(receipt)
+        return bool(receipt)
 
     def _present_disk(self) -> disks.Disk:
         if self._disk is None:
@@ -600,12 +721,13 @@ class Handle:
             return rebuilding.persist(self._name, lambda: write(self.descriptor, data))
         assert self._last
         end, past = lseek(self.descriptor, len(data), os.SEEK_CUR), self._last[1]
-        if self._is_redone and self.path:
-            logs.append_again(self.path, past.disk, past.inode or self.first_inode, end - len(data), bytes(data))
+        self._replayed_line = bytes(data) if self._is_estimated else b""
+        inode, is_log = past.inode or self.first_inode, bool(past.disk) and owned.is_log(self._flags)
+        if self.path and (self._is_redone or (is_log and self.is_trace)):
+            note = logs.append_again if self._is_redone else logs.note_bytes
+            note(self.path, past.disk, inode, end - len(data), bytes(data), is_exact=not self._is_estimated)
         else:
-            self._note_lines(past.inode or self.first_inode, len(data))
-            if self.is_trace and past.inode == self.inode:
-                unsynced.note(self.descriptor, end - len(data), data)
+            self._note_lines(inode, len(data))
         return len(data)
 
     def _note_lines(self, inode: int, size_bytes: int) -> None:
@@ -614,19 +736,19 @@ class Handle:
             logs.note(self.path, inode, max(self.tell() - size_bytes, 0), size_bytes)
 
     def _is_in_run(self) -> bool:
-        """A step's first append is not, so that the log names the mark, and has all that other steps had marked."""
+        """A step's first append is not. It is synced at once, and so is the file's name."""
         return bool(self.is_trace and self._last and self._last[0] == _writer())
 
     def _is_in_tail(self, data: Any) -> bool:
-        """Whether an earlier attempt made this append, which the log lacks."""
+        """Whether an earlier attempt made this append, which the log lacks. A power cut may spare only the mark."""
         assert self._last
         writer, last = self._last
         with contextlib.suppress(OSError, struct.error):
             if self._may_have_tail:
                 whose, before, after, size_bytes = _MARK.unpack(os.getxattr(self.descriptor, _mark_name(last.token)))
                 self._marks.add(_mark_name(last.token))
-                is_there = whose == writer and last.total_bytes < after and size_bytes <= fstat(self.descriptor).st_size
-                if is_there and (last.total_bytes < before or self._was_appended(data, size_bytes)):
+                start = size_bytes if last.total_bytes >= before else self.tell()
+                if whose == writer and last.total_bytes < after and self._was_appended(data, start):
                     return True
         self._may_have_tail = False
         return False
@@ -676,10 +798,10 @@ class Handle:
             if is_append:
                 append_marks.unmark(self.descriptor, writer)
 
-    def _written(self, count: int) -> _Written:
+    def _written(self, count: int, end: int | None = None) -> _Written:
         """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
         token, total_bytes = self._last[1][:2] if self._last and self._is_in_run() else (self._token, self._total_bytes)
-        written = _Written(token, total_bytes + count, count, self.tell(), self._present_disk(), self.inode)
+        written = _Written(token, total_bytes + count, count, end or self.tell(), self._present_disk(), self.inode)
         self._last = _writer(), written
         return written
 
@@ -695,7 +817,7 @@ class Handle:
 
     def truncate(self, size_bytes: int | None = None) -> int:
         size_bytes, self._is_changed = self.tell() if size_bytes is None else size_bytes, True
-        unsynced.forget(self.descriptor)
+        sync_appends(self.path or self._name)
         if not Recorder.is_recording():
             self._go_live()
         elif self._is_author:
@@ -727,18 +849,19 @@ class Handle:
         return lseek(self.descriptor, 0, os.SEEK_CUR)
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        if whence in (os.SEEK_SET, os.SEEK_CUR):
+        if whence in (os.SEEK_SET, os.SEEK_CUR) and not self._is_estimated:
             return lseek(self.descriptor, offset, whence)
 
-        def from_the_end() -> int:
+        def in_the_file() -> int:
             self._go_live()
+            self._find_position()
             return lseek(self.descriptor, offset, whence)
 
         if not Recorder.is_recording():
-            return from_the_end()
+            return in_the_file()
         if (request := Request(self._others ^ 3)).is_logged:
             return lseek(self.descriptor, request.outcome(), os.SEEK_SET)
-        return int(request.carry_out(from_the_end))
+        return int(request.carry_out(in_the_file))
 
     def fileno(self, *, is_kept: bool = False) -> int:
         """Native code may now do anything with the file. If the number `is_kept`, it need not ask again."""
@@ -816,7 +939,7 @@ class Handle:
         if by_descriptor.get(self.descriptor) is self:
             del by_descriptor[self.descriptor]
         self.descriptor, *self._heirs = heirs
-        self.has_object = self.is_trace = False
+        self.has_object, self.is_trace, self._run = False, False, None
         by_descriptor[self.descriptor] = self
         _inherited.add(self)
         maps.call_after_waits(catch_up)
@@ -888,11 +1011,10 @@ class Handle:
             if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
-            unsynced.restore() if is_news else unsynced.forget(self.descriptor)
             self._unmark()
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
-                disks.sync(self.descriptor)
+                self.sync()
         finally:
             self._forget()
             close_descriptor()
@@ -914,7 +1036,6 @@ class Handle:
         return heirs if heirs and not _is_mapped(self.inode) else []
 
     def _leave_open(self, heirs: list[int], close_descriptor: Any, *, is_logged: bool) -> None:
-        unsynced.restore()
         self._unmark()
         if self._is_writable and not is_logged and Recorder.is_recording() and not _may_have_later_call():
             record(self._token, *_OUTLIVED)
@@ -925,7 +1046,6 @@ class Handle:
 
     def _go_live(self, *, may_create: bool = False) -> None:
         """What comes next is not in the log."""
-        unsynced.restore()
         if not self._is_writable and logs.is_apart(self._name):
             self.path = logs.view(self._name)
         if self._is_copy:

@@ -31,7 +31,6 @@ from upwell._worker.effects.files import (
     questions,
     raw_files,
     rewrites,
-    unsynced,
 )
 from upwell._worker.effects.files.handles import Handle
 from upwell._worker.effects.identity import locations
@@ -149,6 +148,7 @@ def _status(fd: int) -> os.stat_result:
     handle = handles.find(fd) if handles.by_descriptor else None
     if handle and outside.asker():
         return handle.status()
+    Recorder.await_appends()
     # `rmtree` and `fwalk` compare a folder's with what was recorded of its path.
     if Recorder.is_recording() and (folder := folders.name_of(fd)) and (asker := outside.asker()):
         return outside.observe(sites.at(asker[0], "fstat", folder), lambda: former_inodes.correct(fstat(fd)))
@@ -282,7 +282,8 @@ def open_descriptor(
         rewrites.note_rewrite(path, is_logged=request.is_logged)
     if request.is_logged:
         return _open_again(request.outcome(), path, flags, mode)
-    unsynced.restore()
+    if flags & os.O_ACCMODE and (flags & os.O_TRUNC or not flags & os.O_APPEND):
+        handles.sync_appends(path)
     if flags & os.O_ACCMODE:
         Nondeterminism.cover_if_watched(path)
     if flags & os.O_TRUNC:

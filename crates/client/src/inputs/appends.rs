@@ -1,0 +1,181 @@
+//! Has the node make an append, which then enters the log together with the input that says so.
+
+use std::fs::File;
+use std::mem::ManuallyDrop;
+use std::os::fd::{BorrowedFd, FromRawFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use rustix::fs::{OFlags, SeekFrom};
+use rustix::process::{Resource, getrlimit};
+use upwell_protocol::appends::{Append, Appended, FileId, MAX_APPEND_BYTES, Receipt};
+use upwell_protocol::session::Op;
+use upwell_session::{Answer, Want};
+
+use super::{OwnInputLog, Recorder, Site, StepInputs, unsynced};
+use crate::threads::waiters;
+use crate::{Error, Host, Plain};
+
+/// More inputs than this go ahead by themselves, since they may have to wait for room.
+const MAX_RIDING_BYTES: usize = 1 << 10;
+
+/// How many have been deferred, and how many of those are known to have been tried.
+static DEFERRED: AtomicU64 = AtomicU64::new(0);
+static AWAITED: AtomicU64 = AtomicU64::new(0);
+
+pub struct Handover<'a> {
+    pub descriptor: RawFd,
+    pub path: &'a [u8],
+    pub bytes: &'a [u8],
+    pub site: Site,
+    pub entry: &'a [u8],
+    /// If the append is given back this follows the `entry` in the log, or replaces it if the append `is_deferred`.
+    pub fallback: &'a [u8],
+    pub has_marker: bool,
+    pub will_sync: bool,
+    pub is_deferred: bool,
+}
+
+pub enum Handed {
+    /// Nothing has been recorded.
+    Not,
+    Answered(Appended),
+    /// The process has gone on from a cut meanwhile.
+    Unanswered,
+    Deferred,
+}
+
+/// The node goes on with the append whatever becomes of the wait, so nothing interrupts that.
+struct Steady<'a, H>(&'a H);
+
+impl<H: Host> Host for Steady<'_, H> {
+    fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.0.block(work)
+    }
+}
+
+/// `None` unless the node's write would do just what the worker's own would.
+fn identify(descriptor: RawFd) -> Option<FileId> {
+    // SAFETY: it is only described, and is not closed here.
+    let file = ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) });
+    let flags = rustix::fs::fcntl_getfl(&*file).ok()?;
+    let is_plain = flags.contains(OFlags::APPEND) && !flags.intersects(OFlags::DSYNC | OFlags::DIRECT);
+    let is_writable = flags.intersects(OFlags::RWMODE) && getrlimit(Resource::Fsize).current.is_none();
+    let status = file.metadata().ok().filter(|it| is_plain && is_writable && it.nlink() > 0)?;
+    let born_ns = status.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos() as u64;
+    Some(FileId { inode: status.ino(), born_ns })
+}
+
+impl Recorder<'_> {
+    /// Returns once the append is saved and in its file, or has been given back.
+    pub fn append(self, host: &impl Host, handover: Handover) -> Result<Handed, Error> {
+        let Handover { descriptor, path, bytes, site, entry, fallback, has_marker, will_sync, is_deferred } = handover;
+        let is_apt = (1..=MAX_APPEND_BYTES).contains(&bytes.len()) && !OwnInputLog::is_mounted();
+        let (Some(session), Some(file)) = (self.0, is_apt.then(|| identify(descriptor)).flatten()) else {
+            return Ok(Handed::Not);
+        };
+        let exchange = &session.submitter.exchange;
+        let Ok(mut state) = exchange.lock() else { return Ok(Handed::Not) };
+        // A change that needs a cut is made by its own process, which can tell that it has gone on from that.
+        let reader = state.session.work().reader(session.submitter.contexts.get());
+        let Some((step, input_stream)) = reader.filter(|(step, _)| !step.finished && !state.session.is_gated()) else {
+            return Ok(Handed::Not);
+        };
+        // A process that has been restored may have this append ahead of it in the log.
+        if is_deferred && state.session.inputs.open(step.id).input_log.is_replaying(input_stream.id) {
+            return Ok(Handed::Not);
+        }
+        state.session.cut_for_change(false, false);
+        if state.session.inputs.open(step.id).input_log.fresh_bytes() > MAX_RIDING_BYTES {
+            Self::send_input_log(&mut state, step.id, Some(has_marker));
+        }
+        let (input_log, key) = (&mut state.session.inputs.open(step.id).input_log, (input_stream.id, site));
+        input_log.has_marker = has_marker;
+        input_log.note_save();
+        let in_its_place = is_deferred.then(|| input_log.sequel(key, fallback));
+        input_log.record(key, |track| track.record_bytes(entry));
+        let fallback = in_its_place.unwrap_or_else(|| input_log.sequel(key, fallback));
+        let inputs = input_log.take_pieces().concat().into();
+
+        let nonce = Site::of(&(state.session.caller, SystemTime::now())).0;
+        let (size_bytes, [path, bytes]) = (bytes.len(), [path, bytes].map(Bytes::copy_from_slice));
+        let append = Append { file, path, nonce, bytes, inputs, has_marker, fallback, is_deferred, will_sync };
+        let Some(ticket) = state.speak().append(step.id, append) else {
+            DEFERRED.fetch_add(1, SeqCst);
+            // SAFETY: it has just been described, and is only moved on.
+            _ = rustix::fs::seek(unsafe { BorrowedFd::borrow_raw(descriptor) }, SeekFrom::Current(size_bytes as i64));
+            return Ok(Handed::Deferred);
+        };
+        drop(state);
+        let mut state = exchange.wait(&Steady(host), waiters::Want::Heard(Want::Answer(ticket)), None)?;
+        Ok(match state.session.take_answer(ticket) {
+            Some(Answer::Appended(Some(outcome))) => Handed::Answered(outcome),
+            _ => Handed::Unanswered,
+        })
+    }
+
+    /// The worker has made one by itself, and is about to record it.
+    pub fn note_unsynced(self, descriptor: RawFd) {
+        let state = self.0.and_then(|session| session.submitter.exchange.lock().ok());
+        state.filter(|state| state.session.saves).inspect(|_| unsynced::note(descriptor));
+    }
+
+    /// It has recorded that. Returns how many bytes of inputs wait for the sync.
+    pub fn follow_own_append(self, host: &impl Host) -> Result<usize, Error> {
+        let Some(session) = self.0 else { return Ok(0) };
+        let unsent_bytes = self.with_inputs(|inputs, _| {
+            inputs.input_log.appended_bytes = inputs.input_log.fresh_bytes();
+            inputs.input_log.appended_bytes
+        });
+        let has_changes_ahead = self.has_changes_ahead();
+        session.submitter.exchange.open()?.session.cut_for_change(true, has_changes_ahead);
+        crate::Gate(session).await_release(host).map(|()| unsent_bytes.unwrap_or(0))
+    }
+
+    /// Whether the step has unlogged inputs that its last append did not have.
+    pub fn has_news_for_append(self) -> bool {
+        let has_news = |inputs: &mut StepInputs, _| {
+            inputs.input_log.fresh_bytes() + inputs.contents.unsent_bytes() > inputs.input_log.appended_bytes
+        };
+        OwnInputLog::is_mounted() || self.with_inputs(has_news) != Some(false)
+    }
+
+    /// Ahead of a result, which has no inputs ahead of it if it is a task's.
+    pub fn sync_own_appends(self) {
+        let session = self.0.filter(|_| unsynced::has_any());
+        session.and_then(|session| session.submitter.exchange.lock().ok()).inspect(|_| unsynced::sync());
+    }
+
+    /// It takes no lock, and does not allocate.
+    pub fn has_deferred_appends() -> bool {
+        AWAITED.load(SeqCst) < DEFERRED.load(SeqCst)
+    }
+
+    /// Ahead of whatever could show that they are missing. It needs no cut, and so no other thread.
+    pub fn await_appends(self) {
+        let Some(session) = self.0.filter(|_| Self::has_deferred_appends()) else { return };
+        let exchange = &session.submitter.exchange;
+        let Some(mut state) = exchange.lock().ok().filter(|state| !state.pool.is_suspended) else { return };
+        let (deferred, want) = (DEFERRED.load(SeqCst), state.session.await_appends());
+        drop(state);
+        // The node has gone, so the process was about to end.
+        if want.is_some_and(|want| exchange.wait(&Plain, waiters::Want::Heard(want), None).is_err()) {
+            _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        }
+        AWAITED.fetch_max(deferred, SeqCst);
+    }
+
+    /// Of the last append that was deferred to this file. It is given once.
+    pub fn take_deferred_outcome(self, descriptor: RawFd) -> Option<Appended> {
+        self.await_appends();
+        self.0?.submitter.exchange.lock().ok()?.session.take_deferred_outcome(identify(descriptor)?)
+    }
+
+    /// The log lets go of those appends with its next save.
+    pub fn note_synced(self, receipt: Receipt) {
+        let state = self.0.and_then(|session| session.submitter.exchange.lock().ok());
+        state.into_iter().for_each(|mut state| state.speak().queue(None, Op::Synced(receipt)));
+    }
+}

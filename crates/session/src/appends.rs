@@ -1,0 +1,53 @@
+//! The appends that a worker has its node make. It waits for each, unless that is *deferred*.
+
+use upwell_protocol::TaskId;
+use upwell_protocol::appends::{Append, Appended, FileId};
+use upwell_protocol::session::Op;
+
+use crate::{Answer, RecordedInputs, Session, Ticket, Urgency, Want};
+
+const MAX_OUTCOMES: usize = 64;
+
+#[derive(Clone, Default)]
+pub(crate) struct Appends {
+    /// The request of the last that was deferred.
+    deferred: u64,
+    /// By file, the outcome of the last that was deferred.
+    outcomes: Vec<Appended>,
+}
+
+impl<I: RecordedInputs> Session<I> {
+    /// Returns what to wait for, unless it is deferred.
+    pub fn append(&mut self, step: TaskId, append: Append) -> Option<Ticket> {
+        let is_deferred = append.is_deferred;
+        self.send_contents(step);
+        let number = self.send(Some(step), false, Op::Append(append.into()), Vec::new());
+        if !is_deferred {
+            return Some(self.requests.expect_append(number));
+        }
+        self.appends.deferred = number;
+        self.write(Urgency::Now);
+        None
+    }
+
+    pub(crate) fn handle_appended(&mut self, number: u64, outcome: Appended) {
+        if let Appended::Made { receipt, .. } = outcome
+            && number <= self.appends.deferred
+        {
+            self.take_deferred_outcome(receipt.file);
+            self.appends.outcomes.drain(..self.appends.outcomes.len().saturating_sub(MAX_OUTCOMES));
+            self.appends.outcomes.push(outcome);
+        }
+        self.requests.answer(number, Answer::Appended(Some(outcome)));
+    }
+
+    /// What to wait for, unless the node has tried all that are deferred.
+    pub fn await_appends(&mut self) -> Option<Want> {
+        self.ask_for_save_of(self.appends.deferred)
+    }
+
+    pub fn take_deferred_outcome(&mut self, file: FileId) -> Option<Appended> {
+        let is_it = |it: &mut Appended| matches!(it, Appended::Made { receipt, .. } if receipt.file == file);
+        self.appends.outcomes.extract_if(.., is_it).last()
+    }
+}

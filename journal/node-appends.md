@@ -1,0 +1,73 @@
+# The node makes appends
+
+**Problem.** Only the first of a run of appends by `os.write` was synced. The others were logged as done while they were in the page cache, so a power cut lost lines that had been acknowledged ([F3400](bugs/F3400-power-cut-loses-appended-lines.md)). That is how the main job writes its trace.
+And a worker that died between its mark and its write left only the bytes to go by ([F2851](bugs/F2851-equal-line-in-the-write.md)).
+
+**Decision.** The bytes enter the log in one transaction with the input that says that the append was made. The node writes them once that is saved, and the log keeps them until the file is synced, a quarter of a second later.
+
+| Part | Where |
+|---|---|
+| What the log holds | `store/src/tables/appends.rs` |
+| When to write, sync, settle and close | `node/src/shard/log/appender.rs` |
+| The files, their marks and the fence | `runtime/src/appends` |
+| The worker's side | `client/src/inputs/appends.rs`, `session/src/appends.rs`, `effects/files/node_appends.py` |
+
+## Four ways to append
+
+| The append | Made by | Synced | The worker waits for |
+|---|---|---|---|
+| By a file object, or a step's first by a descriptor | The node | At once, by the worker | Two saves and the sync, as before |
+| A later one by a descriptor | The node | By the node | One save and the write |
+| The same after eight in a row with no output between: *deferred* | The node | By the node | Nothing. One in 1,024 is waited for |
+| On a shared disk, in work that takes cuts, over 64 KB, or refused | The worker | At once, or in a run before any input or result leaves the process | As before |
+
+Whatever could show that a deferred append is missing waits for it: a call, an item, a result, a request, a snapshot, and any system call on a file or that others could notice. The node also holds the shard's saved mark at it, and sends no message in advance meanwhile.
+It holds the mark for no append that a living worker waits for, so a slow file does not slow the shard's other work.
+
+To let workers run ahead, every append of a run must be deferred: `_HOT_APPENDS`, and the counts of outputs in `Run`. Calls, items and results must then stop waiting (`files::await_appends`), and a callee on the same node must wait in their place.
+
+## What each failure does
+
+| Failure | What happens |
+|---|---|
+| The worker dies | The node makes the append. It holds the mark until then, so the replay finds it made |
+| The node dies | The next primary *settles* the file before it runs any inherited work. The log has the places of most appends, and a *mark* on the file has the latest batches |
+| Power fails | The same. A mark only says where to look, and the bytes are compared. Torn ones are mended in place, and missing ones are appended again |
+| Another shard recovers first, and appends equal bytes at the same place | Whoever opens the file *caps* every mark with the file's size. Nothing beyond a cap is that writer's |
+| The file ends in the middle of another shard's line | It is extended to where that shard's mark ends, and each mends its own lines |
+| The next primary cannot reach the file | Appends with no place are *given back*: the node adds an input, which the worker had supplied, that has the replay look for them and make them. The others wait in the log for the shard to come home |
+| A replaced primary is still running | It sees its successor's mark after setting its own. And a write is the last instruction of a restartable sequence, which checks the write lease and that under 250 ms have passed |
+| The disk is full | The append is given back, and the worker's own write raises. None is deferred with under 64 MB free. If a deferred one fails all the same it is kept and tried each second, drivers are warned, and the next that is waited for raises |
+| A sync fails | The file is settled again, and every line is written again in its place |
+| Somebody truncates the file, and the node dies | The log has the end of the last synced append. If that has gone too, it was no power cut. The work's own truncation syncs first |
+
+A file is closed, its marks are removed and the log forgets it as soon as all is synced, or half a second after a run's last append. A shard has at most 128, with 16 MB each.
+
+## What was tried
+
+Three nodes on one machine of 32 cores at a load of 50 to 60, in µs for each append. One run each, so only ratios above two mean anything.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| A hot loop | 149 | 76 |
+| The same, with the time in each line | 2,973 | 91 |
+| Two files in turn, for a pair | 564 | 336 |
+| `with open(path, "a")` for each line | 10,554 | 9,153 |
+
+- **A sync for each append** was not built. It is the last row's cost for every line.
+- **A replay that puts the last run back** (`unsynced.py`, [F2103](bugs/F2103-torn-appends.md)) is deleted. It did nothing for a task that had finished, or for a file that others append to.
+- **Waiting for every append** came first. Three programs that append 50,000 lines then ran out of their 40 s, since a line that held no new input had waited for no save. Hence deferral.
+- **Two files in turn** first had the worker wait before it turned to the other, since a watcher must find their lines in order. That took 8,410 µs a pair. Leaving both to the worker left zeros in shared files after a power cut. Now the node lets no append overtake a deferred one. That order is the whole shard's, which is more than is needed.
+- **A sync for each of the worker's own appends** would have made a threaded actor's hot loop take a cut for each line. So its runs keep their marks, and their inputs wait for one sync. A replay now looks for each line that a mark claims. It could not tell where a torn one lies among others' lines, so a line that follows another writer's is synced at once.
+- **Having a replay look for an append that has no outcome** would need nothing to be given back. But after a power cut the line may lie before the place where the search begins.
+- **Holding the mark while a write keeps failing** would stop the very task that could make room.
+- **A descriptor kept open for writing** makes a script that has just been appended to "text file busy". So the node opens the file for each batch.
+
+`cargo run --release -p upwell-sim -- --appends` has steps append through faults. It found that a refusal could reach the worker before it was saved, after which a successor made the append all the same.
+
+## Left
+
+- A node that is killed between its mark and its write, while another writer appends the same bytes, takes those for its own. So does a worker for the appends that it makes. Both histories leave the same disk and the same log.
+- After a power cut the last lines of a run come back only with the node. If its disk is used without it, they are missing until it returns.
+- A partial truncation from outside, in the quarter of a second before the node dies, passes for a power cut.
+- All of a node's files share one thread for writes, so one that hangs holds up the others' appends.
