@@ -228,7 +228,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F2706](bugs/F2706-rebuilt-file-has-another-inode.md): work that had moved could not release its soft lock.
 - [F2707](bugs/F2707-vacuumed-copy-is-nobodys.md): a copy made by `VACUUM INTO` was lost with its disk, or came back stale.
 - [F2708](bugs/F2708-claim-waits-for-a-cut.md): an actor that opened an HDF5 file and then made a call never replied.
-- [F2709](bugs/F2709-replay-from-an-image-writes-over-a-later-version.md): a replay from an image made native writes again, in a later version of the file. **Still open, in whole or in part.**
+- [F2709](bugs/F2709-replay-from-an-image-writes-over-a-later-version.md): a replay from an image made native writes again, in a later version of the file.
 - [F2850](bugs/F2850-append-passes-for-anothers.md): an appended line was lost if another's had the same bytes.
 - [F2851](bugs/F2851-equal-line-in-the-write.md): an equal line passes for one whose write was cut short. **Still open, in whole or in part.**
 - [F3400](bugs/F3400-power-cut-loses-appended-lines.md): a power cut lost appended lines that had been acknowledged.

@@ -6,6 +6,7 @@
 
 **Fix.** The call that closes such a file has an image with its reply, if the last image had the file open (`checkpoint/image/open_files.py`).
 
-**Still open,** with no attempt, is a death within that very call, after it has written the new version (`files/unfinished_call_has_its_later_version_written_over.py`). A savepoint ahead of that change should do. A routine image just before the call hides it. An actor with threads has not been tried.
+That left a death within that very call, after it had written the new version. So the closing now also sets an attribute of the file. An actor that is restored between two calls, and finds that, has a placeholder take the file's number, as a replay from the constructor has.
+A placeholder after every restore would need no attribute. But the writes of finished calls are not synced until the closing, and after a power cut the replay must make them again.
 
-**Test.** `files/replay_from_an_image_writes_over_a_later_version.py`.
+**Tests.** `files/replay_from_an_image_writes_over_a_later_version.py` and `unfinished_call_has_its_later_version_written_over.py`.

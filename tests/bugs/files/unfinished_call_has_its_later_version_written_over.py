@@ -1,5 +1,4 @@
-# Bug F2709: open, now and then.
-# Symptom: "got d2ne"
+# Bug F2709: fixed.
 """An actor has an image while native code is writing its file. A later call closes the file, writes another version,
 and is killed. The replay makes a native write again, in the new version. Right: that stays as it was."""
 

@@ -171,6 +171,8 @@ class OpenFiles:
         Recorder.await_appends()
         actor, (held, others) = process.actor, _sort()
         self.rewritten = [it for it in handles.placed_writers() if it._is_rewritten]
+        for handle in self.rewritten if actor else ():
+            handle.is_in_image = True
         removed, shared, self.maps = list[_File](), list[_File](), {}
         if actor and (maps.has_any() or any(not it.status.st_nlink for it in (*held, *others))):
             maps.overlapping.end_views()
@@ -218,6 +220,9 @@ class OpenFiles:
                 handle.note_reopening(is_gone=is_gone)
             elif file.path in self.databases and not is_gone and os.fstat(file.descriptor).st_ino != file.status.st_ino:
                 copies.append(path)
+        if is_restored and process.actor and (thread.run is None or process.actor.is_replying):
+            for rewritten in self.rewritten:
+                rewritten.spare_later_version()
         if copies:
             open_databases.follow_copies(copies)
 

@@ -58,6 +58,8 @@ _MAX_UNSENT_BYTES = 32 << 10
 """Of the entries of such a run, which wait for a sync."""
 UPDATED = "user.upwell.updated"
 """An attribute of a file that native code has read back and changed, with no cut: see `files/read_back.rs`."""
+_CLOSED = "user.upwell.closed"
+"""An attribute of a file, with the token of a handle that has been closed since an image had it open."""
 _OUTLIVED = (None,)
 """The entry for a closing that has left a duplicate open."""
 _OTHER_USES = 6
@@ -233,6 +235,8 @@ class Handle:
         """If the log says that it was closed, whether a map outlived it."""
         self._is_rewritten = False
         """The net has been told that native code's writes to it may as well be made twice."""
+        self.is_in_image = False
+        """As such. A replay from that would make those writes again."""
         self._is_outlived = False
         """The log says that a duplicate has inherited it."""
         self._heirs: list[int] = []
@@ -298,6 +302,16 @@ class Handle:
         self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
         self._may_have_tail, self._disk, self._run = not self.is_lost, None, None
         self._keep_inode()
+
+    def spare_later_version(self) -> None:
+        """For an actor that has been restored between two calls. If a later one has closed the file, that has all of its
+        writes, or else is another version by now. So they go to a placeholder, as in a replay from the constructor."""
+        with contextlib.suppress(OSError):
+            if not self.is_lost and os.getxattr(self.descriptor, _CLOSED) == b"%x" % self._token:
+                with io.FileIO(placeholder(fstat(self.descriptor).st_size)) as file:
+                    self._take(file.fileno(), is_real=False)
+                _lagging.add(self)
+                maps.call_after_waits(catch_up)
 
     def _keep_inode(self) -> None:
         if self._known_status and self.is_lost and self._is_real:
@@ -1015,6 +1029,7 @@ class Handle:
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 self.sync()
+                self._mark_as_closed()
         finally:
             self._forget()
             close_descriptor()
@@ -1028,6 +1043,12 @@ class Handle:
         if is_mapped or self._ending == (True,):
             has_left_a_map = True
             maps.begin_call()
+
+    def _mark_as_closed(self) -> None:
+        with contextlib.suppress(OSError):
+            if self.is_in_image and self._is_real:
+                os.setxattr(self.descriptor, _CLOSED, b"%x" % self._token)
+                disks.sync(self.descriptor)
 
     def _find_heirs(self) -> list[int]:
         """A map of Python's has a duplicate, which it never reads or writes."""
