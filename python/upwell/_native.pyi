@@ -1875,6 +1875,9 @@ def take_brief_locks() -> list[tuple[str, bool]]:
 def has_only_changes_of(path: str, ownership: int) -> bool:
     """Whether the file and its journals are empty, or as the process that had this ownership left them."""
 
+def exit_as_c_does() -> None:
+    """Ends the process after the exit handlers of its libraries, by which HDF5 finishes its files."""
+
 def memory_file(name: str) -> int:
     """As `os.memfd_create`, which conda-forge's Python lacks."""
 

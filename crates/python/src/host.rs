@@ -70,6 +70,12 @@ impl Host for Interpreter<'_> {
     }
 }
 
+/// The handlers' changes to files may wait for cuts, which need the interpreter.
+#[pyfunction]
+pub fn exit_as_c_does(py: Python) {
+    py.detach(|| std::process::exit(0))
+}
+
 /// As `os.memfd_create`, which a Python that was built for an old C library lacks.
 #[pyfunction]
 pub fn memory_file(name: &str) -> io::Result<RawFd> {

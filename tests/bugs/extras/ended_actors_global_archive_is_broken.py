@@ -1,5 +1,4 @@
-# Bug F2704: open.
-# Symptom: "got unreadable"
+# Bug F2704: fixed.
 """An actor keeps an HDF5 file in a global, and ends in good order. The file is left unreadable. Right: it is whole."""
 
 import h5py

@@ -1,5 +1,4 @@
-# Bug F2704: open.
-# Symptom: "BadZipFile("
+# Bug F2704: fixed.
 """Actors keep an archive one level below their attributes, and end as their handles are dropped. Each file is
 left unreadable. Right: it is whole, as in plain Python."""
 

@@ -190,7 +190,7 @@ class ActorInstance:
         atexit._run_exitfuncs()
         if self._expects_farewell or buffers.is_any_unfinished(self._instance):
             self._finalise_attributes(buffers.open_files())
-            buffers.close_wrappers()
+            buffers.close_archives()
             buffers.flush_all()
         CoveredChanges.await_appends()
 

@@ -30,6 +30,7 @@ from upwell._native import (
     TaskContext,
     Variables,
     adopt,
+    exit_as_c_does,
     watch_cache_fills,
 )
 from upwell._remote.interface import ActorExit
@@ -146,7 +147,7 @@ class Worker:
                 actor.overlap.release_reply(actor.save)
             else:
                 self._clean_up()
-                os._exit(0)
+                exit_as_c_does() if buffers.has_native_files() else os._exit(0)
             if process.actor is not None and process.actor.background is not None:
                 process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import _io
 import contextlib
 import gc
 import os
+import sys
 import traceback
 import weakref
 from collections.abc import MutableMapping
@@ -13,6 +13,7 @@ from typing import IO, Any
 
 from upwell._core.recording import unrecorded
 from upwell._native import Nondeterminism, open_descriptors
+from upwell._worker.effects.files import handles
 from upwell._worker.replay import made
 
 files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
@@ -36,30 +37,46 @@ def open_files() -> list[IO[Any]]:
 def is_any_unfinished(instance: object) -> bool:
     """Whether to kill this actor may damage a file. A library may have that open natively, as HDF5 does, or write a
     part only as it is finalised, as a shelf does."""
-    if files and open_files():
+    if (files and open_files()) or _has_written_natively():
         return True
-    if written := Nondeterminism.written():
-        with unrecorded():
-            places = {os.path.realpath(path) for path, _ in written}
-        if any(it.flags & os.O_ACCMODE and it.path in places for it in open_descriptors()):
-            return True
-    return made.has_any() and any(map(_is_shelf, list(getattr(instance, "__dict__", {}).values())))
+    attributes = list(getattr(instance, "__dict__", {}).values())
+    return made.has_any() and ("shelve" in sys.modules or any(map(_is_shelf, attributes)))
+
+
+def has_native_files() -> bool:
+    """Whether any that Python knows nothing of is open for writing."""
+    with unrecorded():
+        writable = [it for it in open_descriptors() if it.flags & os.O_ACCMODE and os.path.isfile(it.path)]
+        return any(it.number > 2 and not handles.find(it.number) for it in writable)
+
+
+def _has_written_natively() -> bool:
+    if not (written := Nondeterminism.written()):
+        return False
+    with unrecorded():
+        places = {os.path.realpath(path) for path, _ in written}
+    return any(it.flags & os.O_ACCMODE and it.path in places for it in open_descriptors())
 
 
 def _is_shelf(thing: object) -> bool:
-    return hasattr(type(thing), "__del__") and issubclass(type(thing), MutableMapping)
+    return _is_closed_at_exit(thing) and issubclass(type(thing), MutableMapping)
 
 
-def close_wrappers() -> None:
-    """A stream that wraps a file, as a `GzipFile` does, then writes its last bytes, wherever it is kept."""
+def _is_closed_at_exit(thing: object) -> bool:
+    return hasattr(type(thing), "__del__") and hasattr(type(thing), "close")
+
+
+def close_archives() -> None:
+    """A shelf, or what wraps a file as a `GzipFile` or a `ZipFile` does, writes its last bytes, wherever it is kept."""
+    others = list(filter(_is_closed_at_exit, gc.get_objects()))
+    shelves = [it for it in others if _is_shelf(it) and not any(_wraps(each, [it]) for each in others)]
     layers: list[list[Any]] = [open_files()]
-    streams = [it for it in gc.get_objects() if issubclass(type(it), _io._IOBase)]
-    while outer := [it for it in streams if _wraps(it, layers[-1])]:
-        streams = [it for it in streams if not any(it is each for each in outer)]
+    while outer := [it for it in others if _wraps(it, layers[-1])]:
+        others = [it for it in others if not any(it is each for each in outer)]
         layers.append(outer)
-    for stream in (it for layer in layers[:0:-1] for it in layer):
+    for archive in (it for layer in [*layers, shelves][:0:-1] for it in layer):
         try:
-            stream.close()
+            archive.close()
         except Exception:
             traceback.print_exc()
 

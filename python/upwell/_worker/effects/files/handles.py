@@ -304,8 +304,8 @@ class Handle:
         self._keep_inode()
 
     def spare_later_version(self) -> None:
-        """For an actor that has been restored between two calls. If a later one has closed the file, that has all of its
-        writes, or else is another version by now. So they go to a placeholder, as in a replay from the constructor."""
+        """For an actor that has been restored between two calls. If a later one has closed the file, that has all its
+        writes, or is another version by now. So they go to a placeholder, as in a replay from the constructor."""
         with contextlib.suppress(OSError):
             if not self.is_lost and os.getxattr(self.descriptor, _CLOSED) == b"%x" % self._token:
                 with io.FileIO(placeholder(fstat(self.descriptor).st_size)) as file:

@@ -207,6 +207,7 @@ def _open_raw(raw: io.FileIO, /, *args: Any, **keywords: Any) -> None:
     _real_init(raw, *args, **keywords)
     if (handle := handles.find(handles.real_fileno(raw))) and not handle.has_object:
         raw_files.bind_methods() if is_plain else raw_files.bind_inherited_methods()
+        buffers.note(raw) if is_plain else None  # A buffer may be made for it.
         handle.serve(raw)
 
 
