@@ -29,6 +29,7 @@ All but the chosen were weighed on paper.
 3. **The worker takes a cut after each call or result that it is given,** and one after each *period*: a second, which doubles to eight while nothing is stored. So what the lost attempt stored is a short continuation of its last cut.
 4. **A restored tree whose file differs from its twin has a view in its place.** That is one piece of shared memory for the worker and all its descendants. Each byte that they change goes to the file.
 5. **The view ends** once no byte differs, or no child has it, or the tree has run for two periods and 5 s with no fewer bytes differing. Time spent waiting for a core does not count. The worker's next call or result waits for that.
+6. **A tree that lives on is first shown the bytes that still differ,** for as long again. If it changes one of them the step raises, since that byte may have been its own, which it could not reach without another's.
 
 A cut during a view takes it for the file, so a second failure finds the same bytes in doubt.
 
@@ -37,12 +38,25 @@ The calls that a tracer has a child make carry a mark that its filter lets throu
 
 ## What it costs
 
-A cut for each such fork and each such `mmap`, and for each call or result while the child lives. Each cut reads the files through. Work whose children have no writable map pays one look at a flag. None of this was timed.
+A cut for each such fork and each such `mmap`, and for each call or result while the child lives. Each cut reads the files through. Work whose children have no writable map pays one look at a flag. A recovery whose file another process has changed, and whose children live on, takes 14 to 42 s more.
 
 ## Wrong guesses
 
 - **That every result could wait for a cut.** A cut fetches its base by a result of its own, and so waited for itself.
 - **That a cut could wait for the view's end.** A parent whose next message to its child needed a cut would have waited out the view, and the child would then have stored again. This was seen on paper.
+
+## A second reading
+
+Its thirteen programs found four faults.
+
+| What | Outcome |
+|---|---|
+| A child that takes turns with the script counted 55 for 40. Its view never showed the script's next number | Rule 6: it raises. To be right it would have to start over with that byte put back, which would lose a flag that another process had set and the child only clears (`files/child_takes_turns_with_the_script.py`) |
+| A file that the script shortened killed the worker by `SIGBUS`, as it made the twin | The kernel does the copying (`files/commands_map_outlasts_its_surroundings.py`) |
+| A pause of all nodes failed a task with no retries, since [its command's fence](bugs/F121-thawed-append-after-its-save.md) killed it | Such a command is only stopped. The same program tests it. Other work is still charged a retry |
+| A map that `mprotect` made writable had no cut | Any shared map of a file that is open for writing has one (`files/command_makes_its_map_writable_later.py`) |
+
+Twenty forks in turn, beside a writable map of 200 MB, took 31 to 36 s on a crowded machine, and 17 s in the last release. Each waits for an image with the twin.
 
 ## Left
 

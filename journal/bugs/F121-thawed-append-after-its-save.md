@@ -68,5 +68,5 @@ Timers do not outlast `exec`, and nothing of the engine's runs in a command. So 
 
 The tests are `listed/thawed_command_stores_over_a_later_value.py` and `listed/thawed_commands_fork_stores_over_a_later_value.py`. In one trial a node was paused for 1.3 s: its command stood still for a second, and went on in the same worker.
 
-Only a command that a cut holds is fenced. Any other would be started again after a pause of the whole cluster, and repeat its changes (`listed/thawed_command_with_no_snapshot_stores.py`).
+A task with no retries is not killed, so a thaw may beat its fence. Only a command that a cut holds is fenced. Any other would be started again after a pause of the whole cluster, and repeat its changes (`listed/thawed_command_with_no_snapshot_stores.py`).
 If the kernel was frozen too, the command may run for the moment that the supervisor takes to die. If the clocks stood still, no timer fires: a node that learns that it was given up kills such children first, and logs their files. No test stops the clocks.

@@ -544,7 +544,9 @@ class ChildMaps:
         """For a new fork that has inherited some. It waits for a cut."""
 
     @staticmethod
-    def paths() -> list[str]: ...
+    def paths(has_retries: bool) -> list[str]:
+        """For a cut. Unless the work item `has_retries`, no freeze of its commands will end it."""
+
     @staticmethod
     def pass_input() -> None:
         """The worker has been given a call or a result. It waits for restored children to catch up, and for a cut."""

@@ -53,6 +53,8 @@ pub struct Fence {
     memory: OwnedFd,
     timer: libc::timer_t,
     are_stopped: bool,
+    /// Work that would not be recovered is to outlast a pause.
+    pub may_kill: bool,
 }
 
 impl Fence {
@@ -64,7 +66,7 @@ impl Fence {
             (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_SIGNAL, libc::SIGKILL);
             libc::timer_create(libc::CLOCK_BOOTTIME, &mut event, &mut timer) == 0
         };
-        let fence = || Fence { worker, commands: Vec::new(), memory, timer, are_stopped: false };
+        let fence = || Fence { worker, commands: Vec::new(), memory, timer, are_stopped: false, may_kill: false };
         is_made.then(fence).ok_or_else(io::Error::last_os_error)
     }
 
@@ -82,10 +84,11 @@ impl Fence {
         self.commands.retain(|it| leftovers::is_running(it.0) && super::process::belongs_to(worker, it.0));
         let (now_us, until_us) = (write_lease::now_us(), write_lease::read(self.memory.as_fd()).unwrap_or(UNLIMITED));
         let has_lapsed = until_us < now_us + MARGIN_US;
-        self.set_timer(if has_lapsed { now_us + GRACE_US } else { until_us });
+        let death_us = if has_lapsed { now_us + GRACE_US } else { until_us };
+        self.set_timer(if self.may_kill { death_us } else { UNLIMITED });
         let were_stopped = mem::replace(&mut self.are_stopped, has_lapsed);
         // Whoever has frozen one will thaw it too.
-        if has_lapsed && !were_stopped && self.commands.iter().any(|it| leftovers::is_stopped(it.0)) {
+        if self.may_kill && has_lapsed && !were_stopped && self.commands.iter().any(|it| leftovers::is_stopped(it.0)) {
             _ = kill_process(worker, Signal::KILL);
             self.send(Signal::KILL);
         } else if has_lapsed || were_stopped {

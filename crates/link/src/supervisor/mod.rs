@@ -90,9 +90,10 @@ impl Link<'_> {
         send(self.0, &[LISTEN, command], Some(filter.install()?.as_fd()))
     }
 
-    /// From now on that process, and those that it starts, run only while the lease in this `memory` lasts.
-    pub fn fence(self, process: i32, memory: BorrowedFd) -> io::Result<()> {
-        send(self.0, &[FENCE, process as u64], Some(memory))
+    /// From now on that process, and those that it starts, run only while the lease in this `memory` lasts. That holds
+    /// through a freeze only if it `may_kill` them and the worker.
+    pub fn fence(self, process: i32, memory: BorrowedFd, may_kill: bool) -> io::Result<()> {
+        send(self.0, &[FENCE, process as u64, may_kill.into()], Some(memory))
     }
 
     pub fn ask_for_call(self, preferred_thread: i32) -> io::Result<()> {

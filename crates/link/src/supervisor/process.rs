@@ -114,10 +114,11 @@ impl Supervisor {
                 unsafe { libc::ioctl(descriptor.as_raw_fd(), SET_FLAGS, 1_u64) };
                 self.listeners.push(Listener { descriptor, command }.into());
             }
-            Ok(([FENCE, process, ..], Some(memory))) => {
+            Ok(([FENCE, process, may_kill, ..], Some(memory))) => {
                 let fence = self.fence.take().map(|(it, _)| it).or_else(|| Fence::new(self.worker, memory).ok());
                 self.fence = fence.map(|it| (it, Instant::now()));
                 if let Some(((fence, _), process)) = self.fence.as_mut().zip(Pid::from_raw(process as i32)) {
+                    fence.may_kill = may_kill != 0;
                     fence.add(process);
                 }
             }

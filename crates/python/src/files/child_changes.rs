@@ -92,8 +92,8 @@ impl ChildMaps {
     }
 
     #[staticmethod]
-    fn paths() -> Vec<OsString> {
-        maps::paths()
+    fn paths(has_retries: bool) -> Vec<OsString> {
+        maps::paths(has_retries)
     }
 
     #[staticmethod]

@@ -123,16 +123,10 @@ fn warn_of_repeat(driver: CallerId, path: &Path) {
     warn(driver, format!("{text} {}. It may make some of them twice.", path.display()));
 }
 
-/// Tells the drivers of the steps that are running.
-pub fn tell_of_wait(text: &str) {
-    InputLog::of_running_steps().into_iter().filter_map(InputLog::driver).for_each(|driver| warn(driver, text.into()));
-}
-
 pub fn tell_of_catching_up() {
-    tell_of_wait(
-        "A task or actor was recovered, and waits to have made its stores to a memory map again. Until then it does not \
-         see those of other processes.",
-    );
+    let text = "A task or actor was recovered, and waits to have made its stores to a memory map again. Until then it \
+                does not see those of other processes.";
+    warn_running_steps(text.into());
 }
 
 /// For a file that is not as it was saved, if the difference may be the work of these `storers` in the lost attempt.

@@ -3,8 +3,6 @@
 use std::fs;
 use std::os::fd::{AsRawFd, RawFd};
 
-use rustix::mm::ProtFlags;
-
 use super::borrowing::Borrowed;
 use super::status::{self, Status};
 use super::supervisor::{self, SUPERVISOR};
@@ -78,8 +76,7 @@ impl Tree {
     pub fn stop(options: &Options) -> Result<Self, Declined> {
         let (mut tree, found) = Self::halt(options.carries_children)?;
         let mappings = || tree.living.iter().flat_map(Living::mappings);
-        let is_writable = |it: &Mapping| it.is_shared && it.protection.contains(ProtFlags::WRITE);
-        let may_store_to = |inode| mappings().any(|it| it.inode == inode && is_writable(it));
+        let may_store_to = |inode| mappings().any(|it| it.inode == inode && it.is_shared);
         if SUPERVISOR.get().is_some_and(|it| !it.agrees_to_pause(&may_store_to)) {
             return Err(Declined::Failed("a child process was changing a file".into()));
         }

@@ -20,7 +20,7 @@ pub trait Supervisor: Sync {
     fn orphans(&self) -> Vec<i32>;
 
     /// All members have stopped. Returns whether an image of this moment would do. It may ask which inodes they have
-    /// mapped for writing.
+    /// shared maps of.
     fn agrees_to_pause(&self, may_store_to: &dyn Fn(u64) -> bool) -> bool;
 
     /// Ahead of a restore that has members. The restored process is passed this descriptor after all others.

@@ -219,7 +219,7 @@ fn cover_map(call: &HeldCall, subject: &Subject) -> Option<Answer> {
         }
     }
     // An earlier cut would repeat its stores in silence. A replay warns, or has a copy of what a fork inherits.
-    if let Subject::File(_) = subject {
+    if matches!(subject, Subject::File(_)) && call.arguments[2] as i32 & libc::PROT_WRITE != 0 {
         super::note_stores();
         leave_to_history();
     }

@@ -14,7 +14,7 @@ pub mod maps {
 
     pub use super::{end_task as announce_fork, end_task as pass_input, end_task as pass_result, end_task as publish};
 
-    pub fn paths() -> Vec<OsString> {
+    pub fn paths(_has_retries: bool) -> Vec<OsString> {
         Vec::new()
     }
 

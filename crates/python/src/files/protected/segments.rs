@@ -65,8 +65,9 @@ fn note_look(path: &Path, now_ns: i64) {
 
 fn has_maker(path: &Path) -> bool {
     let (looked_ns, sign) = (read(path, LOOKED), read(path, SERVER));
-    let is_slow =
-        || looked_ns != 0 && sign_of(sign as u32) == Some(sign) && (repeats::tell_of_wait(SLOW_MAKER), true).1;
+    let is_slow = || {
+        looked_ns != 0 && sign_of(sign as u32) == Some(sign) && (repeats::warn_running_steps(SLOW_MAKER.into()), true).1
+    };
     Clock::Wall.real_ns() - looked_ns < TIMEOUT_NS || is_slow()
 }
 

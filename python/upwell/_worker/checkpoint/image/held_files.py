@@ -32,7 +32,7 @@ from upwell._worker.checkpoint.image.locked_files import Identity, Lock
 from upwell._worker.effects.files import changes, handles, maps
 from upwell._worker.effects.processes import segments
 from upwell._worker.effects.sqlite import open_databases
-from upwell._worker.replay import disks, made, owned
+from upwell._worker.replay import disks, made, owned, repeats
 
 _WRITABLE_MAP = re.compile(rb"^(\w+)-(\w+) rw-s \S+ \S+ \d+ +(.*)$", re.MULTILINE)
 _NAMELESS = re.compile(r"/(?!memfd:(?!shared-stand-in)|dev/shm/).* \(deleted\)")
@@ -181,7 +181,7 @@ class HeldFiles:
             made.note_open(self.written)
         CoveredChanges.watch_for_reads([it.inode for it in self.written.values() if it])
         self.mapped = set(open_files.writable_maps() if Nondeterminism.has_net() and maps.has_any() else ())
-        maps.of_children = ChildMaps.paths()
+        maps.of_children = ChildMaps.paths(has_retries=bool(process.actor) or not repeats.has_no_retries())
         self.mapped |= set(maps.of_children)
         self.mapped -= {it.path for it in self._doomed}
         updated = {it.path for it in self._files if it.is_updated} | self.mapped

@@ -7,6 +7,7 @@
 mod own_maps;
 mod views;
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -47,6 +48,10 @@ struct MappedFile {
     /// Its date at the last capture.
     modified: Option<SystemTime>,
     view: Option<views::View>,
+    /// By their pages, the bytes that were left in doubt and then shown to the view.
+    suspects: BTreeMap<usize, Vec<bool>>,
+    /// The tree has changed one of those.
+    is_contested: bool,
     /// Whether a child had it at the last pause, or was about to.
     is_in_use: bool,
 }
@@ -71,6 +76,7 @@ struct State {
     /// The fewest bytes that the views have had in doubt, and for how long the tree has run since.
     progress: (usize, Duration),
     stopwatch: Stopwatch,
+    is_shown_all: bool,
 }
 
 /// Its holder may take the turn to pause, and makes only exempt calls.
@@ -83,10 +89,13 @@ static STATE: Mutex<State> = Mutex::new(State {
     life: (0, 0),
     progress: (0, Duration::ZERO),
     stopwatch: Stopwatch::new(),
+    is_shown_all: false,
 });
 static HAS_ANY: AtomicBool = AtomicBool::new(false);
 /// The state, for as long as a capture holds its lock.
 static CAPTURED: AtomicPtr<State> = AtomicPtr::new(ptr::null_mut());
+/// Whether the work item would be recovered.
+static MAY_BE_KILLED: AtomicBool = AtomicBool::new(true);
 static THREAD: OnceLock<Thread> = OnceLock::new();
 
 fn lock() -> MutexGuard<'static, State> {
@@ -112,8 +121,12 @@ pub enum Subject {
 impl Subject {
     pub fn of(call: &HeldCall) -> Option<Self> {
         let [_, length, access, _, descriptor, _] = call.arguments;
-        (call.number == libc::SYS_mmap && access as i32 & libc::PROT_WRITE != 0).then_some(())?;
-        let path = || fs::read_link(format!("/proc/{}/fd/{}", call.thread, descriptor as i32)).ok();
+        (call.number == libc::SYS_mmap).then_some(())?;
+        let link = format!("/proc/{}/fd/{}", call.thread, descriptor as i32);
+        // One that is only read may be made writable later, by a call that is not held.
+        let may_write = || fs::symlink_metadata(&link).is_ok_and(|it| it.mode() & libc::S_IWUSR != 0);
+        (access as i32 & libc::PROT_WRITE != 0 || may_write()).then_some(())?;
+        let path = || fs::read_link(&link).ok();
         let is_meant = |it: &PathBuf| it.is_file() && (is_work_items(it) || protected::is_protected(it));
         if length == 0 { Some(Subject::Inherited) } else { path().filter(is_meant).map(Subject::File) }
     }
@@ -177,7 +190,18 @@ impl State {
         // To close a descriptor of this thread's would give up the process's locks.
         let alias = upwell_files::apart(crate::files::claim_thread, map)?;
         let (address, path) = (alias.address, path.into());
-        self.files.push(MappedFile { path, inode, alias, twin: None, modified: None, view: None, is_in_use: true });
+        let (twin, modified, view, suspects, is_contested) = Default::default();
+        self.files.push(MappedFile {
+            path,
+            inode,
+            alias,
+            twin,
+            modified,
+            view,
+            suspects,
+            is_contested,
+            is_in_use: true,
+        });
         self.life = incarnation();
         HAS_ANY.store(true, SeqCst);
         Ok(address)
@@ -234,7 +258,7 @@ impl MappedFile {
     /// For a process that may store to it. Any disk may be exported to other machines.
     fn fence(&self, process: i32) {
         if !self.path.starts_with("/dev") {
-            _ = super::socket().fence(process, upwell_client::write_lease::memory());
+            _ = super::socket().fence(process, upwell_client::write_lease::memory(), MAY_BE_KILLED.load(SeqCst));
         }
     }
 
@@ -290,7 +314,8 @@ pub fn note_pause(may_store_to: &dyn Fn(u64) -> bool) {
 }
 
 /// The files that the next cut is to hold in place.
-pub fn paths() -> Vec<OsString> {
+pub fn paths(has_retries: bool) -> Vec<OsString> {
+    MAY_BE_KILLED.store(has_retries, SeqCst);
     let list =
         |state: &mut State| (state.follow_names(), state.files.iter().map(|it| it.path.clone().into()).collect()).1;
     if has_any() { with_state(list) } else { Vec::new() }
@@ -325,6 +350,7 @@ fn serve() {
             paused_at => paused_at.map_or(LEAST_PERIOD, |it| state.period.saturating_sub(it.elapsed())),
         });
         (has_views() && with_state(|state| state.stopwatch.take_notable())).then(repeats::tell_of_catching_up);
+        has_views().then(views::refuse_contested);
         if rest.is_zero() {
             with_state(|state| state.paused_at = Some(Instant::now()));
             cover();

@@ -63,17 +63,14 @@ impl OwnMap {
     /// Zeros, if it lies beyond the end of the file.
     pub fn page_at(&self, at: usize) -> [u8; PAGE_BYTES] {
         let mut page = [0; PAGE_BYTES];
-        upwell_interpose::read_memory(self.address + at, &mut page);
+        transfer(libc::SYS_process_vm_readv, page.as_mut_ptr(), self.address + at, PAGE_BYTES);
         page
     }
 
     /// Nothing is written beyond the end of the file.
     pub fn write(&self, at: usize, bytes: &[u8]) {
         assert!(at % PAGE_BYTES + bytes.len() <= PAGE_BYTES && at < self.size_bytes);
-        if upwell_interpose::read_memory(self.address + at, &mut [0]) > 0 {
-            // SAFETY: they lie in one page of this map, which its file has.
-            unsafe { crate::files::input_log::fill(self.address + at, bytes) };
-        }
+        transfer(libc::SYS_process_vm_writev, bytes.as_ptr().cast_mut(), self.address + at, bytes.len());
     }
 }
 
@@ -83,6 +80,14 @@ impl Drop for OwnMap {
     }
 }
 
+/// Through the kernel, since another process may shorten the file at any moment.
+fn transfer(number: libc::c_long, buffer: *mut u8, address: usize, size_bytes: usize) {
+    let here = libc::iovec { iov_base: buffer.cast(), iov_len: size_bytes };
+    let there = libc::iovec { iov_base: ptr::with_exposed_provenance_mut(address), iov_len: size_bytes };
+    // SAFETY: both callers have a buffer of that size, and an address within their map.
+    unsafe { libc::syscall(number, std::process::id(), &here, 1_usize, &there, 1_usize, 0_usize) };
+}
+
 fn address_of(made: *mut libc::c_void) -> io::Result<usize> {
     if made == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(made.expose_provenance()) }
 }
@@ -90,7 +95,8 @@ fn address_of(made: *mut libc::c_void) -> io::Result<usize> {
 /// A line of the kernel's list of a process's mappings.
 pub struct Listed {
     pub span: Range<usize>,
-    is_shared_and_writable: bool,
+    is_shared: bool,
+    is_writable: bool,
     pub inode: u64,
     pub path: PathBuf,
     /// The text up to its device, and from there on.
@@ -105,7 +111,8 @@ pub fn list(process: &str) -> Vec<Listed> {
         let (head, tail) = line.split_at(fields.get(..3)?.iter().map(|it| it.len() + 1).sum());
         Some(Listed {
             span: usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?,
-            is_shared_and_writable: fields[1] == b"rw-s",
+            is_shared: fields[1].ends_with(b"s"),
+            is_writable: fields[1].contains(&b'w'),
             inode: str::from_utf8(fields.get(4)?).ok()?.parse().ok()?,
             path: OsStr::from_bytes(fields.get(5)?.trim_ascii_start()).into(),
             head: head.into(),
@@ -117,12 +124,12 @@ pub fn list(process: &str) -> Vec<Listed> {
 
 /// The inodes that this process may store to.
 pub fn inodes_in(process: i32) -> impl Iterator<Item = u64> {
-    list(&process.to_string()).into_iter().filter(|it| it.is_shared_and_writable).map(|it| it.inode)
+    list(&process.to_string()).into_iter().filter(|it| it.is_shared).map(|it| it.inode)
 }
 
 /// The files of the worker's protected maps that this fork of it has too.
 pub fn writable_in(fork: i32) -> Vec<PathBuf> {
-    let listed = list(&fork.to_string()).into_iter().filter(|it| it.is_shared_and_writable);
+    let listed = list(&fork.to_string()).into_iter().filter(|it| it.is_shared && it.is_writable);
     let mut paths = super::with_state(|state| {
         let viewed = |inode| state.files.iter().find(|it| it.view.as_ref().is_some_and(|it| it.inode == inode));
         Vec::from_iter(listed.map(|it| viewed(it.inode).map_or(it.path, |file| file.path.clone())))

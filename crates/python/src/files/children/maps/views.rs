@@ -3,6 +3,9 @@
 //! A byte that is otherwise in the file is *in doubt*: it is the lost attempt's, or another process's. Each byte that
 //! the tree changes goes to the file, and is then in doubt no more. The tree has the file again once none is, or once
 //! it has got further than the lost attempt can have.
+//!
+//! But it may have been waiting for one of them, so a tree that lives on is first *shown* the rest for as long again. If
+//! it then changes any, that may have been its own all along, and the step raises.
 
 use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
 use std::path::{Path, PathBuf};
@@ -65,10 +68,10 @@ fn insist<T>(mut pause: impl FnMut() -> Result<T, Declined>) -> T {
 
 impl View {
     /// None if nothing is in doubt.
-    fn of(twin: &[u8], alias: &OwnMap, size_bytes: u64) -> io::Result<Option<Self>> {
+    fn of(twin: &[u8], alias: &OwnMap, size_bytes: u64, has_suspects: bool) -> io::Result<Option<Self>> {
         let pages = || twin.chunks(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES));
         let in_doubt = Vec::from_iter(pages().filter(|(page, at)| *page != alias.page_at(*at)).map(|(_, at)| at));
-        if in_doubt.is_empty() {
+        if in_doubt.is_empty() && !has_suspects {
             return Ok(None);
         }
         let name = format!("{NAME}-{:x}", alias.address);
@@ -104,7 +107,9 @@ impl MappedFile {
         let (Some(view), Some(twin), mut has_changed) = (&self.view, &mut self.twin, false) else { return false };
         for (twin, at) in twin.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
             let page = view.memory.page_at(at);
-            if *twin != page {
+            let is_suspect = |byte: usize| self.suspects.get(&at).is_some_and(|it| it[byte]);
+            self.is_contested |= *twin != page && (0..PAGE_BYTES).any(|it| twin[it] != page[it] && is_suspect(it));
+            if *twin != page && !self.is_contested {
                 protected::await_lease();
                 let mut start = 0;
                 while let Some(first) = (start..PAGE_BYTES).find(|it| twin[*it] != page[*it]) {
@@ -116,6 +121,21 @@ impl MappedFile {
             }
         }
         has_changed
+    }
+
+    /// Gives the view what else has changed in the file.
+    fn show_others_stores(&mut self, are_suspect: bool) {
+        let (Some(view), Some(twin)) = (&mut self.view, &mut self.twin) else { return };
+        for (twin, at) in twin.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
+            let page = self.alias.page_at(at);
+            for byte in (0..if *twin == page { 0 } else { PAGE_BYTES }).filter(|it| twin[*it] != page[*it]) {
+                view.memory.write(at + byte, &page[byte..=byte]);
+                if are_suspect && view.in_doubt.binary_search(&at).is_ok() {
+                    self.suspects.entry(at).or_insert_with(|| vec![false; PAGE_BYTES])[byte] = true;
+                }
+            }
+            (*twin != page).then(|| twin.copy_from_slice(&page));
+        }
     }
 
     fn put_back(&mut self) {
@@ -141,12 +161,19 @@ impl State {
     pub(super) fn follow_views(&mut self) -> Duration {
         let began = Instant::now();
         self.files.iter_mut().for_each(|it| _ = it.publish());
-        let bytes_in_doubt = self.files.iter_mut().map(MappedFile::count_bytes_in_doubt).sum();
-        if bytes_in_doubt < self.progress.0 {
-            self.progress = (bytes_in_doubt, Duration::ZERO);
+        if self.files.iter().any(|it| it.is_contested) {
+            return TICK;
         }
-        let is_look_due = self.stopwatch.since_lap() > LOOK_GAP;
-        if bytes_in_doubt == 0 || (is_look_due && self.has_overtaken_lost_attempt()) {
+        if self.is_shown_all {
+            self.files.iter_mut().for_each(|it| it.show_others_stores(false));
+        } else {
+            let bytes_in_doubt = self.files.iter_mut().map(MappedFile::count_bytes_in_doubt).sum();
+            if bytes_in_doubt < self.progress.0 {
+                self.progress = (bytes_in_doubt, Duration::ZERO);
+            }
+        }
+        let is_explained = self.progress.0 == 0 && self.files.iter().all(|it| it.suspects.is_empty());
+        if is_explained || (self.stopwatch.since_lap() > LOOK_GAP && self.has_overtaken_lost_attempt()) {
             self.end_views();
         }
         TICK.max(began.elapsed() / 4)
@@ -159,7 +186,14 @@ impl State {
         let have_ended = viewers.is_empty() && self.permit.is_none() && !protected::may_be_storing();
         viewers.push(std::process::id() as i32);
         self.progress.1 += self.stopwatch.lap(&viewers);
-        have_ended || self.progress.1 > self.period * SPEED_RATIO + MARGIN
+        let is_time_up = self.progress.1 > self.period * SPEED_RATIO + MARGIN;
+        if is_time_up && !std::mem::replace(&mut self.is_shown_all, true) {
+            self.files.iter_mut().for_each(|it| it.show_others_stores(true));
+            self.progress.1 = Duration::ZERO;
+            return false;
+        }
+        // Its last stores may have come since the last look.
+        (have_ended || is_time_up) && !self.files.iter_mut().any(|it| (it.publish(), it.is_contested).1)
     }
 
     pub(super) fn end_views(&mut self) {
@@ -174,7 +208,7 @@ impl State {
             insist(|| {
                 remapping::remap(&replacements, Pass(Filter::PASS), || files.iter_mut().for_each(|it| _ = it.publish()))
             });
-            self.files.iter_mut().for_each(|it| it.view = None);
+            self.files.iter_mut().for_each(|it| (it.view, it.suspects) = Default::default());
             HAS_VIEWS.store(false, SeqCst);
         }
     }
@@ -224,7 +258,7 @@ fn show_views() -> io::Result<()> {
         let mut replacements = Vec::new();
         for file in &mut state.files {
             let Some(twin) = &file.twin else { continue };
-            file.view = View::of(twin, &file.alias, file.path.metadata()?.len())?;
+            file.view = View::of(twin, &file.alias, file.path.metadata()?.len(), !file.suspects.is_empty())?;
             let forth =
                 |view: &View| Replacement { from: file.alias.address, to: view.memory.address, path: view.path() };
             replacements.extend(file.view.as_ref().map(forth));
@@ -234,7 +268,7 @@ fn show_views() -> io::Result<()> {
             state.files.iter().filter(|it| inodes.contains(&it.inode)).for_each(|it| it.fence(process));
         }
         insist(|| remapping::remap(&replacements, Pass(Filter::PASS), || ()));
-        (state.progress, state.stopwatch) = ((usize::MAX, Duration::ZERO), Stopwatch::new());
+        (state.progress, state.stopwatch, state.is_shown_all) = ((usize::MAX, Duration::ZERO), Stopwatch::new(), false);
         (state.life, state.paused_at) = (incarnation(), Some(Instant::now()));
         HAS_VIEWS.store(!replacements.is_empty(), SeqCst);
         io::Result::Ok(())
@@ -244,10 +278,23 @@ fn show_views() -> io::Result<()> {
     Ok(())
 }
 
+/// A step that goes on regardless has its stores published.
+pub fn refuse_contested() {
+    let contested =
+        |state: &mut State| Vec::from_iter(state.files.iter().filter(|it| it.is_contested).map(|it| it.path.clone()));
+    for path in with_state(contested) {
+        repeats::refuse_stores(&path, "its child processes");
+        let forget = |it: &mut MappedFile| (it.is_contested, it.suspects) = Default::default();
+        with_state(|state| state.files.iter_mut().filter(|it| it.path == path).for_each(forget));
+    }
+}
+
 /// Ahead of what may show another process the files.
 pub fn publish() {
     if has_views() && has_any() {
-        with_state(|state| state.files.iter_mut().filter_map(|it| it.publish().then_some(it)).for_each(|it| it.sync()));
+        with_state(|state| state.files.iter_mut().for_each(|it| _ = it.publish()));
+        refuse_contested();
+        with_state(|state| state.files.iter_mut().for_each(|it| (it.publish(), it.sync()).1));
     }
 }
 
