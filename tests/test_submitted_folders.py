@@ -81,7 +81,7 @@ WRITERS = {
     "a database": "import sqlite3; sqlite3.connect('made.txt', isolation_level=None).execute('create table t (n)')",
     "DuckDB": "import duckdb; duckdb.connect('made.txt').execute('create table t (n int)').close()",
     "HDF5": "import h5py; h5py.File('made.txt', 'w').close()",
-    "Parquet": "import polars; polars.DataFrame({'n': [1]}).write_parquet('made.txt')",
+    "a tensor": "import torch; torch.save(torch.zeros(3), 'made.txt')",
     "an array": "import numpy; numpy.zeros(3).tofile('made.txt')",
     "a map": "import numpy; numpy.memmap('made.txt', 'u1', 'w+', shape=3).flush()",
     "a replacement": "write('/tmp/' + str(os.getpid())); shutil.move('/tmp/' + str(os.getpid()), 'made.txt')",
