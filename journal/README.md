@@ -29,7 +29,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Replay and recovery.** [Recording inputs](recorded-inputs.md) · [a net under that](the-net.md) · [a gate for its outputs](output-gate.md) · [What a checkpoint holds](actor-checkpoints.md) · [a job's own files](own-files.md) · [appends by the node](node-appends.md) · [native code's files](native-files.md) · [a fault at every system call](sweeps.md) · [changes that no tape has](covered-changes.md) · [locks that outlive their holder](reserved-locks.md) · [state outside the instance](state-outside-the-instance.md) · [which pickles to trust](trusting-pickles.md) · [state in libraries](state-in-libraries.md) ·
 [PyTorch in one](pytorch.md) · [when to take one](pacing-checkpoints.md) · [old actors](old-actors.md) ·
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
-[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no output without one](no-output-without-a-cut.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [their stores to maps](childrens-stores.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
+[images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no wait gives up](no-wait-gives-up.md) · [no output without one](no-output-without-a-cut.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [their stores to maps](childrens-stores.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
 
 **Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
@@ -176,7 +176,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F975](bugs/F975-new-file-is-read-back.md): a library read its own later writes, in a file that it had begun afresh.
 - [F976](bugs/F976-thread-committed-again.md): a library's thread committed a row to SQLite twice.
 - [F990](bugs/F990-file-kept-a-lost-runs-draws.md): a file kept what a lost run had drawn.
-- [F991](bugs/F991-task-makes-its-folders-again.md): a task made all its folders again, under other names. **Still open, in whole or in part.**
+- [F991](bugs/F991-task-makes-its-folders-again.md): a task made all its folders again, under other names.
 - [F979](bugs/F979-own-log-is-disowned.md): an actor took its own append for another's.
 - [F980](bugs/F980-two-cuts-for-each-copied-file.md): a copy of 90 files took over ten seconds.
 - [F942](bugs/F942-own-file-comes-back-empty.md): an async actor finds its own file empty.
@@ -667,7 +667,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.
 - [M1218](bugs/M1218-displaced-work-loses-its-resources.md): waiting groups took the resources of work whose node has restarted.
 - [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice.
-- [F1907](bugs/F1907-rest-of-a-message-lost-its-descriptor.md): the rest of an interrupted `recvmsg` lost its descriptors. **Still open, in whole or in part.**
+- [F1907](bugs/F1907-rest-of-a-message-lost-its-descriptor.md): the rest of an interrupted `recvmsg` lost its descriptors.
 - [F1906](bugs/F1906-partial-cut-was-never-turned-to.md): beside something that no snapshot holds, native code made its folders twice.
 - [F1905](bugs/F1905-change-beside-the-gil-passed-the-door.md): a change beside a kept GIL went ahead in silence.
 - [R1904](bugs/R1904-obstacle-outlived-its-task.md): a task went without snapshots for what had hindered an earlier one.
@@ -676,14 +676,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O1901](bugs/O1901-failed-run-was-run-again.md): a script's run of Train that had failed was run again.
 - [O1900](bugs/O1900-resumed-search-reseeded-the-script.md): a resumed search gave its script other random numbers.
 - [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice. **Still open, in whole or in part.**
-- [R1908](bugs/R1908-marker-finds-no-waypoint.md): work that leaves a marker and crashes lost all its cuts. **Still open, in whole or in part.**
+- [R1908](bugs/R1908-marker-finds-no-waypoint.md): work that leaves a marker and crashes lost all its cuts.
 - [R2600](bugs/R2600-idle-cut-passed-for-progress.md): a warm task crashed at its marker without end.
 - [R2601](bugs/R2601-base-rested-on-a-freed-image.md): a warm worker's cuts rested on an image that had been freed.
 - [R2300](bugs/R2300-raced-replay-changed-files.md): a replay with threads silently made other files than its first run.
 - [O2302](bugs/O2302-ending-script-gave-up-its-cuts.md): a script that died as it was ending ran again from its start.
 - [R2303](bugs/R2303-logged-port-reset-a-connection.md): a port in a log cost an actor its connection.
 - [O2301](bugs/O2301-live-run-had-free-replays.md): a script that died during a search had its inputs blamed.
-- [F1907](bugs/F1907-rest-of-a-message-lost-its-descriptor.md): the rest of an interrupted `recvmsg` lost its descriptors. **Still open, in whole or in part.**
 - [F1906](bugs/F1906-partial-cut-was-never-turned-to.md): beside something that no snapshot holds, native code made its folders twice.
 - [F1905](bugs/F1905-change-beside-the-gil-passed-the-door.md): a change beside a kept GIL went ahead in silence.
 - [L2206](bugs/L2206-look-at-frames-deadlocks.md): a threaded actor hangs as the engine looks at its threads.

@@ -281,3 +281,11 @@ Nine programs of open hangs and errors failed 8 runs of 8, and are now strict. T
 | The task that ends its worker amid a bundle, which counts its attempts by an append | The same with `"warn"` |
 Three programs pause a worker at its own write or save, which no longer come once [the node makes appends](node-appends.md): `thawed_task_appends_in_the_act.py`, `thawed_task_appends_after_its_save.py` and `equal_line_passes_for_an_unwritten_one.py`.
 Each now calls `make_own_appends`, and is otherwise unchanged. The node's path has `equal_line_beside_the_nodes_append.py`, the unchanged `thawed_task_appends_again.py`, and the tests in `runtime/src/appends`.
+An output that can have no cut [now fails its step](no-wait-gives-up.md), so `test_inexact.py` has become `test_obstacles.py`. Its obstacle is now 2,100 native threads, since a snapshot holds the earlier one.
+
+| Test | Its successor |
+|---|---|
+| `test_it_warns_and_its_replay_fails_before_a_second_version_takes_effect` | `test_a_task_fails_before_anything_takes_effect`: not even a first version does. `test_one_that_may_diverge_goes_on_with_a_warning` has the warning |
+| `test_a_threads_change_beside_one_endless_operation_goes_ahead_with_a_warning` | `..._fails_its_task`, and the folder is not made |
+| `test_what_was_in_one_tasks_way_does_not_count_against_the_next` | The same, with `on_divergence="warn"` |
+| `test_one_that_always_crashes_still_fails` | The same. Its replay differs, so its error is now `NondeterminismError` |

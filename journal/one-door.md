@@ -51,7 +51,7 @@ The rows that name no bug or test are from reading.
 
 **Tried, and undone.** To mark a history when it falls back from its chain. Tasks that had gone on rightly by the matcher then failed, in the simulator and seemingly across an upgrade. That must wait until chains are restored there.
 
-**Rejected.** To wait in every case: a cut that always fails would hang a program with no fault.
+**Rejected.** To wait in every case: a cut that always fails would hang a program with no fault. The door has [since been shut](no-wait-gives-up.md) for most, by failing the step instead.
 
 ## A sample of the whole matrix
 

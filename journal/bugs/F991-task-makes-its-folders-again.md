@@ -14,3 +14,6 @@ These were all right: a plain kill of the worker or the node; one after the task
 [R1904](R1904-obstacle-outlived-its-task.md) and [F1906](F1906-partial-cut-was-never-turned-to.md) were two more ways to the same end, and are fixed. The first would explain the traces, since 128 failed tries also take seconds.
 
 A new load then ran such tasks on five nodes for two minutes, with a node killed or frozen every few seconds, and workers killed in between. All 101 were right. But so were all 86 on `9dd278cd`, so that load proves nothing, and the bug stays listed.
+
+**Closed, with its cause still a guess.** The traces name a cut that failed 128 times, after which the output used to leave without one. [It now waits](../no-wait-gives-up.md), and a replay that comes to another name after a draw raises.
+The check of the promises was then repeated on seven nodes, with 64 faults of 27 kinds in four minutes. All 272 tasks, threads and scripts that named folders by native draws were right. That load was not run on an older build, so it does not show which change did it.

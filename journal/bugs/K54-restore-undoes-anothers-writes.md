@@ -56,3 +56,6 @@ No run without a failure has that order. To undo the other loses confirmed data,
 
 **To hold a command's `flock`** for as long as another work item has that lock reserved was tried. A command that waited through the holder's death then wrote last, and the actor lived.
 But no signal ends a held call, so `flock -w 1` did not give up, with no failure at all. So it was not kept. The worker would have to refuse or restart such a call, and to look again once the kernel had granted the lock.
+
+**On a local disk a waiter took the lock after five minutes,** since the holder may have gone on elsewhere with a copy. One that was only slow to come back was then ended. The waiter cannot tell the two apart, so now its own request fails, with `ENOLCK`. The driver is told after 10 s, on any disk.
+To wait for good would hang in the first case. No test waits so long. In one trial the holder's node could start no worker: the waiter raised after 367 s, and the holder then went on with its file whole.

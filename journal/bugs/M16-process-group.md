@@ -30,3 +30,5 @@ The tester of the core found six more shapes in which every later collective rai
 The others are a `DataLoader` with workers, TensorBoard (now and then), and `recv` from any rank. Most of them probably force cuts, from which the lost rank goes on without its connections.
 
 **A member that is lost as it joins** has no record of the group yet, so its replay joins alone, and waits. The others raise after 60 s. A whole run met this when a starved node was taken for dead, in the setup of `rank_that_catches_errors_parts_from_its_peer.py`. Killing a rank just ahead of its record shows the same. Its neighbour could save a note of the group for it, which would leave a death within `init_process_group` itself. That has not been tried.
+
+**Any constructor.** Only a group's replay turned to the reserve before it raised. Any other actor whose constructor raised in a replay was dead, as one is whose server has gone, though a cut had all its state. That is now a difference like any other (`test_a_constructor_that_raises_in_a_replay_goes_on_from_the_reserve`).

@@ -17,3 +17,16 @@ The record itself does not show this, but a program that dies just there has the
 
 **That fix was incomplete,** as CI showed in one run of three. A log of the node's requests had the notice just after the last cut, followed by a turn of the main thread. Turns and inputs wait in the worker for its next
 request, and that cut had left them there. Now the inputs are sent ahead of it, and later turns wait for the notice instead of causing it. `script_with_a_daemon_dies_as_it_ends.py` has both.
+
+## Finalizers
+
+A finalizer's change still outdated the last cut, so a death after it ran the script's children again. An unclosed file is enough for that. No cut can be taken once the interpreter is ending, since no other thread gets it and no import works.
+
+| Option | Why, or why not |
+|---|---|
+| Give a process that goes on from the last cut the inputs that were logged after it | A chain would need a place in every input stream, which is a new stored format |
+| Hold the daemon threads back as a loan of the interpreter does, and finalize early | A finalizer that joins one would hang. Python ends such a thread instead |
+| **Let go of the script's data ahead of the last cut, unless it has a daemon thread** | Chosen. Such a thread would find its globals gone |
+
+The finalizers of other modules, and all those of a script with a daemon, still run late. A death after one has changed something leads to a replay, which raises if it comes to a child's changes, to other bytes or to a new unlogged name.
+The tests are `scripts_finalizer_runs_its_children_again.py` and `late_finalizer_has_a_folder_made_again.py`.

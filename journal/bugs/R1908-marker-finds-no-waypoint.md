@@ -26,3 +26,18 @@
 Both have since been traced, to [R2600](R2600-idle-cut-passed-for-progress.md) and [R2601](R2601-base-rested-on-a-freed-image.md). One more way is open: a waypoint may lie between the look at a marker and its making, which then raises `FileExistsError`.
 
 A threaded actor with one marker for each call, in `tests/net/test_waypoints.py`, crashed 20 to 60 times and then died, in 10 runs of 24 at a load of about 100. That was not traced.
+
+## Closed
+
+None of the three programs is right on 0.2.0 (two runs each). A sleep of 0.2 s between the look and the `mkdir` gave `FileExistsError` every time, in a task, a threaded actor and an async one.
+
+| Cause | Fix |
+|---|---|
+| The cut that follows a change is taken lazily, and may fall between the next look and its change | If a change fails on a path that the step knows only from before its restore, the worker says so (`Op::StaleLook`). A chain that has gone back then goes one further. One that has not is left alone, since a stranger may have made the file |
+| Such idle cuts counted as progress, and pushed useful waypoints off the list | Progress is now the count of cuts that a thread has waited for. Between two of those at most two waypoints are kept |
+| A new base ended the waypoints | It waits for the next call, item or reply, until the chain is three times as long as usual |
+
+**Rejected.** To make no waypoint of an idle cut. It is the best place to go back to after a command or a commit, and another thread's change can still fall after a look.
+
+The threaded actor's death under load was not seen again, before these changes or after: three copies of its test on one core passed before them. The last two rows are its likely causes, by reading.
+`crash_once_slowly` in `tests/net/test_waypoints.py` shows the first. Native code that looks and then makes its marker is not followed, and may still be told `EEXIST`.

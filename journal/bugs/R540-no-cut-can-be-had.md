@@ -28,3 +28,7 @@ There is still no cut:
 A chain whose last cut has found a thread on its way to a crash now [goes back to an earlier one](O1615-report-loses-a-callbacks-lines.md). It is still dropped if the cut of its last call, item or reply is doomed too (`record/doomed_cut_with_a_call_mixes_two_runs.py`):
 no state then both agrees with that output and gets past the crash. It is also dropped if it was sealed for a secret, and every node has been down since.
  The open call of an actor that asks for pickles has none either, and goes on with a warning.
+
+## No wait gives up
+
+That list is closed: [an output now waits, or its step fails](../no-wait-gives-up.md). The same entry goes through the bug's other clauses, and says what is left.
