@@ -55,10 +55,7 @@ _RESULT = site_of(_STORED_AS, "result")
 _ENDED = site_of(_STORED_AS, "ended")
 """Not every outcome can be logged."""
 _RESUMED = "The script has lost its process. Its run goes on from its checkpoints, as after Tuner.restore()."
-_SKIPPED = (
-    "The script has lost its process, and no snapshot could be used. A run that had ended gives its result again, "
-    "but what its callbacks did to the script's variables and open files is lost."
-)
+_SKIPPED = "no snapshot has what the callbacks of a finished run did to its variables and open files"
 
 
 class _Arguments(list[str]):
@@ -167,7 +164,7 @@ class Script:
         """For a run of Tune or Train, which has its own recovery. A replay does it live, then goes on replaying."""
         # `upwell submit` has no use for a worker's modules.
         from upwell._worker.effects.files.handles import placed_writers
-        from upwell._worker.replay import outside
+        from upwell._worker.replay import notices, outside
         from upwell._worker.replay.contents import NO_STEP
         from upwell._worker.replay.spawning import without_turns
 
@@ -178,9 +175,7 @@ class Script:
             record(_OUTSIDE, True)
         ending = outside.Request(site := replayed(_RESULT, lambda: site_of(os.urandom(8))))
         if (has_ended := recall(site_of(_ENDED, site))) or ending.is_logged:
-            task_context.report_doubt()  # Only a snapshot has what the run's callbacks did.
-            self._session.flush()
-            self._session.warn_once(self.driver, "skipped", _SKIPPED)
+            notices.refuse("skipped", _SKIPPED)
         for writer in placed_writers() if past else ():
             if writer.can_rewind():
                 writer.rewind()  # The run's callbacks may write to it.
