@@ -22,3 +22,5 @@ A third showed now and then: a step that had forgotten its inputs went back thro
 **Tests.** `commands/submitted_tune_script_keeps_its_report.py` and `tests/net/test_waypoints.py`.
 
 **Cost.** `Record::Waypoint`, some 30 bytes with each cut for a side effect. Such a crash takes up to eight more restores. What follows the marker may be done twice.
+
+**With no snapshot to turn to,** such a replay now raises, where it warned and went on without the callbacks' work. What a live run changes is left out of the script's notes of unlogged changes: with those, `submitted_tune_run_loses_four_nodes.py` raised for a file that Tune itself rewrites.

@@ -29,6 +29,10 @@ pub fn set_outside_history(is_outside: bool) {
     IS_OUTSIDE_HISTORY.store(is_outside, Relaxed);
 }
 
+pub fn is_outside_history() -> bool {
+    IS_OUTSIDE_HISTORY.load(Relaxed)
+}
+
 pub(super) fn listen(session: &Session) {
     if SPEAKER.set((session.submitter.exchange.clone(), session.submitter.contexts)).is_err() {
         return;

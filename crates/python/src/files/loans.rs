@@ -33,7 +33,7 @@ thread_local! {
 }
 
 /// A library's own thread must not touch thread-local variables.
-fn is_pythons_thread() -> bool {
+pub fn is_pythons_thread() -> bool {
     // SAFETY: it only reads a key of the thread's.
     !unsafe { ffi::PyGILState_GetThisThreadState() }.is_null()
 }

@@ -46,8 +46,13 @@ fn steps() -> MutexGuard<'static, BTreeMap<TaskId, Files>> {
     STEPS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// A library's thread may be working for any of them.
+/// A library's thread may be working for any of them. But a script's run of Tune or Train has a recovery of its own.
 fn running_input_logs() -> Vec<InputLog> {
+    let is_recorded =
+        || super::loans::is_pythons_thread() && crate::inputs::recorder().is_some_and(|it| it.is_recording());
+    if upwell_client::last_words::is_outside_history() && !is_recorded() {
+        return Vec::new();
+    }
     let input_logs = InputLog::of_running_steps();
     steps().retain(|step, _| input_logs.iter().any(|input_log| input_log.step == *step));
     for input_log in &input_logs {
