@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import mmap
 import os
 import secrets
 import socket
@@ -68,9 +69,25 @@ def start_child_with_timer(_):
     return child, child.stdout.readline()
 
 
-@pytest.mark.parametrize(
-    "make", [open_terminal, open_fifo, share_memory, make_timer, delete_working_folder, start_child_with_timer]
-)
+def hide_from_forks(_):
+    (memory := mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE)).madvise(mmap.MADV_DONTFORK)
+    return memory
+
+
+def keep_client_waiting(_):
+    server = socket.create_server(("127.0.0.1", 0))
+    return server, socket.create_connection(server.getsockname()), subprocess.Popen(["sleep", "999"])
+
+
+def queue_descriptor(_):
+    socket.send_fds((pair := socket.socketpair())[0], [b"x"], [0])
+    return pair, subprocess.Popen(["sleep", "999"])
+
+
+THINGS = open_terminal, open_fifo, share_memory, make_timer, delete_working_folder, start_child_with_timer
+
+
+@pytest.mark.parametrize("make", [*THINGS, hide_from_forks, keep_client_waiting, queue_descriptor])
 def test_so_has_one_that_keeps_what_no_image_holds(on_cluster, tmp_path, make):
     @remote(max_concurrency=2)
     class Console:

@@ -43,8 +43,13 @@ enum Treatment {
 }
 
 pub fn is_left(mapping: &Mapping, options: &Options) -> bool {
-    let name = mapping.name();
-    options.leave_mappings.iter().any(|part| name.contains(part))
+    let name = name_of(mapping);
+    options.leave_mappings.iter().any(|part| if mapping.has_file() { name.contains(part) } else { name == *part })
+}
+
+/// As a refusal gives it.
+pub fn name_of(mapping: &Mapping) -> String {
+    if mapping.has_file() { mapping.name() } else { format!("{:#x}", mapping.range.start) }
 }
 
 fn stood_in_for<'a>(mapping: &Mapping, options: &'a Options) -> Option<&'a Path> {
@@ -60,7 +65,7 @@ fn treatment(mapping: &Mapping, options: &Options) -> Result<Treatment, Declined
         return Ok(Treatment::Copied);
     }
     if !mapping.has_file() && !mapping.is_shared {
-        return Ok(Treatment::Anonymous);
+        return Ok(if is_left(mapping, options) { Treatment::Left } else { Treatment::Anonymous });
     }
     let name = mapping.name();
     if stood_in_for(mapping, options).is_some() {

@@ -70,7 +70,8 @@ pub struct Options<'a> {
     pub carried_sockets: Vec<u64>,
     /// Whether its descendants come back with it, rather than are declined.
     pub carries_children: bool,
-    /// Whether it does without unusual POSIX timers, a deleted working folder, and any children that are not carried.
+    /// Whether it does without unusual POSIX timers, a deleted working folder, what is on its way to a socket, and
+    /// any children that are not carried.
     pub is_last_resort: bool,
     /// Whether they then stand still.
     pub hold: tree::Hold,

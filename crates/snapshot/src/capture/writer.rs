@@ -162,8 +162,7 @@ pub fn complete(
         forked.get(place).is_none_or(|other| other.range.start >= mapping.range.end)
     });
     if let Some(lost) = absent.iter().find(|mapping| !layout::is_left(mapping, options)) {
-        let path = if lost.has_file() { lost.name() } else { format!("{:#x}", lost.range.start) };
-        return Err(Declined::Mapping { path, why: "is hidden from forks".into() });
+        return Err(Declined::Mapping { path: layout::name_of(lost), why: "is hidden from forks".into() });
     }
     forked.extend(absent);
     forked.sort_by_key(|mapping| mapping.range.start);

@@ -121,7 +121,10 @@ impl<'a> Inventory<'a> {
         };
         let is_about_to_be_closed =
             |entry: &Entry| entry.path.ends_with("anon_inode:[pidfd]") && entry.info().contains("\nPid:\t-1");
-        if tree.is_some() && entries.iter().any(|entry| is_in_transit(entry) || is_about_to_be_closed(entry)) {
+        if tree.is_some()
+            && !options.is_last_resort
+            && entries.iter().any(|entry| is_in_transit(entry) || is_about_to_be_closed(entry))
+        {
             return Err(Declined::Failed("a connection or a descriptor was on its way to or from a process".into()));
         }
         for place in 0..entries.len() {

@@ -68,7 +68,8 @@ def _leave_out(refusal: SnapshotDeclined, number: int, target: str, options: dic
     if is_about_children:
         Nondeterminism.note_left_children(_children())
     were_carried = is_about_children and options.pop("carries_children", False)
-    return (is_about_children or not refusal.is_passing) and (_set(options, "is_last_resort") or were_carried)
+    may_go = is_about_children or not refusal.is_passing or " on its way " in str(refusal)
+    return may_go and (_set(options, "is_last_resort") or were_carried)
 
 
 def _children() -> list[int]:
