@@ -22,7 +22,7 @@ A failed cut that nothing waited for used to leave the chain behind too, with no
 | No memory for a secret's image | The same after 60 s | The same path; none of its own |
 | One operation keeps the GIL | The same after 40 s | The same file |
 | Full disks, and a cut for coroutines or native files | It is a precaution only while a replay would be exact: no draw, no unlogged change but to a log, no child's change. Otherwise `OutOfDiskError` | `nearly_full_disk_refuses_a_cut.py`, for the first |
-| A script's finalizers | [Mostly ahead of the last cut](bugs/O2302-ending-script-gave-up-its-cuts.md#finalizers) | There |
+| A script's finalizers | [Ahead of the last cut where that is safe](bugs/O2302-ending-script-gave-up-its-cuts.md#finalizers) | There |
 | A replay with no cut makes files under other names | It raises. The log has the order of logged changes, and the folder of each unlogged name that follows a draw or a race | `late_finalizer_has_a_folder_made_again.py` |
 | The open call of an actor with pickles | It has cuts from the draw to the reply, which has a pickle. With `__upwell_save__` the call raises | `tests/net/test_pickled_draws.py` |
 | A replay writes other bytes: beside a connection, in an actor, or after a cut of its own | It turns to the reserve, or else raises | `tests/net/test_partial.py`, `raced_task_with_a_connection_leaves_its_log.py` |
@@ -42,3 +42,9 @@ Each write to a file takes two more native calls, to look at threads and at the 
 - **That a thread which blocks the stopping signal would do as a test's obstacle.** The net lets none do that. With 1,030 threads a cut still got through in two actors of four, probably since signals of earlier tries stopped some that were then not counted. So the tests start 2,100.
 - **That the note of an unlogged name could be sent at any time.** With threads it was saved ahead of the first cut, and a replay then raised for a folder that had never been made. It now waits for a current cut, as the notes of other changes do.
 - **That unread entries mean changes ahead.** A library may have skipped a mere reading. So a new change counts as another only if the log has a different one at its place in the order.
+
+## A second reading
+
+It tried 21 programs. Eight that 0.2.0 finishes now failed with no fault. Two were [a script's ending](bugs/O2302-ending-script-gave-up-its-cuts.md#finalizers). Three had a client in a backlog, or a queued descriptor, beside a child, and one had a mapping that is hidden from forks.
+No cut got past those even as a last resort, which the door had hidden. They are now left out of a partial one (`tests/recovery/test_reserve.py`). The other two have 1,100 threads, and 170 files under a limit of 200. They fail as intended, and are listed.
+It also asked that a restore raise at once where it lacks something. That was not done: work that never uses the thing again is right today, and its use is an error already.

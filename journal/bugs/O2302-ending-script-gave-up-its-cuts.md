@@ -26,7 +26,8 @@ A finalizer's change still outdated the last cut, so a death after it ran the sc
 |---|---|
 | Give a process that goes on from the last cut the inputs that were logged after it | A chain would need a place in every input stream, which is a new stored format |
 | Hold the daemon threads back as a loan of the interpreter does, and finalize early | A finalizer that joins one would hang. Python ends such a thread instead |
-| **Let go of the script's data ahead of the last cut, unless it has a daemon thread** | Chosen. Such a thread would find its globals gone |
+| Let go of all of the script's data ahead of the last cut, unless it has a daemon thread | Built first. A second reading broke it twice with no fault: by a `sys.stdout` that writes to a global, and by a C thread's callback |
+| **Let go only of the globals that none of its functions names, if it has cuts and has had no threads** | Chosen. No code that can still run will miss those |
 
-The finalizers of other modules, and all those of a script with a daemon, still run late. A death after one has changed something leads to a replay, which raises if it comes to a child's changes, to other bytes or to a new unlogged name.
-The tests are `scripts_finalizer_runs_its_children_again.py` and `late_finalizer_has_a_folder_made_again.py`.
+All other finalizers still run late. A death after one has changed something leads to a replay, which raises if it comes to a child's changes, to other bytes or to a new unlogged name.
+The tests are `scripts_finalizer_runs_its_children_again.py`, `ending_script_loses_its_streams_global.py` and `late_finalizer_has_a_folder_made_again.py`.

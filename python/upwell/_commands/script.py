@@ -35,7 +35,7 @@ from upwell._native import Leftovers, Recorder, Spooler, TaskContext
 from upwell._worker.patching.import_hooks import when_imported
 
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterator
+    from collections.abc import Callable, Container, Iterator
 
     from upwell._native import ObjectRef, Run
 
@@ -56,6 +56,10 @@ _ENDED = site_of(_STORED_AS, "ended")
 """Not every outcome can be logged."""
 _RESUMED = "The script has lost its process. Its run goes on from its checkpoints, as after Tuner.restore()."
 _SKIPPED = "no snapshot has what the callbacks of a finished run did to its variables and open files"
+
+
+_names_in_use = {"__builtins__", "__spec__", "__loader__"}
+"""The script's globals that Python or any of its functions may read."""
 
 
 class _Arguments(list[str]):
@@ -148,9 +152,7 @@ class Script:
         atexit._run_exitfuncs()
         for wait in before_exit:
             wait()
-        # No cut can be taken once the interpreter is ending. But only that would stop a daemon from using these.
-        if not any(it.daemon and not it.name.startswith(("upwell-", "Dummy-")) for it in threading.enumerate()):
-            _release_data(namespace)
+        _finalize_ahead_of_last_cut(namespace)
         if process.actor and process.actor.background:
             from upwell._worker.replay.spawning import leave_turns
 
@@ -412,7 +414,8 @@ def _execute(path: str, source: str, argv: list[str], namespace: dict[str, Any])
     linecache.cache[path] = len(source), None, source.splitlines(keepends=True), path
     try:
         try:
-            exec(compile(source, path, "exec", dont_inherit=True), namespace)
+            _names_in_use.update(_names_in_functions(code := compile(source, path, "exec", dont_inherit=True)))
+            exec(code, namespace)
         except SystemExit:
             raise
         except BaseException as error:
@@ -443,9 +446,22 @@ def _release(namespace: dict[str, Any]) -> None:
         namespace.pop(name, None)
 
 
-def _release_data(namespace: dict[str, Any]) -> None:
+def _finalize_ahead_of_last_cut(namespace: dict[str, Any]) -> None:
+    """None can be taken once the interpreter is ending. But until then threads, streams and handlers may run."""
+    from upwell._worker.replay import native_races
+
+    if process.has_cuts() and not native_races.have_threads_run():
+        _release_data(namespace, kept=_names_in_use)
+
+
+def _names_in_functions(code: types.CodeType) -> set[str]:
+    inner = (it for it in code.co_consts if isinstance(it, types.CodeType))
+    return {name for it in inner for name in (*it.co_names, *_names_in_functions(it))}
+
+
+def _release_data(namespace: dict[str, Any], kept: Container[str] = ()) -> None:
     code = types.ModuleType, types.FunctionType, types.BuiltinFunctionType, type, int, float, str
     for name in list(reversed(namespace)):
-        if not issubclass(type(namespace.get(name)), code):
+        if name not in kept and not issubclass(type(namespace.get(name)), code):
             namespace.pop(name, None)
     gc.collect()

@@ -201,6 +201,7 @@ class Process:
         self.begin_cuts: Callable[[], None] = lambda: None
         self.resume_cuts: Callable[[], None] = lambda: None
         self.end_cuts: Callable[[], None] = lambda: None
+        self.has_cuts: Callable[[], bool] = bool
         self.begin_turns: Callable[[FrameType], Any] | None = None
         """If an actor's own code is behind that frame, it takes turns from now on, and this gives the logical
         thread."""

@@ -27,6 +27,11 @@ def note_threads() -> None:
     _noticed_in = _work_item()
 
 
+def have_threads_run() -> bool:
+    Nondeterminism.look_at_threads()
+    return _noticed_in is not None and _noticed_in == _work_item()
+
+
 def are_writes_compared() -> bool:
     return _compared_in is not None and _compared_in == _work_item()
 
@@ -37,10 +42,8 @@ def note_write() -> bool:
     if (run := thread.run) is None or are_writes_compared():
         return run is not None
     _step, _writes = run.id, _writes + 1 if run.id == _step else 0
-    if not (is_behind := Recorder.has_changes_ahead()):
-        Nondeterminism.look_at_threads()
-        if _noticed_in is None or _noticed_in != _work_item():
-            return False
+    if not ((is_behind := Recorder.has_changes_ahead()) or have_threads_run()):
+        return False
     if is_compared := replayed_aside(site_of("native race", _writes), not is_behind):
         _compared_in = _work_item()
     return is_compared

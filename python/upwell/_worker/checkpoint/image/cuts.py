@@ -152,7 +152,7 @@ class Cuts:
         """The last that was tried."""
         strays.close_in_forks(self._lock, lambda: self._attachment)
         process.begin_cuts = functools.partial(self.begin, is_precaution=True)
-        process.end_cuts, process.resume_cuts = self.end_script, self._arm_again
+        process.end_cuts, process.resume_cuts, process.has_cuts = self.end_script, self._arm_again, self.have_begun
         maps.has_cuts, maps.may_have_cuts = self.cover_outputs, self._is_allowed
 
     def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
