@@ -82,6 +82,7 @@ WRITERS = {
     "DuckDB": "import duckdb; duckdb.connect('made.txt').execute('create table t (n int)').close()",
     "HDF5": "import h5py; h5py.File('made.txt', 'w').close()",
     "a tensor": "import torch; torch.save(torch.zeros(3), 'made.txt')",
+    "in unrecorded": "with upwell.unrecorded(): write('draft'); os.replace('draft', 'made.txt')",
     "an array": "import numpy; numpy.zeros(3).tofile('made.txt')",
     "a map": "import numpy; numpy.memmap('made.txt', 'u1', 'w+', shape=3).flush()",
     "a replacement": "write('/tmp/' + str(os.getpid())); shutil.move('/tmp/' + str(os.getpid()), 'made.txt')",
@@ -106,3 +107,18 @@ def test_a_folder_that_the_job_has_replaced_from_above_is_its_own(shared_cluster
     (inner := tmp_path / "project/data/inner").mkdir(parents=True)
     (inner / "first.txt").touch()
     assert run_job(shared_cluster, tmp_path, script) == {"made.txt": "own"}
+
+
+def test_the_job_may_write_where_a_link_leads(shared_cluster, tmp_path):
+    for name in "project", "outside":
+        (tmp_path / name).mkdir()
+    (tmp_path / "target").write_text("first")
+    (tmp_path / "project/made.txt").symlink_to("../target")
+    (tmp_path / "project/linked").symlink_to("../outside")
+    script = SCRIPT.format("write('../target'); write('../outside/new.txt')")
+    assert run_job(shared_cluster, tmp_path, script) == MADE | {"linked/new.txt": "own"}
+
+
+def test_the_jobs_own_ignore_file_counts(shared_cluster, tmp_path):
+    script = SCRIPT.format("pathlib.Path('data/.gitignore').write_text('a.txt')")
+    assert run_job(shared_cluster, tmp_path, script) == {"config.txt": "first", "gone.txt": "first"}

@@ -42,3 +42,5 @@ A child that had only submitted tasks is run again with a warning, as a command 
 **Tests.** `tests/test_childrens_calls.py`.
 
 **Still open:** the right answer, in place of the error; and the children of a bare `os.fork`, or of a thread that runs no step, which have no token.
+
+A second reading found the argument sound for children that run side by side, and noted that no fix for a lone child has been built.

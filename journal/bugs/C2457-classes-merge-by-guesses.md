@@ -49,4 +49,6 @@ The "last release" above is 0.1. Against 0.2.0 these rules had made right progra
 
 [C1611's rule](C1611-class-has-another-versions-attributes.md#one-rule) replaces them all. `tests/test_class_versions.py` has the first two, `stored_configs_all_take_the_last_rate.py` the third, and `operator/upgrade_replays_0_2_0s_class_by_new_rules.py` the last.
 
+That third program now expects what was its symptom. This is by design, and no fix: an older value does not set back a class that an actor's code names.
+
 **Given up:** `operator/upgrade_replays_a_class_by_new_rules.py`, which fails in 0.2.0 too. 0.1 let each pickle overwrite an actor's class, and 0.2.0 let none. Their stored code, arguments and programs have the same fields and names (compared file by file), so a replay cannot tell which rule had run. It takes the later release's. Code now carries its format.

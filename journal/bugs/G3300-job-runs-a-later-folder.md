@@ -17,7 +17,9 @@ A computed `working_dir` was never sent. Now the submitter's directory and the s
 
 **Tests.** `extras/sweep_runs_the_last_config.py`, `tests/test_submitted_folders.py`.
 
-A second reading found that a SQLite file of the script's was left out, and so was a folder that it had replaced by moving one above it.
+A second reading found that a SQLite file of the script's was left out, and so was a folder that it had replaced by moving one above it. So were a file that it wrote within `unrecorded`, which an audit hook now sees, and one that it wrote where a link led. Its own ignore file did not count, and now has that folder read from the disk. All were right in 0.2.0.
+
+A file that another program puts there after the submission is left out by design, even if the script waits for it. The changelog says so.
 
 **Limits.** A database that the script has only opened counts as its own. Another computed folder is read at `init`. What the script itself opens is on the disk: to run it in the copy, as Ray does, would leave its results under `/tmp`.
 

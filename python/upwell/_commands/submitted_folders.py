@@ -55,20 +55,25 @@ class Sent(NamedTuple):
     """As `Submitter.packages` has it."""
     here: Path
     """Where the script has made its own changes to it."""
+    is_shared: bool
+    """That is the submitter's very folder."""
 
     def as_changed(self, archive: bytes, excludes: tuple[str, ...]) -> bytes:
         """With what the script has made of it since, and less what only the script knows to exclude."""
         from upwell._core import archives
 
         assert process.script is not None
-        (folder, is_module, first_excludes), here = self.key, self.here
-        paths, trees = process.script.own_changes.within(here, excludes, is_shared=str(here) == folder)
+        (_, is_module, first_excludes), here = self.key, self.here
+        root = here.parent if is_module else here
+        sent = [root / it for it in archives.names_in(archive)] if here.is_dir() else []
+        paths, trees = process.script.own_changes.within(here, sent, excludes, is_shared=self.is_shared)
+        trees |= {it.parent for it in paths | trees if self.is_shared and it.name in archives.IGNORE_FILES}
         if not (paths or trees) and excludes == first_excludes:
             return archive
         if not here.is_dir():
             return archives.build(here, is_module, excludes) if here.exists() and (paths or trees) else archive
         above = {parent for it in paths | trees for parent in it.parents}
-        root, is_excluded = here.parent if is_module else here, archives.excluder(here, excludes)
+        is_excluded = archives.excluder(here, excludes)
 
         def is_own(entry: Path) -> bool:
             return entry in paths or not trees.isdisjoint((entry, *entry.parents))
@@ -93,12 +98,12 @@ def as_submitted(
             path = Path(os.path.abspath(os.path.join(program.directory, os.path.relpath(path))))
     if not (submitter := program.submitter):
         return path, None
+    with unrecorded():
+        is_elsewhere = submitter.places.get(str(path)) not in (None, place_of(str(path)))
     # What was sent with fewer exclusions will do, unless the others would have kept more.
     keys = [it for it in submitter.packages if it[:2] == (str(path), is_module) and it[2] in (excludes, ())]
     if keys and ((key := max(keys))[2] == excludes or not any(it.startswith("!") for it in excludes)):
-        return path, Sent(submitter.packages[key], key, here)
-    with unrecorded():
-        is_elsewhere = submitter.places.get(str(path)) not in (None, place_of(str(path)))
+        return path, Sent(submitter.packages[key], key, here, here == path and not is_elsewhere)
     if is_elsewhere and not Recorder.is_replaying():
         raise ValueError(
             f"runtime_env names {path}, and the node that runs this script does not have the submitter's folder there. "

@@ -17,7 +17,7 @@ from upwell.exceptions import RuntimeEnvSetupError
 
 _LIMIT_BYTES = 512 << 20
 _NEVER_PACKED = (".git/", ".venv/", "__pycache__/")
-_IGNORE_FILES = (".gitignore", ".rayignore")
+IGNORE_FILES = (".gitignore", ".rayignore")
 
 
 def path_of(source: Any) -> Path:
@@ -58,6 +58,11 @@ def build(
     return packed.getvalue()
 
 
+def names_in(archive: bytes) -> list[str]:
+    with zipfile.ZipFile(io.BytesIO(archive)) as opened:
+        return opened.namelist()
+
+
 def checksums_of_modules(archive: bytes) -> dict[str, int]:
     with zipfile.ZipFile(io.BytesIO(archive)) as opened:
         modules = [info for info in opened.infolist() if info.filename.endswith(".py")]
@@ -78,7 +83,7 @@ def with_reloaded(archive: bytes, modules: dict[str, bytes]) -> bytes:
 def entries_of(path: Path, excludes: tuple[str, ...], wants: Callable[[Path], bool] = lambda _: True) -> Iterator[Path]:
     """The files and folders that are packed, each folder ahead of what is in it."""
     return (
-        _walk(path, [_rules_of(path, excludes), *([] for _ in _IGNORE_FILES)], wants) if path.is_dir() else iter([path])
+        _walk(path, [_rules_of(path, excludes), *([] for _ in IGNORE_FILES)], wants) if path.is_dir() else iter([path])
     )
 
 
@@ -88,7 +93,7 @@ def _rules_of(path: Path, excludes: tuple[str, ...]) -> list[Rule]:
 
 def _walk(folder: Path, chains: list[list[Rule]], wants: Callable[[Path], bool]) -> Iterator[Path]:
     """The rules of `excludes`, and those of each kind of file, are apart: none can keep what another leaves out."""
-    own = [ignore_rules.of_file(it) if it.is_file() else [] for it in map(folder.joinpath, _IGNORE_FILES)]
+    own = [ignore_rules.of_file(it) if it.is_file() else [] for it in map(folder.joinpath, IGNORE_FILES)]
     chains = [outer + inner for outer, inner in zip(chains, [[], *own], strict=True)]
     for entry in filter(wants, sorted(folder.iterdir())):
         is_folder = entry.is_dir()
