@@ -278,7 +278,7 @@ Nine programs of open hangs and errors failed 8 runs of 8, and are now strict. T
 | The file that is too large to keep; `test_drawn_rows.py`'s commit to a WAL that is removed | An error that names it, with the rows there once |
 | Open programs of R1403, R540, F11, F12, F13, F85 and G2008 | Their symptom is the error alone, so the old wrong answer fails them |
 | Two cases of `lone_transaction_is_rolled_back.py`, whose statements give other results when they are run again | An error, and no row committed |
-| The task that ends its worker amid a bundle, which counts its attempts by an append | The same with `"warn"` |
+| The task that ends its worker amid a bundle, and `brief_task_killed_runs_once_more.py`, which count their attempts by an append | The same with `"warn"` |
 Three programs pause a worker at its own write or save, which no longer come once [the node makes appends](node-appends.md): `thawed_task_appends_in_the_act.py`, `thawed_task_appends_after_its_save.py` and `equal_line_passes_for_an_unwritten_one.py`.
 Each now calls `make_own_appends`, and is otherwise unchanged. The node's path has `equal_line_beside_the_nodes_append.py`, the unchanged `thawed_task_appends_again.py`, and the tests in `runtime/src/appends`.
 An output that can have no cut [now fails its step](no-wait-gives-up.md), so `test_inexact.py` has become `test_obstacles.py`. Its obstacle is now 2,100 native threads, since a snapshot holds the earlier one.

@@ -40,6 +40,6 @@ What a command leaves on a local disk is kept in the store unless cuts have it, 
 
 ## Files that are too large to keep
 
-The bytes are gone, so the right answer is given up. The command's trace has a checksum of what it left, and a second run that makes other bytes fails the task, the call or the actor, naming the file. One that makes the same needs no warning now.
+The bytes are gone, so the right answer is given up. The command's trace has a checksum of what it left, and a second run that makes other bytes fails the task, the call or the actor, naming the file.
 
 **Cost.** One reading of those files, only in work with no snapshots. A pool's piece is not compared.

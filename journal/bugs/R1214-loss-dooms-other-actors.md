@@ -18,3 +18,4 @@ To compare the replay's reply instead is not safe: a first run that had the valu
 The test is `operator/actor_that_met_a_loss_is_replayed.py`. No format changes.
 
 **Still open.** An actor that did have a large value cannot be replayed without it, once its own node's cached copy has gone too (`operator/actor_that_had_a_lost_value_dies.py`). Only a checkpoint saves that one. No fix has been tried: every reader's shard would have to keep copies of its own of all that it reads.
+Its calls raise `ObjectLostError`, and its driver is told which value it lacks.

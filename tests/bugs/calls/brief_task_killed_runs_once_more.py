@@ -8,7 +8,7 @@ import _io
 from _tools import *
 
 
-@ray.remote(max_retries=1)
+@ray.remote(max_retries=1, on_divergence="warn")  # It counts its runs by an append.
 def work(path):
     if path:
         with _io.open(path, "ab", buffering=0) as file:

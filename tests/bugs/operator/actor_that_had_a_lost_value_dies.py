@@ -1,6 +1,5 @@
 # Bug R1214: open.
-# Symptom: "got ObjectLostError"
-# Symptom: "got ActorDiedError"
+# Symptom: "An actor cannot be recovered: its call fetch had read"
 """An actor that can have no checkpoint reads a value. The value's shard is then declared lost, and the actor's node
 restarts. It dies for good, though it never lived there. Right: it counts on."""
 

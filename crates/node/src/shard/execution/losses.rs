@@ -4,6 +4,7 @@
 //! replay meets any other loss had the value at first. Its actor ends, since it would otherwise go on from a state that
 //! contradicts its earlier replies.
 
+use upwell_protocol::session::Warning;
 use upwell_protocol::{Body, Digest, Failure, ObjectId, TaskId, Value, codec};
 use upwell_store::tables::{Progress, Record};
 use xxhash_rust::xxh3::xxh3_128;
@@ -36,6 +37,9 @@ pub(crate) fn admit(
         return true;
     }
     if step.progress != Progress::Open {
+        let (label, object) = (&step.spec.label, lost[0]);
+        let text = format!("An actor cannot be recovered: its call {label} had read {object}, which is gone for good.");
+        shard_log.commit(cx, Record::Warn(step.spec.driver, Warning { key: format!("lost:{label}"), text }));
         shard_log.commit(cx, Record::Fail { work_item: attempt.step.work_item, failure: Failure::Lost });
         return false;
     }

@@ -139,10 +139,10 @@ def note_logs() -> None:
             owned.note_use()
 
 
-def make_room(path: str, *, is_made: bool = False, is_compared: bool = False) -> None:
+def make_room(path: str, *, is_made: bool = False) -> None:
     """For a child that is run again, since what it did to this path has been lost with a disk."""
     with unrecorded():
-        if not (is_compared or children.is_child or disks.is_remade(path)):  # That is scratch, which was removed.
+        if not children.is_child and not disks.is_remade(path):  # That is scratch, which its step had removed.
             notices.warn("lost", "has lost files that its child processes made. They run again, and may make others.")
         if not disks.is_folder(path):
             owned.make_room(path, keeps_contents=not is_made)

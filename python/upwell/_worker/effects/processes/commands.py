@@ -152,9 +152,9 @@ class _Trace(NamedTuple):
         """One that has changed anything that is still there is not run again, since that could destroy later work."""
         return bool(self.changed) and len(self._lost()) == len(self.changed)
 
-    def make_room(self, *, is_waited_for: bool = False) -> None:
+    def make_room(self) -> None:
         for path, _ in self.changed:
-            child_changes.make_room(path, is_made=path in self.made, is_compared=is_waited_for and bool(self.checksums))
+            child_changes.make_room(path, is_made=path in self.made)
 
     def compare(self) -> None:
         """It has been run again, for the sake of its lost files."""
@@ -285,7 +285,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         if (request := Request(site)).is_logged:
             if (past := [it.put_back() for it in recall(site ^ 1) or ()]) and past[0].is_lost():
                 with child_changes.sparing_logs(past[0].logs), child_changes.with_scratch(request.intent):
-                    past[0].make_room(is_waited_for=True)
+                    past[0].make_room()
                     with unrecorded():
                         with watch.begin(), contextlib.suppress(Exception):
                             act()
