@@ -69,7 +69,8 @@ def by_this_work_item() -> list[str]:
     task = _task()
     made = [path for paths in list(_latest.values()) for path, maker in list(paths.items()) if maker == task]
     opened = [path + os.sep for path in _open_paths()] if made else []
-    return [path for path in made if not any(each.startswith(os.path.realpath(path) + os.sep) for each in opened)]
+    prefixes = {path: os.path.realpath(path) + os.sep for path in made}
+    return [path for path, prefix in prefixes.items() if not any(each.startswith(prefix) for each in opened)]
 
 
 def in_use() -> set[str]:
