@@ -41,7 +41,7 @@ To let workers run ahead, every append of a run must be deferred: `_HOT_APPENDS`
 | A sync fails | The file is settled again, and every line is written again in its place |
 | Somebody truncates the file, and the node dies | The log has the end of the last synced append. If that has gone too, it was no power cut. The work's own truncation syncs first |
 
-A file is closed, its marks are removed and the log forgets it as soon as all is synced, or half a second after a run's last append. A shard has at most 128, with 16 MB each.
+A file is closed, its marks are removed and the log forgets it as soon as all is synced, or a quarter of a second after the last step that had a run there. A shard has at most 128, with 16 MB each.
 
 ## What was tried
 
@@ -61,12 +61,17 @@ Three nodes on one machine of 32 cores at a load of 50 to 60, in µs for each ap
 - **A sync for each of the worker's own appends** would have made a threaded actor's hot loop take a cut for each line. So its runs keep their marks, and their inputs wait for one sync. A replay now looks for each line that a mark claims. It could not tell where a torn one lies among others' lines, so a line that follows another writer's is synced at once.
 - **Having a replay look for an append that has no outcome** would need nothing to be given back. But after a power cut the line may lie before the place where the search begins.
 - **Holding the mark while a write keeps failing** would stop the very task that could make room.
-- **A descriptor kept open for writing** makes a script that has just been appended to "text file busy". So the node opens the file for each batch.
+- **A descriptor kept open for writing** makes a script that has just been appended to "text file busy". So the node keeps one only for a run.
 
 `cargo run --release -p upwell-sim -- --appends` has steps append through faults. It found that a refusal could reach the worker before it was saved, after which a successor made the append all the same.
 
+A second reading lost deferred lines with no fault, in six programs. The node had closed the file during a pause in the loop, and could not open it again: it had been moved to another folder, made read-only, or had no room for a mark.
+It now keeps the file open for writing until the step ends or closes it, and writes a deferred append even with no mark (`files/hot_loop_pauses_while_its_file_changes.py`).
+
 ## Left
 
+- A deferred append that meets `EIO` or a quota is late, with a warning, and its step may have returned by then.
+- A copy that is made with its attributes, while the node has the file open, keeps the node's mark.
 - A node that is killed between its mark and its write, while another writer appends the same bytes, takes those for its own. So does a worker for the appends that it makes. Both histories leave the same disk and the same log.
 - After a power cut the last lines of a run come back only with the node. If its disk is used without it, they are missing until it returns.
 - A partial truncation from outside, in the quarter of a second before the node dies, passes for a power cut.

@@ -25,16 +25,25 @@ pub struct AppendJob {
 
 #[derive(Debug)]
 pub enum AppendWork {
-    /// They are saved, and their numbers rise. So is where those before `logged_before` were placed.
-    Write {
-        appends: Vec<(u64, Bytes)>,
-        logged_before: u64,
-    },
+    Write(Writes),
     Settle(Unsettled),
     /// All that has been written, the last of which has this number.
     Sync(u64),
     /// The log will never ask about the file again, so its marks can go.
     Close,
+}
+
+/// Appends that are saved.
+#[derive(Debug, Default)]
+pub struct Writes {
+    /// Their numbers rise.
+    pub appends: Vec<(u64, Bytes)>,
+    /// Where those before this number were placed is saved too.
+    pub logged_before: u64,
+    /// Some cannot be given back, so they are written even if the file takes no mark.
+    pub are_owed: bool,
+    /// More such may follow. So the file stays open for writing, whatever becomes of its name and its mode.
+    pub stays_open: bool,
 }
 
 /// Appends that may or may not be in their file. Those that are torn are to be mended where they lie.

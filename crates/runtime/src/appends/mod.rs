@@ -21,7 +21,7 @@ use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use upwell_link::write_lease::now_us;
-use upwell_node::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Input};
+use upwell_node::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Input, Writes};
 use upwell_protocol::appends::FileId;
 use upwell_protocol::{Durability, Duration, Map, NodeId, View};
 
@@ -49,8 +49,10 @@ pub struct Appends {
 struct Files(Arc<Mutex<Map<AppendTarget, Arc<Open>>>>);
 
 struct Open {
-    /// Only for reading. A file that is open for writing cannot be run as a program.
+    /// For reading.
     file: File,
+    /// Only if it is needed, since a file that is open for writing cannot be run as a program.
+    appender: Mutex<Option<File>>,
     /// Those of its mark.
     batches: Mutex<Vec<Batch>>,
 }
@@ -93,9 +95,9 @@ impl Files {
     fn carry_out(&self, job: &AppendJob, terms: Terms) -> AppendOutcome {
         let mark = Mark::new(job.name, job.target.epoch);
         match &job.work {
-            AppendWork::Write { appends, logged_before } => {
+            AppendWork::Write(writes) => {
                 let nothing = |error| AppendOutcome::Written { position: 0, size_bytes: 0, errno: Some(errno(error)) };
-                self.write(job, terms, appends, *logged_before).unwrap_or_else(nothing)
+                self.write(job, terms, writes).unwrap_or_else(nothing)
             }
             AppendWork::Settle(unsettled) => {
                 self.0.lock().unwrap().retain(|it, _| (it.shard, it.file) != (job.target.shard, job.target.file));
@@ -131,18 +133,12 @@ impl Files {
     }
 
     fn keep(&self, target: AppendTarget, file: File) -> Arc<Open> {
-        let open = Arc::new(Open { file, batches: Mutex::default() });
+        let open = Arc::new(Open { file, appender: Mutex::default(), batches: Mutex::default() });
         self.0.lock().unwrap().insert(target, open.clone());
         open
     }
 
-    fn write(
-        &self,
-        job: &AppendJob,
-        terms: Terms,
-        appends: &[(u64, Bytes)],
-        logged_before: u64,
-    ) -> io::Result<AppendOutcome> {
+    fn write(&self, job: &AppendJob, terms: Terms, writes: &Writes) -> io::Result<AppendOutcome> {
         let open = match self.get(job.target) {
             Some(open) => open,
             None => {
@@ -151,24 +147,41 @@ impl Files {
                 self.keep(job.target, file)
             }
         };
-        let (mark, bytes) = (terms.is_durable.then(|| Mark::new(job.name, job.target.epoch)), join(appends));
-        let (mut file, mut batches) = (reopen(&open.file, File::options().append(true))?, open.batches.lock().unwrap());
+        let mut appender = open.appender.lock().unwrap();
+        let file = appender.take().map_or_else(|| reopen(&open.file, File::options().append(true)), Ok)?;
+        let mark = terms.is_durable.then(|| Mark::new(job.name, job.target.epoch));
+        let outcome = open.write(&file, mark, writes, terms.deadline_us);
+        *appender = writes.stays_open.then_some(file);
+        outcome
+    }
+}
+
+impl Open {
+    fn write(
+        &self,
+        mut file: &File,
+        mark: Option<Mark>,
+        writes: &Writes,
+        deadline_us: u64,
+    ) -> io::Result<AppendOutcome> {
+        let Writes { appends, logged_before, are_owed, .. } = writes;
+        let (bytes, mut batches) = (join(appends), self.batches.lock().unwrap());
         // The same numbers may have been fenced before.
-        batches.retain(|it| it.is_written && it.last >= logged_before);
+        batches.retain(|it| it.is_written && it.last >= *logged_before);
         let (first, last) = (appends[0].0, appends[appends.len() - 1].0);
         let mut batch = Batch { first, last, position: file.metadata()?.len(), size_bytes: 0, is_written: false };
         if let Some(mark) = &mark {
-            mark.set(&file, &[&batches[..], &[batch]].concat())?;
+            mark.set(file, &[&batches[..], &[batch]].concat()).or_else(|error| are_owed.then_some(()).ok_or(error))?;
         }
-        let is_replaced = mark.as_ref().map_or(Ok(false), |mark| mark.has_successor(&file))?;
-        let result = if is_replaced { None } else { write_by(&file, &bytes, terms.deadline_us) };
+        let is_replaced = mark.as_ref().map_or(Ok(false), |mark| mark.has_successor(file))?;
+        let result = if is_replaced { None } else { write_by(file, &bytes, deadline_us) };
         if let Some(Ok(count)) = result {
             let end = file.stream_position().unwrap_or(batch.position + count);
             batch = Batch { position: end.saturating_sub(count), size_bytes: count, is_written: true, ..batch };
             batches.push(batch);
         }
         // The earlier value is only less exact.
-        _ = mark.map(|mark| mark.set(&file, &batches));
+        _ = mark.map(|mark| mark.set(file, &batches));
         let Some(size_bytes) = result.transpose()? else { return Ok(AppendOutcome::Fenced) };
         let errno = (size_bytes < bytes.len() as u64).then_some(libc::ENOSPC);
         Ok(AppendOutcome::Written { position: batch.position, size_bytes, errno })

@@ -76,7 +76,7 @@ impl Primary<'_> {
     }
 
     fn write(&self, first: u64, lines: &[&str]) -> AppendOutcome {
-        self.carry_out(AppendWork::Write { appends: numbered(first, lines), logged_before: 0 }, IN_TIME)
+        self.carry_out(AppendWork::Write(Writes { appends: numbered(first, lines), ..Writes::default() }), IN_TIME)
     }
 
     fn settle(&self, unsettled: Unsettled) -> Vec<Option<u64>> {
@@ -123,7 +123,7 @@ fn a_replaced_primary_writes_and_settles_nothing() {
 #[test]
 fn a_late_write_is_not_made_and_is_not_looked_for() {
     let log = Log::new("");
-    let work = AppendWork::Write { appends: numbered(0, &["a\n"]), logged_before: 0 };
+    let work = AppendWork::Write(Writes { appends: numbered(0, &["a\n"]), ..Writes::default() });
     assert_eq!(log.primary(1, 1).carry_out(work, Terms { deadline_us: now_us(), ..IN_TIME }), AppendOutcome::Fenced);
     log.append("a\n");
     assert_eq!(log.primary(1, 2).settle(unsettled(vec![], numbered(0, &["a\n"]))), [None]);

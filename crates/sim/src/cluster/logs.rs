@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use upwell_node::{AppendJob, AppendOutcome, AppendTarget, AppendWork};
+use upwell_node::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Writes};
 use upwell_protocol::appends::{Append, Appended, FileId};
 use upwell_protocol::{CallerId, Duration, Epoch, TaskId};
 
@@ -117,8 +117,8 @@ impl Logs {
         *claim = target.epoch.max(*claim);
         let is_replaced = *claim > target.epoch;
         match work {
-            AppendWork::Write { .. } if is_replaced || delay > MAX_DELAY => AppendOutcome::Fenced,
-            AppendWork::Write { appends, .. } => {
+            AppendWork::Write(_) if is_replaced || delay > MAX_DELAY => AppendOutcome::Fenced,
+            AppendWork::Write(Writes { appends, .. }) => {
                 file.failures = if rng.percent(2) { rng.within(1..=3) } else { file.failures.saturating_sub(1) };
                 let is_stale = *file.users.entry(*target).or_default();
                 let count = if file.failures > 0 { rng.below(appends.len()) } else { appends.len() };

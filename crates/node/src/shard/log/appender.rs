@@ -16,7 +16,7 @@ use upwell_store::tables::{Record, StepId};
 
 use super::{AT_ONCE, Deferred, Mark, ShardLog, retention};
 use crate::context::Context;
-use crate::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Output, Unsettled};
+use crate::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Output, Unsettled, Writes};
 
 /// A file is synced this long after it was written to, and closed this long after that.
 const SYNC_GAP: Duration = Duration::from_millis(250);
@@ -48,12 +48,16 @@ struct File {
     unwritten: VecDeque<Unwritten>,
     /// The record that places each recent batch, and the batch's first number.
     placings: VecDeque<(Lsn, u64)>,
+    /// The workers whose steps may defer appends to it. It stays open for them.
+    runners: Vec<SessionId>,
     last_record: Lsn,
     /// Nothing is done to it until this is saved, which shows that the primary has not been replaced.
     proof: Lsn,
     paused_until: Option<Time>,
     sync_at: Option<Time>,
     kept_open_until: Option<Time>,
+    /// An earlier primary may be about to write, so the mark that stops it must stay for a while.
+    was_settled: bool,
     is_busy: bool,
     is_syncing: bool,
     has_failed_sync: bool,
@@ -115,6 +119,9 @@ impl Appender {
         if shard_log.tables().appends().files.get(&id).is_none_or(|it| it.path != path) {
             file.commit(cx, shard_log, id, AppendRecord::Open { path, name: nonce, epoch: self.epoch });
         }
+        if !will_sync && !file.runners.contains(&asker.session) {
+            file.runners.push(asker.session);
+        }
         let duty = if is_deferred { Duty::Defer(asker.step, fallback) } else { Duty::GiveBack(asker.step, fallback) };
         let was_in_transaction = cx.copies.set_in_transaction(shard_log.shard, true);
         let first = Lsn(shard_log.appended().0 + 1);
@@ -145,19 +152,23 @@ impl Appender {
         }
     }
 
-    pub fn handle_receipt(
-        &mut self,
-        cx: &mut Context,
-        shard_log: &mut ShardLog,
-        Receipt { file: id, number, .. }: Receipt,
-    ) {
-        if let Some(file) = self.files.get_mut(&id).filter(|it| it.doubt.is_none() && !it.has_failed_sync) {
-            file.commit(cx, shard_log, id, AppendRecord::Sync(number));
+    /// Its worker waits for the next append, if it makes any.
+    pub fn handle_receipt(&mut self, cx: &mut Context, shard_log: &mut ShardLog, from: SessionId, receipt: Receipt) {
+        let Some(file) = self.files.get_mut(&receipt.file) else { return };
+        file.runners.retain(|it| *it != from);
+        if file.doubt.is_none() && !file.has_failed_sync {
+            file.commit(cx, shard_log, receipt.file, AppendRecord::Sync(receipt.number));
+            file.kept_open_until.take_if(|_| !file.was_settled);
         }
+    }
+
+    pub fn end_step(&mut self, worker: SessionId) {
+        self.files.values_mut().for_each(|file| file.runners.retain(|it| *it != worker));
     }
 
     /// Call before the worker's step can be given to another.
     pub fn remove_worker(&mut self, cx: &mut Context, shard_log: &mut ShardLog, session: SessionId) {
+        self.end_step(session);
         for (id, file) in &mut self.files {
             for index in 0..file.unwritten.len() {
                 let it = &mut file.unwritten[index];
@@ -319,7 +330,7 @@ impl File {
         self.keep(listed(shard_log, id).unplaced.len(), holds);
         self.await_save(shard_log);
         (self.sync_at, self.kept_open_until) = (Some(cx.now), Some(cx.now + 2 * SYNC_GAP));
-        (self.has_failed_sync, self.errno) = (false, None);
+        (self.was_settled, self.has_failed_sync, self.errno) = (true, false, None);
     }
 
     /// The appends stay for when the file's machine is back. Returns true if there is no more hope of that.
@@ -357,14 +368,17 @@ impl File {
         let (listed, due) =
             (listed(shard_log, id), self.unwritten.partition_point(|it| it.lsn <= copied.replicated.min(limit)));
         let unplaced = listed.unplaced.iter().map(|Unplaced { number, bytes, .. }| (*number, bytes.clone()));
-        let is_idle = listed.is_empty() && self.kept_open_until.is_none() && !self.is_syncing;
+        let is_idle =
+            listed.is_empty() && self.runners.is_empty() && self.kept_open_until.is_none() && !self.is_syncing;
         let work = if self.doubt.is_some() {
             let (anchor, placed) = (listed.anchor.clone(), listed.placed.iter().cloned().collect());
             let (epoch, unplaced, is_suspect) = (listed.epoch, unplaced.collect(), self.has_failed_sync);
             AppendWork::Settle(Unsettled { epoch, anchor, placed, unplaced, is_suspect })
         } else if due > 0 {
             let logged_before = self.placings.front().map_or(listed.unplaced[0].number, |(_, first)| *first);
-            AppendWork::Write { appends: unplaced.take(due).collect(), logged_before }
+            let are_owed = self.unwritten.range(..due).any(|it| it.holds.is_some() || it.asker.is_none());
+            let (appends, stays_open) = (unplaced.take(due).collect(), !self.runners.is_empty());
+            AppendWork::Write(Writes { appends, logged_before, are_owed, stays_open })
         } else {
             (is_idle && copied.saved >= self.last_record).then_some(AppendWork::Close)?
         };

@@ -201,7 +201,7 @@ impl RequestHandler<'_> {
             },
             Op::Synced(receipt) => {
                 if matches!(lease, By::Lease { caller, .. } if caller == receipt.caller) {
-                    self.appender.handle_receipt(cx, self.shard_log, receipt);
+                    self.appender.handle_receipt(cx, self.shard_log, id.session, receipt);
                 }
             }
             Op::AwaitSave => {
@@ -286,6 +286,7 @@ impl RequestHandler<'_> {
                 }
             }
             Op::Finish(finish) => {
+                self.appender.end_step(id.session);
                 let replay = self.executor.replay(id.session, reader.task);
                 let must_end = replay.is_some_and(|mut replay| !replay.may_finish(cx, self.shard_log, &finish));
                 let is_open = |step: &StepId| {

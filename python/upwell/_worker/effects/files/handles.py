@@ -635,7 +635,7 @@ class Handle:
             doubted_from = size_bytes if outcome is node_appends.MAY_BE_MADE else None
 
     def _defer(self, run: node_appends.Run, data: Any) -> bool:
-        if not self.path or run.writer != _writer() or (position := run.defer(self._writes, data)) is None:
+        if not self.path or run.writer != _writer() or (position := run.defer(self._writes, self.path, data)) is None:
             return False
         self._is_estimated = True
         if owned.is_log(self._flags):
@@ -671,7 +671,7 @@ class Handle:
             request.carry_out(self.sync, lambda _: self._written(count, position + count))
         else:
             request.settle(self._written(count, position + count))
-            self._run = run or node_appends.Run(_writer(), self.descriptor, self.path, disk, self.inode)
+            self._run = run or node_appends.Run(_writer(), self.descriptor, disk, self.inode)
             self._run.note_awaited(position + count)
         return count
 
@@ -708,6 +708,8 @@ class Handle:
         receipt, self._receipt, self._run = self._receipt, None, None
         disks.sync(self.descriptor)
         if receipt:
+            for other in [it for it in list(by_descriptor.values()) if it.inode == self.inode]:
+                other._run = None  # The node may close the file now.
             Recorder.note_synced(receipt)
         return bool(receipt)
 

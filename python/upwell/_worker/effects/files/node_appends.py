@@ -41,8 +41,8 @@ class Run:
     The entry of a deferred one is a plain tuple of its size, disk and inode. If some are given back, a list takes the
     place of theirs, with a disk and the position from which they may be in the file there all the same."""
 
-    def __init__(self, writer: int, descriptor: int, path: str, disk: disks.Disk, inode: int) -> None:
-        self.writer, self._descriptor, self._path, self._disk, self._inode = writer, descriptor, path, disk, inode
+    def __init__(self, writer: int, descriptor: int, disk: disks.Disk, inode: int) -> None:
+        self.writer, self._descriptor, self._disk, self._inode = writer, descriptor, disk, inode
         self._streak = self._outputs = self._credit = self._credit_bytes = self._end = 0
 
     def note_awaited(self, end: int) -> None:
@@ -53,7 +53,7 @@ class Run:
             self._credit = _MAX_DEFERRED if status.f_bavail * status.f_frsize >= _LEAST_FREE_BYTES else 0
             self._credit_bytes = _MAX_DEFERRED_BYTES
 
-    def defer(self, site: int, data: Any) -> int | None:
+    def defer(self, site: int, path: str, data: Any) -> int | None:
         """Returns its position if nobody else is appending. None if it is to be waited for."""
         if Nondeterminism.has_drawn():
             self._credit = 0
@@ -62,9 +62,7 @@ class Run:
         markers.note_lasting(site, is_logged=False)
         has_marker, position = outside.prepare_save(None, is_done=True, waits=False), self._end
         entry, fallback = pickle.dumps((len(data), self._disk, self._inode)), pickle.dumps([self._disk, position])
-        if not Recorder.append(
-            site, entry, fallback, self._descriptor, self._path, bytes(data), has_marker, False, True
-        ):
+        if not Recorder.append(site, entry, fallback, self._descriptor, path, bytes(data), has_marker, False, True):
             self._credit = 0
             return None
         self._credit -= 1
