@@ -625,6 +625,7 @@ impl Coordinator {
             {
                 self.role.handle_appeal(now, &state.view, request, &mut self.outbox)
             }
+            (Some(leader), Request::Suspect(peer)) if peer == leader && from == leader => self.role.depose(now, leader),
             // If the leader is dead, this is refused, and the election need not wait for a timeout.
             (Some(leader), Request::Suspect(peer)) if peer == leader => self.outbox.show_position(leader.address),
             (Some(leader), request) if !forwarded => {
@@ -707,6 +708,10 @@ impl Coordinator {
             (Membership::Joining(joining), Some(state)) => joining.doubters(state),
             _ => Vec::new(),
         };
+        // A starved leader's clock hardly moves, so it would bury nobody. Voters depose one that suspects itself.
+        if self.clock.is_starved() && self.role.may_resign(now) {
+            self.tell_voters(Body::Request { request: Request::Suspect(self.info.peer), forwarded: true });
+        }
         self.role.poll_recovery(now, doubters, &mut self.cluster_state, &mut self.outbox);
         self.role.poll(now, &self.info, &mut self.cluster_state, &mut self.outbox, &mut self.random)
     }

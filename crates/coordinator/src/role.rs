@@ -31,6 +31,7 @@ pub(crate) struct Role {
     /// Requests that the leader itself is the subject of, with their times. This voter sees to them if it takes over.
     appeals: Vec<(Time, Request)>,
     no_doubt_until: Time,
+    no_resignation_until: Time,
     /// The earlier incarnations that had nothing which this one lacks.
     pub incarnations: Vec<Incarnation>,
     voter_slot: Option<VoterSlot>,
@@ -40,7 +41,8 @@ pub(crate) struct Role {
 
 impl Role {
     pub fn new(timeouts: Timeouts) -> Self {
-        let (delays, demotions, complaints, appeals, no_doubt_until, incarnations) = Default::default();
+        let (delays, demotions, complaints, appeals, no_doubt_until, no_resignation_until, incarnations) =
+            Default::default();
         Role {
             timeouts,
             delays,
@@ -48,6 +50,7 @@ impl Role {
             complaints,
             appeals,
             no_doubt_until,
+            no_resignation_until,
             incarnations,
             voter_slot: None,
             leader: None,
@@ -129,6 +132,20 @@ impl Role {
         }
         self.appeals.retain(|(at, _)| now - *at < APPEALS_KEPT_FOR);
         self.appeals.push((now, request));
+    }
+
+    /// If so, it counts as done. Resignations are rationed as doubts are, since every voter may be starved.
+    pub fn may_resign(&mut self, now: Time) -> bool {
+        let is_due = self.leader.is_some() && now >= self.no_resignation_until;
+        if is_due {
+            self.no_resignation_until = now + DOUBT_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn depose(&mut self, now: Time, leader: Peer) {
+        self.no_resignation_until = now + DOUBT_INTERVAL;
+        self.voter_slot.iter_mut().for_each(|voter_slot| voter_slot.depose(now, leader));
     }
 
     pub fn handle_raft(&mut self, now: Time, from: Peer, message: RaftMessage) {

@@ -94,3 +94,27 @@ fn a_silent_leader_is_deposed_at_once_unless_it_has_just_had_work_to_do() {
         assert_eq!(demote(&mut cluster, leader), is_deposed);
     }
 }
+
+/// The node runs only for a moment after each pause.
+fn starve(cluster: &mut Cluster, node: usize, pause: Duration) {
+    cluster.nodes[node].frozen_until = cluster.now + pause;
+    cluster.run_for(pause + ms(5));
+}
+
+#[test]
+fn a_starved_leader_hands_over_and_lives_and_the_dead_are_soon_buried() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::of(12, seed);
+        let leader = cluster.leader();
+        let victim = (0..12).find(|it| !cluster.view().voters.contains(&NodeId(*it as u32))).unwrap();
+        (2..=20).for_each(|step| starve(&mut cluster, leader, ms(100 * step)));
+        cluster.isolate(victim);
+        let began = cluster.now;
+        while cluster.is_listed(victim) {
+            assert!(cluster.now - began < ms(10_000), "{seed}");
+            starve(&mut cluster, leader, ms(2000));
+        }
+        (0..20).for_each(|_| starve(&mut cluster, leader, ms(2000)));
+        assert_eq!(cluster.nodes[leader].expulsions, 0, "{seed}");
+    }
+}
