@@ -23,7 +23,6 @@ import numpy as np
 import pytest
 
 import upwell
-from recovery.testbed import all_warnings
 from support import on_node, run_upwell, until
 from upwell._worker.checkpoint.image import writing
 from upwell._worker.replay import made
@@ -533,7 +532,7 @@ def test_what_no_snapshot_can_hold_is_named(testbed):
 
     listener = Listener.remote()
     listener.run.remote()
-    (warning,) = until(all_warnings)
+    (warning,) = until(testbed.warnings)
     assert "Listener.run runs for long, and can have no snapshot" in warning and "socket" in warning
     assert testbed.listed("Listener")[0]["restores_from"] == "constructor"
 
@@ -610,7 +609,7 @@ def test_a_history_is_not_given_up_for_a_snapshot_that_other_machines_could_not_
 
     scratcher = Scratcher.remote()
     scratcher.run.remote()
-    (warning,) = until(all_warnings)
+    (warning,) = until(testbed.warnings)
     assert "too few machines could restore it" in warning and "scratch, which it made in no shared folder" in warning
     assert testbed.listed("Scratcher")[0]["restores_from"] == "constructor"
 

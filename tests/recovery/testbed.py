@@ -17,15 +17,11 @@ OF_SLOWNESS = (
 """A busy machine can make a checkpoint late, and any call with threads long. No other obstacle is excused."""
 
 
-def all_warnings():
-    """The text of each saved warning that the program has had. Call it after getting the results in question."""
-    session = attached().session
-    return [text for _, text in session.list_warnings(session.caller_id)]
-
-
 def warnings():
-    """Those that do not depend on the machine's speed."""
-    return [text for text in all_warnings() if not any(words in text for words in OF_SLOWNESS)]
+    """The program's saved warnings, but for those of slowness. Call it after getting the results in question."""
+    session = attached().session
+    texts = (text for _, text in session.list_warnings(session.caller_id))
+    return [text for text in texts if not any(words in text for words in OF_SLOWNESS)]
 
 
 class Testbed:
