@@ -370,7 +370,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [M14](bugs/M14-pinned-actor.md): a pinned actor is waited for without a word.
 - [M15](bugs/M15-second-program.md): a second program waits for the first.
 - [M16](bugs/M16-process-group.md): a `torch.distributed` group hangs after a death. **Still open, in whole or in part.**
-- [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good. **Still open, in whole or in part.**
+- [N1](bugs/N1-jammed-leader.md): fifty deaths jammed the leader for good.
 - [O1](bugs/O1-script-exit.md): a submitted script ended without Python's exit.
 - [O2](bugs/O2-interrupted-up.md): `upwell up` erased a cluster whose first `up` was interrupted.
 - [O3](bugs/O3-replay-touches-files.md): `upwell replay` emptied the task's files, or put old contents over new.
@@ -704,6 +704,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S2804](bugs/S2804-tiny-disk-takes-its-shard-back.md): a node whose disk could never have room takes its shard back every few seconds. **Still open, in whole or in part.**
 - [M2501](bugs/M2501-narrow-actors-go-first.md): narrow displaced actors took the only room that a wide one fitted.
 - [M2502](bugs/M2502-actor-is-never-moved-for-room.md): an actor is never moved to make room. **Still open, in whole or in part.**
+- [M3101](bugs/M3101-actor-is-sent-to-a-starved-node.md): an actor that has lost its node may be sent to a starved one. **Still open, in whole or in part.**
 - [N2201](bugs/N2201-group-of-a-lost-shard.md): tasks wait for ever in a group whose shard is lost.
 - [N2202](bugs/N2202-ownerless-task-runs-on.md): a lost shard's task runs on, and cannot be stopped.
 - [N2203](bugs/N2203-lock-of-a-lost-shard.md): a file stays locked for an actor of a lost shard.

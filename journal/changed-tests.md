@@ -239,6 +239,7 @@ These have their first limits and workloads again, and passed once each at a loa
 
 | Test | Restored |
 |---|---|
+| `fifty_deaths_jam_the_leader.py` | As at `5b4d25da`, with no mark |
 | `many_small_results_stop_shard.py`, `stuck_backlog_grows_without_end.py`, `reply_waits_for_room_for_ever.py`, the search that dies four times | As at `5b4d25da` |
 | `test_overlapping_calls_add_to_a_map_once…`, `threads_pwrite_to_the_wrong_places.py`, `stop_misses_chain_of_brief_tasks.py` | One limit for the whole, and not one for each step |
 | `boxed_refs_make_lineage_endless.py` | 200 steps and the bound on time, beside the count |

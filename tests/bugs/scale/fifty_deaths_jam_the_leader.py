@@ -1,5 +1,4 @@
-# Bug N1: open, now and then.
-# Symptom: "a simulator stood still for too long, and then went on"
+# Bug N1: fixed.
 # It runs alone.
 # It starts 240 nodes on six cores, takes two minutes and 7 GB, and needs 30 GB more to spare.
 """Fifty nodes freeze for 20 s while the leader's machine is busy. Its callers give up each handshake before its turn
@@ -69,12 +68,6 @@ def main():
         f"{len(down)} nodes down {waited:.0f} s after the thaw, {len(down - victims)} never frozen (expected "
         f"0); stall {stall:.0f} s; {wrong} wrong"
     )
-    if stall > STALL_S and not down and not wrong:  # What is left of the bug. A simulator that never goes on is not.
-        counts = [len(answers) for answers in records]
-        until(lambda: all(len(answers) > count for answers, count in zip(records, counts)), 40)
-        values = [[value for value, _ in answers] for answers in records]
-        if all(len(it) > count and it == list(range(1, len(it) + 1)) for it, count in zip(values, counts)):
-            print("a simulator stood still for too long, and then went on")
     return bool(down) or stall > STALL_S or wrong
 
 
