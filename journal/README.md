@@ -691,7 +691,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [R1709](bugs/R1709-own-interrupt-ends-the-worker.md): a SIGINT that a task sent itself could end its worker.
 - [R2454](bugs/R2454-childs-interrupt-ends-the-worker.md): a child's SIGINT ended its parent's worker.
 - [R3200](bugs/R3200-print-showed-a-lost-draw.md): a print showed a value that a recovery took back.
-- [R3201](bugs/R3201-send-showed-a-lost-draw.md): a server was sent two keys for one request.
+- [R3201](bugs/R3201-send-showed-a-lost-draw.md): a server was sent two keys for one request. **Still open, in whole or in part.**
 - [R1717](bugs/R1717-uuid1-shifts-random.md): `uuid1` shifts a seeded generator.
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine. **Still open, in whole or in part.**
 - [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.

@@ -9,7 +9,15 @@ give every job with GPUs a process that has run nothing, and end the process wit
 
 **Choice.** The second. A fork from the warm template is cheap beside starting CUDA. The local scheduler picks the
 devices: a fraction goes to the fullest device that has room, and is never pieced together from two. A job without GPUs
-keeps the node's own setting. None of this has been run on a real GPU.
+keeps the node's own setting.
 
 **What is left.** Global schedulers see only a node's sum, so they may send a fraction to a node where no one device has
 room for it, and it waits there. The nodes of one `upwell up` each number their GPUs from 0.
+
+## On a real device
+
+0.2.0 ran eleven programs on one H200, which three nodes shared. All were right with no death, and nine through a node's. A task that sums in any order had a differing call, which now [raises](raising-on-divergence.md).
+A JAX learner was restored from its pickle, and its first call never left XLA's `backend_compile_and_load`, three times of three. On a CPU it was right, and the cause is unknown (K3900). None of this has been repeated since.
+
+**Snapshots in place of pickles** were tried there, by NVIDIA's `cuCheckpointProcess` calls on a PyTorch learner. They work, but emptying the device takes 0.45 to 0.58 s and refilling it 0.26 to 0.32 s, which each reply would pay.
+Occasional snapshots and a replay would bring back G14. So K4, K3 and G14 stay open.

@@ -9,3 +9,5 @@ A task connected, drew a key and sent it. After its node's death it sent another
 **Tests.** `promises/kept_connection_shows_a_lost_draw.py`, the same with no net, and `promises/every_channel_shows_a_lost_draw.py`. Eleven of that one's thirteen channels showed a lost key in 0.2.0.
 
 **Cost.** A send waits for one save if anything has been read since the last.
+
+**Still open** for a key that native code draws, since a send takes no cut (`promises/kept_connection_shows_a_lost_native_draw.py`: three times of three, and in 0.2.0 too). A forked child's own draw leaves early too. The gate's entry has [the reason, and its other holes](../output-gate.md#what-it-does-not-hold).
