@@ -6,9 +6,9 @@
 
 **Cause.** The replay's line had another port, so it turned to the cut in reserve, whose connections are reset.
 
-**Fix.** Nothing tells a harmless difference from one that matters. So an actor's bytes are not compared for a race, since its threads take recorded turns. A task whose replay has a connection open goes on, with a warning.
+**Fix.** Nothing tells a harmless difference from one that matters. So an actor's bytes are not compared for a race, since its threads take recorded turns.
 Other files, commands, rows and requests still turn to the reserve.
 
 **Test.** `listed/logged_port_breaks_an_actors_connection.py`.
 
-**What is left** of R2300 is listed under [R540](R540-no-cut-can-be-had.md). `listed/raced_task_with_a_connection_leaves_its_log.py` shows it. To close it, a restored process would have to make its connections again.
+**What is left** of R2300 is listed under [R540](R540-no-cut-can-be-had.md). A task with a connection at first went on too, with a warning (`listed/raced_task_with_a_connection_leaves_its_log.py`). It [now turns to the reserve](../no-wait-gives-up.md), and finds that reset. To close the rest, a restored process would have to make its connections again.

@@ -1153,6 +1153,8 @@ class Recorder:
         """Whether the thread's input stream has any, beyond those that lie aside."""
 
     @staticmethod
+    def recall_or_record_for_append(site: int, entry: bytes) -> bytes | None: ...
+    @staticmethod
     def recall_or_record_aside(site: int, entry: bytes) -> bytes | None:
         """For an input that a replay may do without, and still be as far as the attempt that read it."""
 

@@ -134,6 +134,15 @@ impl Recorder<'_> {
         crate::Gate(session).await_release(host).map(|()| unsent_bytes.unwrap_or(0))
     }
 
+    /// As [`Recorder::recall_or_record_aside`], for what says no more than the next append, and so is no news for that.
+    pub fn recall_or_record_for_append(self, site: Site, entry: &[u8]) -> Option<Bytes> {
+        let fresh_bytes = || self.with_inputs(|inputs, _| inputs.input_log.fresh_bytes()).unwrap_or(0);
+        let (before_bytes, past) = (fresh_bytes(), self.recall_or_record_aside(site, entry));
+        let added_bytes = fresh_bytes().saturating_sub(before_bytes);
+        self.with_inputs(|inputs, _| inputs.input_log.appended_bytes += added_bytes);
+        past
+    }
+
     /// Whether the step has unlogged inputs that its last append did not have.
     pub fn has_news_for_append(self) -> bool {
         let has_news = |inputs: &mut StepInputs, _| {

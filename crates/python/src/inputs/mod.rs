@@ -177,6 +177,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn recall_or_record_for_append<'py>(py: Python<'py>, site: u64, entry: &[u8]) -> Option<Bound<'py, PyBytes>> {
+        Some(PyBytes::new(py, &recorder()?.recall_or_record_for_append(Site(site), entry)?))
+    }
+
+    #[staticmethod]
     fn note_change_site(site: u64) {
         recorder().inspect(|it| it.note_change_site(Site(site)));
     }

@@ -12,6 +12,8 @@ from upwell._native import Nondeterminism, Recorder
 _noticed_in: bytes | None = None
 _compared_in: bytes | None = None
 """Each is the ID of a work item."""
+_is_race_new = False
+"""No write has been compared since."""
 _step: bytes | None = None
 _writes = 0
 """Of that step."""
@@ -23,8 +25,8 @@ def _work_item() -> bytes:
 
 def note_threads() -> None:
     """Some have run, and the work item has cuts for their sake."""
-    global _noticed_in
-    _noticed_in = _work_item()
+    global _noticed_in, _is_race_new
+    _noticed_in, _is_race_new = _work_item(), True
 
 
 def have_threads_run() -> bool:
@@ -32,14 +34,25 @@ def have_threads_run() -> bool:
     return _noticed_in is not None and _noticed_in == _work_item()
 
 
-def are_writes_compared() -> bool:
+def has_other_bytes(site: int, checksum: int) -> bool:
+    """Only the first checksum after a race is news, for whose sake an append would wait for a cut."""
+    global _is_race_new
+    if not _are_writes_compared():
+        return False
+    Nondeterminism.look_at_threads()
+    recall = Recorder.recall_or_record_aside if _is_race_new else Recorder.recall_or_record_for_append
+    _is_race_new, entry = False, checksum.to_bytes(4, "little")
+    return recall(site_of("written beside threads", site), entry) not in (None, entry)
+
+
+def _are_writes_compared() -> bool:
     return _compared_in is not None and _compared_in == _work_item()
 
 
 def note_write() -> bool:
     """Returns whether this one is compared."""
     global _compared_in, _step, _writes
-    if (run := thread.run) is None or are_writes_compared():
+    if (run := thread.run) is None or _are_writes_compared():
         return run is not None
     _step, _writes = run.id, _writes + 1 if run.id == _step else 0
     if not ((is_behind := Recorder.has_changes_ahead()) or have_threads_run()):

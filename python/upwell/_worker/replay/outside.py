@@ -345,12 +345,15 @@ def doubt_changes_ahead() -> None:
 
 
 def compare_written(site: int, checksum: int) -> None:
-    """The same where it is known what was written."""
+    """The same where it is known what was written. An actor's own threads are left to their recorded turns."""
     is_other_draw = _has_drawn() and replayed(site_of("written", site), lambda: checksum) != checksum
     if open_transactions.by_connection:
         open_transactions.compare(site, checksum)
-    has_race = has_raced() or native_races.are_writes_compared()
-    if is_other_draw or (has_race and replayed_aside(site_of("written", site), checksum) != checksum):
+    if has_raced():
+        is_other_race = not process.actor and replayed_aside(site_of("written", site), checksum) != checksum
+    else:
+        is_other_race = native_races.has_other_bytes(site, checksum)
+    if is_other_draw or is_other_race:
         _refuse_difference("it came to write other bytes to a file than it had written there")
 
 
@@ -368,7 +371,7 @@ def _refuse_difference(reason: str) -> None:
 
 def may_write_otherwise() -> bool:
     """Ahead of each write: whether a replay may come to it with other bytes."""
-    has_race = has_raced() or (not children.is_child and native_races.note_write())
+    has_race = not process.actor if has_raced() else not children.is_child and native_races.note_write()
     return has_race or bool(open_transactions.by_connection) or _has_drawn()
 
 
