@@ -48,10 +48,12 @@ What it reads from a worker's descriptors joins the same queue. A submitted scri
 While outputs wait for cuts, inputs do too, so a print stays behind them and asks for a cut that nobody waits for. So does the first print after a native draw. A task's last prints follow its result, which takes the place of that cut,
 and a process that ends itself lets them out at once. With 4 MB held, each print pauses its thread.
 
+A private node saves nothing, so there the inputs are only sent ahead of a print or a send. At first a print took a cut there too after a native draw, which no change does. One such print made the rest of Python's tests of `os` six times slower.
+
 ### What it does not hold
 
 - Anything of a program that runs ahead, but for its prints' stay in the node.
-- A native draw on standard error, or on a connection: gloo and gRPC would take a cut for each packet, and a cut finds its connections reset. Standard error also passes inputs that wait for a cut.
+- A native draw on a private node, on standard error, or on a connection: gloo and gRPC would take a cut for each packet, and a cut finds its connections reset. Standard error also passes inputs that wait for a cut.
 - A print whose cut has been obstructed for 20 s. To fail a task for it, as for an output, would end programs that only log their progress.
 - A step's inputs, from a change to a file under `unrecorded`. That is meant to be made in every attempt.
 - Stores to memory that is shared with a child, and the handlers of signals that cannot be postponed.

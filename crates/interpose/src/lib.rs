@@ -77,7 +77,7 @@ pub enum Output {
 pub enum Showing {
     /// To people.
     Print,
-    /// On a connection, and it is claimed. Whoever follows that saves nothing until it is closed.
+    /// On a stand-in's connection. That saves nothing until it is closed.
     Send,
     /// In any other way.
     Change,

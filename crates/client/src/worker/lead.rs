@@ -60,6 +60,20 @@ impl<'a> Worker<'a> {
         self.await_log(&Plain, want);
     }
 
+    /// A node that saves nothing still has the log for a worker that dies. So it need only be sent them.
+    pub fn has_news_for_lone_node(self) -> bool {
+        let has_news = |state: Locked| !state.pool.is_suspended && steps_with_news(&state, true).next().is_some();
+        !self.0.submitter.saves && self.0.submitter.exchange.lock().is_ok_and(has_news)
+    }
+
+    pub fn send_news(self) {
+        let Ok(mut state) = self.0.submitter.exchange.open() else { return };
+        send_news(&mut state);
+        state.flush();
+        drop(state);
+        drop(self.0.submitter.exchange.wait(&Plain, Want::Written, None));
+    }
+
     /// For any thread that is about to show something, in a way that nothing logs.
     pub fn has_unsaved_past(self, with_native_clocks: bool) -> bool {
         self.behind_gate().is_some_and(|state| {
@@ -80,13 +94,10 @@ impl<'a> Worker<'a> {
     /// show what is in no input log.
     pub fn print(self, host: &impl Host, driver: CallerId, notice: Notice, needs_cut: bool) -> Result<(), Error> {
         let exchange = &self.0.submitter.exchange;
-        let mut state = self.behind_gate().map_or_else(
-            || exchange.open(),
-            |mut state| {
-                send_news(&mut state);
-                state.ending.clone().map_or(Ok(state), |ending| Err(ending.into()))
-            },
-        )?;
+        let mut state = exchange.open()?;
+        if !state.session.program_for(self.0.submitter.contexts.get()).runs_ahead {
+            send_news(&mut state);
+        }
         state.speak().print(driver, notice, needs_cut);
         if state.session.riding_bytes() > MAX_RIDING_BYTES {
             drop(state);

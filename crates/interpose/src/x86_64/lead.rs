@@ -26,16 +26,16 @@ fn showing_of(call: &Syscall, is_accounted: bool) -> Option<Showing> {
         Some(descriptor) if descriptors::stays_here(descriptor) => None,
         Some(_) if is_c_librarys_complaint(call) => None,
         Some(descriptor) if descriptors::is_output(descriptor) => Some(Showing::Print),
-        Some(descriptor) if call.is_claimed && is_connection(descriptor) => Some(Showing::Send),
+        Some(descriptor) if is_followed_or_claimed(call, descriptor) => Some(Showing::Send),
         Some(_) => Some(Showing::Change),
         None if call.number == SYS_clone && call.arguments[0] & CLONE_VM as usize == 0 => None,
         None => (!is_accounted && !descriptors::only_reads_file(call)).then_some(Showing::Change),
     }
 }
 
-/// The engine's own sockets are pairs.
-fn is_connection(descriptor: usize) -> bool {
-    descriptors::is_followed(descriptor) || servers::is_of_network(descriptor)
+/// Whether it is a connection, and a stand-in's. The engine's own sockets are pairs.
+fn is_followed_or_claimed(call: &Syscall, descriptor: usize) -> bool {
+    descriptors::is_followed(descriptor) || (call.is_claimed && servers::is_of_network(descriptor))
 }
 
 /// As of a damaged heap, with a lock that a hook may need. Its first part is a text of the library's own.

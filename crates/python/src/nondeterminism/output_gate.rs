@@ -63,9 +63,9 @@ pub fn take_draw() -> bool {
     has_drawn() && HAS_DRAWN.swap(false, SeqCst)
 }
 
-/// Whether a print needs a cut. What the user prints under `unrecorded` is meant to differ.
+/// Whether a print needs a cut, as a change would. What the user prints under `unrecorded` is meant to differ.
 pub fn take_draw_for_print() -> bool {
-    has_drawn() && !cutting::is_unrecorded() && IS_DRAW_UNPRINTED.swap(false, SeqCst)
+    has_drawn() && cutting::gate().is_some() && !cutting::is_unrecorded() && IS_DRAW_UNPRINTED.swap(false, SeqCst)
 }
 
 /// By the time of its system call, the interpreter has taken locks that a cut needs. So it passes here instead.
@@ -109,6 +109,9 @@ pub fn hold(call: &Syscall, output: Output) {
         _ = Gate(session).wish_for_cut();
     }
     // Libraries read clocks between any two calls, and these show nothing of them for good.
+    if output == Output::Message && Worker(session).has_news_for_lone_node() && uses_connection(call) {
+        Worker(session).send_news();
+    }
     await_saved_past(session, output != Output::Repeatable);
 }
 
@@ -116,6 +119,9 @@ pub fn hold(call: &Syscall, output: Output) {
 pub fn hold_for_lead(showing: Showing) {
     let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
     inputs::await_nodes_appends();
+    if showing != Showing::Change && Worker(session).has_news_for_lone_node() {
+        Worker(session).send_news();
+    }
     match showing {
         _ if upwell_client::is_checkpointing() => Worker(session).catch_up(),
         Showing::Change => Worker(session).catch_up(),
