@@ -39,4 +39,4 @@ It ran 28 new programs on this and on the last release.
 |---|---|
 | A generator's retry that yields refs or times raised, with no fault | Mended: [G2008](bugs/G2008-retry-mixes-two-draws.md) |
 | A `Popen` that changed nothing kept crashing code from its retry | Mended: its trace decides, as for `run` |
-| Crashing code still repeats a fork's append, a native one after a marker, and a file's increment | So it did before. F1414 stays open for those |
+| Crashing code still repeats a fork's append, a native one after a marker, and a file's increment | The first is mended. F1414 stays open for the others |

@@ -4,6 +4,7 @@ import _io
 import asyncio
 import contextlib
 import ctypes
+import multiprocessing
 import os
 import secrets
 import signal
@@ -212,6 +213,11 @@ def run_command(path):
     subprocess.run(f"echo row >> {path}; echo row >> {path}", shell=True, check=True)
 
 
+def append_in_a_fork(path):
+    (child := multiprocessing.get_context("fork").Process(target=append, args=[path])).start()
+    child.join()
+
+
 def count_changes(change, path):
     if change is not commit:
         return path.read_text().count("row") // 2
@@ -237,6 +243,21 @@ def test_code_that_always_crashes_fails_rather_than_make_a_change_twice(tmp_path
         get(runner.run.remote(doomed) if kind == "call" else remote(doomed).remote(), timeout=100)
     assert count_changes(change, tmp_path / "rows") == 1
     assert get(runner.run.remote(int)) == (0, 1)
+
+
+@pytest.mark.parametrize("kind", ["task", "call"])
+def test_so_does_code_whose_fork_has_appended(request, tmp_path, kind):
+    if "embedded" in request.node.name:
+        pytest.skip("With no cluster a child's changes are not followed")
+
+    def doomed():
+        time.time()
+        append_in_a_fork(tmp_path / "rows")
+        ctypes.string_at(0)
+
+    with pytest.raises(ActorUnavailableError if kind == "call" else WorkerCrashedError):
+        get(Runner.remote().run.remote(doomed) if kind == "call" else remote(doomed).remote(), timeout=100)
+    assert count_changes(append, tmp_path / "rows") == 1
 
 
 @pytest.mark.parametrize("change", [append, commit, run_command])

@@ -27,4 +27,4 @@ Code that keeps its progress in a file is let go on, since forgetting is how it 
 
 **Tests.** `listed/crashing_task_with_a_clock_writes_again.py`, and two in `tests/test_crashes.py`.
 
-**What is left.** A file that is read and written whole with one more looks just like a count of attempts, which is a marker (`listed/crashing_task_increments_again.py`). Code that keeps its progress repeats what followed its last note of it, as it would anywhere. A fork's append, and a native one after a marker, are not counted.
+**What is left.** A file that is read and written whole with one more looks just like a count of attempts, which is a marker (`listed/crashing_task_increments_again.py`). Code that keeps its progress repeats what followed its last note of it, as it would anywhere. A native append after a marker is not counted. A fork's is, where children are followed: no replay starts a fork that had ended, so the node remembers what the first attempt said.

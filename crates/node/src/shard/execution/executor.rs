@@ -12,6 +12,7 @@ use super::attempt::{Attempt, Waking};
 use super::blame::{Blame, Testimony};
 use super::checkpoints::{Effort, Pacer, PendingCheckpoints, References, retained_logs};
 use super::divergence::Replay;
+use super::forgetting::EarlierChanges;
 use super::interruptions::FAREWELL_TIMEOUT;
 use super::lateness::{self, Lateness};
 use super::lines::Lines;
@@ -55,6 +56,7 @@ pub(crate) struct Executor {
     pub memory_kills: MemoryKills,
     /// The tasks whose replays have differed, and that get no worker which has run others.
     cold_tasks: Set<TaskId>,
+    earlier_changes: EarlierChanges,
     /// Actors whose workers keep dying get no other before this.
     backoffs: Map<TaskId, Time>,
     /// For an actor whose worker was aborted, the first call that no worker has been sent.
@@ -91,6 +93,7 @@ impl Executor {
             testimony: Testimony::default(),
             memory_kills: MemoryKills::default(),
             cold_tasks: Set::default(),
+            earlier_changes: EarlierChanges::default(),
             backoffs: Map::default(),
             never_sent: Map::default(),
             lateness: Lateness::default(),
@@ -796,7 +799,7 @@ impl Executor {
             .as_ref()
             .and_then(|it| if let During::Steps(steps) = &it.during { steps.first() } else { None });
         let culprit = on_worker.values().find(|attempt| first.is_some_and(|(index, _)| attempt.step.index == *index));
-        let actors_changes = culprit.map(|attempt| attempt.changes).unwrap_or_default();
+        let actors_changes = culprit.map(|attempt| self.earlier_changes.add(shard_log, attempt)).unwrap_or_default();
         let blame = Blame::new(on_worker, death);
         let mut ended = Vec::new();
         for task in blame.running() {
@@ -830,7 +833,8 @@ impl Executor {
         for (task, attempt) in ended {
             let is_to_blame = crashed && blame.falls_on(task) && shard_log.tables().work_item(task).is_some();
             if let Some(crash) = death.in_task(&attempt).filter(|_| is_to_blame) {
-                record_crash(cx, shard_log, task, crash, attempt.changes);
+                let changes = self.earlier_changes.add(shard_log, &attempt);
+                record_crash(cx, shard_log, task, crash, changes);
             }
             if self.worker_pool.has_started(task) {
                 self.worker_pool.await_worker(task);

@@ -2,9 +2,10 @@
 //! would then make a change twice. Either way its program is told.
 
 use upwell_protocol::session::{Warning, When};
-use upwell_protocol::{Failure, OnDivergence};
+use upwell_protocol::{Failure, Map, OnDivergence, TaskId};
 use upwell_store::tables::{Progress, Record, Step, StepId};
 
+use super::attempt::Attempt;
 use crate::context::Context;
 use crate::shard::log::ShardLog;
 
@@ -22,6 +23,23 @@ impl Changes {
         self.has_any = true;
         self.is_resumable |= when == When::Resumable;
         self.outputs = if when == When::Ever { self.outputs } else { Some(outputs) };
+    }
+}
+
+/// What the crashed attempts at each step have said. A replay does not start a child that had ended, so it cannot say
+/// what that had changed.
+#[derive(Default)]
+pub(super) struct EarlierChanges(Map<(TaskId, u64), Changes>);
+
+impl EarlierChanges {
+    /// Returns all that is known of the step.
+    pub fn add(&mut self, shard_log: &ShardLog, attempt: &Attempt) -> Changes {
+        self.0.retain(|(id, index), _| shard_log.tables().work_item(*id).is_some_and(|it| it.is_open(*index)));
+        let all = self.0.entry((attempt.step.work_item, attempt.step.index)).or_default();
+        all.has_any |= attempt.changes.has_any;
+        all.outputs = all.outputs.max(attempt.changes.outputs);
+        all.is_resumable |= attempt.changes.is_resumable;
+        *all
     }
 }
 

@@ -63,6 +63,8 @@ def note_start() -> None:
 
 def _note_change(may_be_repeat: bool) -> None:
     """The first change is logged, and the first lasting one, so that an attempt which starts the child again knows."""
+    if _starter and ChildChanges.has_lasting():  # No replay would say so.
+        input_streams.run_as(_starter[0], lambda: Recorder.note_lasting_change(True))
     if may_be_repeat or (_starter and (_starter[1] or input_streams.run_as(_starter[0], _was_logged))):
         reason = "no snapshot had its child processes, so they may change files twice"
         if ChildChanges.has_lasting():
