@@ -25,11 +25,13 @@ A failed cut that nothing waited for used to leave the chain behind too, with no
 | A script's finalizers | [Ahead of the last cut where that is safe](bugs/O2302-ending-script-gave-up-its-cuts.md#finalizers) | There |
 | A replay with no cut makes files under other names | It raises. The log has the order of logged changes, and the folder of each unlogged name that follows a draw or a race | `late_finalizer_has_a_folder_made_again.py` |
 | The open call of an actor with pickles | It has cuts from the draw to the reply, which has a pickle. With `__upwell_save__` the call raises | `tests/net/test_pickled_draws.py` |
-| A replay writes other bytes: beside a connection, or after a cut of its own | It turns to the reserve, or else raises | `tests/net/test_partial.py`, `raced_task_with_a_connection_leaves_its_log.py` |
+| A replay writes other bytes: beside a connection, in an actor, or after a cut of its own | It turns to the reserve, or else raises | `tests/net/test_partial.py`, `raced_task_with_a_connection_leaves_its_log.py` |
 | The same after a race of native threads | The first run logs the write from which it kept checksums, so timing does not decide it | `test_partial.py` |
 | POSIX timers, FIFOs, System V memory | Held, but for a FIFO with an end elsewhere, and memory that has a key or is attached elsewhere. An uncaptured child comes back as killed | `tests/recovery/test_kernel_objects.py` |
 
-**Tried, and undone.** To compare the writes of an actor with Python's threads too. A logged port then cost it its connection again ([R2303](bugs/R2303-logged-port-reset-a-connection.md)), and each append took a cut: 14 s for 500 lines, against 0.3. Its turns are recorded, and the test's race was replayed exactly without that. A race that no turn covers can still differ in silence.
+**An actor's writes** were at first compared just as a task's are. A logged port then cost it its connection again ([R2303](bugs/R2303-logged-port-reset-a-connection.md)), and each append took a cut: 14 s for 500 lines, against 0.3.
+So its checksums are no news for an append. And once its own code has called `getsockname`, a difference only warns: the replay is known to have been told another port, and nothing tells that difference from a race's. That one case can still be wrong.
+A threaded actor's open call was seen to raise, and not to turn to the reserve, probably since its replay had taken a cut of its own.
 
 **Left.** A doomed cut with the last output, a secret after a blackout, and a script's cuts during a run of Tune: each ends in a replay, which raises if it differs. The door is still open for `on_divergence="warn"`, for precautions, and where the kernel or a GPU rules out every image.
 To fail there would shut such machines out. A call that is unwound may run on into its obstacle, if the cut found it on its way there. Later calls then fail for as long as that lasts.

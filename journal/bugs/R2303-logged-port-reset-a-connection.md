@@ -6,7 +6,7 @@
 
 **Cause.** The replay's line had another port, so it turned to the cut in reserve, whose connections are reset.
 
-**Fix.** Nothing tells a harmless difference from one that matters. So an actor's bytes are not compared for a race, since its threads take recorded turns.
+**Fix.** Nothing tells a harmless difference from one that matters. So an actor that has asked for its port goes on, with a warning.
 Other files, commands, rows and requests still turn to the reserve.
 
 **Test.** `listed/logged_port_breaks_an_actors_connection.py`.

@@ -1,5 +1,6 @@
 """A replay that is tried ahead of a partial snapshot must not go on with other values than its first run has shown."""
 
+import contextlib
 import ctypes
 import socket
 
@@ -8,6 +9,7 @@ import pytest
 import upwell
 from net import matrix
 from recovery.pauses import kill_paused, pause_once
+from upwell.exceptions import NondeterminismError
 
 RUNS = []
 
@@ -58,3 +60,25 @@ def test_so_does_work_whose_threads_have_raced(testbed, folder, library, runner,
         kill_paused(folder)
         assert upwell.get(result) == (folder / "log").read_text()
     assert [it for it in testbed.warnings() if "a connection to" not in it] == []
+
+
+def test_a_threaded_actors_call_raises_rather_than_differ_from_its_log(testbed, folder, library, matrix_by_value):
+    @upwell.remote(max_concurrency=2)
+    class Writer:
+        def write(self, server):
+            socket.create_connection(server).detach()
+            with (folder / "log").open("a") as log:
+                log.write(key := str(ctypes.CDLL(library).count_in_race()))
+            (folder / "written").mkdir()
+            pause_once(folder)
+            return key
+
+        def ping(self):
+            return "pong"
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        result = (writer := Writer.remote()).write.remote(server.getsockname())
+        kill_paused(folder)
+        with contextlib.suppress(NondeterminismError):
+            assert upwell.get(result) == (folder / "log").read_text()
+    assert upwell.get(writer.ping.remote()) == "pong" and testbed.warnings()

@@ -68,6 +68,8 @@ another goes on to change."""
 restores = 0
 """How often this process has gone on from a cut."""
 is_cut_in_reserve = False
+has_asked_for_port = False
+"""An actor's own code has, and a replay is told another. A cut would find its connections reset."""
 
 
 class _Begun(NamedTuple):
@@ -345,15 +347,18 @@ def doubt_changes_ahead() -> None:
 
 
 def compare_written(site: int, checksum: int) -> None:
-    """The same where it is known what was written. An actor's own threads are left to their recorded turns."""
+    """The same where it is known what was written."""
     is_other_draw = _has_drawn() and replayed(site_of("written", site), lambda: checksum) != checksum
     if open_transactions.by_connection:
         open_transactions.compare(site, checksum)
     if has_raced():
-        is_other_race = not process.actor and replayed_aside(site_of("written", site), checksum) != checksum
+        recall = Recorder.recall_or_record_for_append if process.actor else Recorder.recall_or_record_aside
+        is_other_race = recall(site_of("written", site), entry := pickle.dumps(checksum)) not in (None, entry)
     else:
         is_other_race = native_races.has_other_bytes(site, checksum)
-    if is_other_draw or is_other_race:
+    if is_other_race and has_asked_for_port and not is_other_draw:
+        notices.warn("written", "was recovered after a failure, and may go on with other values than it had written.")
+    elif is_other_draw or is_other_race:
         _refuse_difference("it came to write other bytes to a file than it had written there")
 
 
@@ -371,7 +376,7 @@ def _refuse_difference(reason: str) -> None:
 
 def may_write_otherwise() -> bool:
     """Ahead of each write: whether a replay may come to it with other bytes."""
-    has_race = not process.actor if has_raced() else not children.is_child and native_races.note_write()
+    has_race = has_raced() or (not children.is_child and native_races.note_write())
     return has_race or bool(open_transactions.by_connection) or _has_drawn()
 
 

@@ -552,7 +552,13 @@ def follow(cls: Any) -> None:
 
     def addressing(name: str) -> Any:
         real = getattr(_raw, name)
-        return lambda self: it.fact(self, name, lambda: real(self)) if (it := of(self)) else real(self)
+
+        def ask(self: Any) -> Any:
+            if name == "getsockname" and process.actor and sites.is_by(sys._getframe(1), sites.Author.USER):
+                outside.has_asked_for_port = True
+            return it.fact(self, name, lambda: real(self)) if (it := of(self)) else real(self)
+
+        return ask
 
     def unfollowed(name: str, real: Any) -> Any:
         def use(self: Any, *args: Any, **keywords: Any) -> Any:
