@@ -290,3 +290,7 @@ An output that can have no cut [now fails its step](no-wait-gives-up.md), so `te
 | `test_a_threads_change_beside_one_endless_operation_goes_ahead_with_a_warning` | `..._fails_its_task`, and the folder is not made |
 | `test_what_was_in_one_tasks_way_does_not_count_against_the_next` | The same, with `on_divergence="warn"` |
 | `test_one_that_always_crashes_still_fails` | The same. Its replay differs, so its error is now `NondeterminismError` |
+
+## A lost folder's error
+
+`missing_folder_is_missed_after_a_checkpoint.py` and `lost_folder_is_listed_in_part.py` demanded `FileNotFoundError`, which code [takes for an absent file](bugs/F1533-missing-folder-comes-back-empty.md). Each now demands `RuntimeError`, and is otherwise unchanged. Nobody else has read this yet.

@@ -41,6 +41,13 @@ A child that had only submitted tasks is run again with a warning, as a command 
 
 **Tests.** `tests/test_childrens_calls.py`.
 
-**Still open:** the right answer, in place of the error; and the children of a bare `os.fork`, or of a thread that runs no step, which have no token.
+**Still open:** the right answer, in place of the error. An answered call's child makes its calls again with a warning: to fail there would kill an actor whose child had only read.
 
-A second reading found the argument sound for children that run side by side, and noted that no fix for a lone child has been built.
+A bare `os.fork` had no token, nor had the child of a step's other thread. A hook now logs one ahead of the fork, and the fork's descendants inherit it. A shim for `os.fork` was not used, since the other hooks go by their caller's frame.
+A fork that comes back from a snapshot raises, but its parent may ignore its status. So it notes its refusal under the step, and `os.wait` and its kin look there after a restore. Without that, the case "after a cut" returned success.
+
+A command that runs Python was left alone. One that has ended is not run again, and one under way is with a warning, or raises if its step has no retries. A token would have to go in the environment of every command.
+
+**Not covered:** a fork within `unrecorded()`, or by native code. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.
+
+Before the bare forks were added, a second reading found the argument sound for children that run side by side, and noted that no fix for a lone child has been built.

@@ -6,13 +6,16 @@
 
 **Cause.** A replay, a pickle and an image each make the working folder again, since it may be scratch that a later call leaves. None knew whether others had files there.
 
-**Fix.** `chdir` logs up to 256 of their names, and whether there were more. A folder that a recovery makes has an attribute. Until one of those names is back, these raise `FileNotFoundError` for that folder (`replay/lost_folders.py`):
-a new listing or walk that could have shown one, a question whether one exists, and any command of the user's that starts there.
+**Fix.** `chdir` logs up to 256 of their names, and whether there were more. A folder that a recovery makes has an attribute. Until one of those names is back, these raise `RuntimeError` for that folder (`replay/lost_folders.py`):
+a new listing or walk that could have shown one, an `open` or a `stat` of one, a question whether one exists, and any command of the user's that starts there.
 
 At first every listing raised. That broke an actor which looks only for its own files there (`moves/moved_actor_cannot_list_its_own_files.py`), as would refusing every use of the folder.
 Then only an empty listing did, which left the rest silent (`moves/lost_folder_is_listed_in_part.py`, `moves/command_finds_a_lost_folder_empty.py` and `moves/lost_folder_answers_other_questions.py`).
 
 A second reading found that `os.access` was still silent, which is mended. It also showed the price: a command that needs only the actor's own files raises too, since nothing tells what a command will look for. The error says how to go on.
+
+The error was `FileNotFoundError` at first, so code that has a default took it. Any `OSError` would meet the same in `except OSError`, `os.walk` and `glob`.
+A child with no input log passed by the guard. A fork now keeps it, and a spawned child gets it among its settings, only if a folder is lost (`moves/lost_folder_fools_forks_and_defaults.py`).
 
 **Tests.** `moves/missing_folder_comes_back_empty.py` and `moves/missing_folder_is_missed_after_a_checkpoint.py`.
 
@@ -38,7 +41,10 @@ To part them only at an overwrite made all three right, but would still split a 
 
 ## Left
 
-Those names. A listing by native code or a fork, and code that catches the error and takes a default. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
+Those names. Native code. An `open` that may create the file, as an append does. Code that catches every exception. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
 
 **Dangling links** under the lost names were tried, so that any listing would show those and any use would fail by name. The command's program was then right.
 But `cp` refuses to write through such a link and `mkdir -p` fails on one, so the user could not put the files back, and other programs would meet them. That was not kept.
+
+**A folder without permissions** was tried for native code, with `opendir` and `open` on a bare folder. As root, with modes 0300 and 0, the listing succeeded and the `open` gave `ENOENT`, so that guards nothing.
+The net sees native calls by path (`files/native.rs`), so it could answer those with another error. That is **not built**. Native code may take any error for absence, so the step itself would have to fail, and a replay with it.

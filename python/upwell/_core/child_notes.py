@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import os
 import sys
+import threading
 from typing import Any, NamedTuple
 
 from upwell._core.process import attached, process
@@ -21,6 +22,10 @@ KEY = "upwell-place"
 _left: set[str] = set()
 _forked_as: object = None
 """It is still the current process in a bare fork."""
+_bare: tuple[Place, int] | None = None
+"""In a worker's bare fork and in the forks of that, its place and how many forks lie between."""
+forking = threading.local()
+"""Its `place` is that of the bare fork which this thread is making."""
 
 
 class Place(NamedTuple):
@@ -29,6 +34,8 @@ class Place(NamedTuple):
     driver: str
     token: str
     depth: int
+    step: str = ""
+    """That made it, if it is a bare fork. Its parent knows it by no PID, so its refusal is noted under this."""
 
     def notes(self, kind: str = "", name: str = "", nonce: bytes | None = None) -> dict[str, bytes]:
         """Leaves one if there is a nonce. Returns all that begin alike, by the rest of their keys."""
@@ -38,17 +45,27 @@ class Place(NamedTuple):
 
 
 def is_workers_child() -> bool:
-    return not process.is_worker and KEY in getattr(_current(), "_config", ())
+    return not process.is_worker and (_bare is not None or KEY in getattr(_current(), "_config", ()))
+
+
+def pass_on(child: Any) -> None:
+    """From a bare fork to a `multiprocessing` child, which may be spawned."""
+    if _bare and not _bare[1]:
+        child._config[KEY] = tuple(_bare[0])
 
 
 def leave(kind: str) -> None:
     """It raises rather than let a child that has come back from a snapshot make its calls again."""
     if kind in _left or not is_workers_child():
         return
-    place, nonce = Place(*(current := _current())._config[KEY]), attached().session.caller_id.encode()
-    name = f"{current._identity[place.depth :]}{nonce.decode() if current is _forked_as else ''}."
+    nonce, current = attached().session.caller_id.encode(), _current()
+    if _bare and KEY not in getattr(current, "_config", ()):
+        place, name = _bare[0], f"{nonce.decode() if _bare[1] else ''}."
+    else:
+        place = Place(*current._config[KEY])
+        name = f"{current._identity[place.depth :]}{nonce.decode() if current is _forked_as else ''}."
     if place.notes(kind, name, nonce).get(kind + name, nonce) != nonce and kind == CALLS:
-        place.notes(REFUSED, "", b"")
+        place._replace(token=place.step or place.token).notes(REFUSED, "", b"")
         raise NondeterminismError(f"This process's parent was recovered after a failure, and {REASON}.")
     _left.add(kind)
 
@@ -59,7 +76,9 @@ def _current() -> Any:
 
 
 def _note_fork() -> None:
-    global _forked_as
+    global _forked_as, _bare
+    place = vars(forking).pop("place", None)
+    _bare = (place, 0) if place else _bare and (_bare[0], _bare[1] + 1)
     _forked_as = _current()
     _left.clear()
 

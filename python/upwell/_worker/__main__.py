@@ -22,7 +22,7 @@ from upwell import _launch, _native
 from upwell._core.high_descriptors import out_of_the_way
 from upwell._worker.checkpoint.pickle import origins
 from upwell._worker.effects import class_ids, nondeterminism, randomness, shims, terminals
-from upwell._worker.effects.processes import leftovers, segments
+from upwell._worker.effects.processes import cluster_children, leftovers, segments
 from upwell._worker.run import cores, exits
 from upwell._worker.run.serving import Worker
 from upwell._worker.run.surroundings import Surroundings
@@ -192,6 +192,7 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
             nondeterminism.begin()
+            cluster_children.begin_worker()
             worker.serve()
     except Exception as error:
         print(f"upwell: a worker could not start: {error}", file=sys.__stderr__)

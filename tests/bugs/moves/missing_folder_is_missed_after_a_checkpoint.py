@@ -38,7 +38,7 @@ def main():
     until(have_checkpoints)
     kill_machine(2, always=True)
     found = [outcome(it.names.remote()) for it in loaders]
-    found = ["missed" if "FileNotFoundError" in it and "-data" in it else it for it in found]
+    found = ["missed" if "RuntimeError" in it and "-data" in it else it for it in found]
     for kind in KINDS:
         Path(DIR, "disk3", f"{kind}-data", "shard").touch()
     found += [outcome(it.names.remote()) for it in loaders[::3]]

@@ -2,21 +2,25 @@
 
 If the lost one had the files of others, the new one must not pass for it. So a new question that one of those
 would have answered fails, as does a new command in that folder, until somebody has put one of them back.
+The error is no `OSError`, which code would take for a file that was never there.
 """
 
 from __future__ import annotations
 
 import contextlib
-import errno
 import fnmatch
+import glob
 import itertools
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import PurePath
-from typing import Any
+from typing import Any, TypeVar
 
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._worker.replay import disks, owned
+from upwell._native import Recorder
+from upwell._worker.replay import disks, outside, owned
+
+T = TypeVar("T")
 
 _SUBSTITUTE = "user.upwell.substitute"
 _MAX_FOLDERS, _MAX_NAMES = 4096, 256
@@ -29,6 +33,25 @@ Stock = tuple[disks.Disk, dict[str, bool]]
 
 stocked: dict[str, Stock] = {}
 """The local folders that had the files of others when the work item entered them."""
+is_inherited = False
+"""This is a child process whose parent had lost such a folder. It is guarded even if it has no input log."""
+
+
+def lost() -> dict[str, Stock]:
+    with unrecorded():
+        return {folder: stock for folder, stock in stocked.copy().items() if _lost_from(folder)}
+
+
+def inherit(parents: dict[str, Stock]) -> None:
+    global is_inherited
+    stocked.update(parents)
+    is_inherited = bool(parents)
+
+
+def is_childs_question() -> bool:
+    """For a shim that has nothing to log, if `is_inherited`."""
+    Recorder.set_paused(is_paused := Recorder.set_paused(False))
+    return not is_paused and outside.asker(2, even_unlogged=True) is not None
 
 
 def make(folder: str) -> None:
@@ -84,7 +107,16 @@ def require(pattern: str) -> None:
     with unrecorded():
         for folder in map(str, (whole := PurePath(disks.place_of(pattern))).parents):
             if any(_may_match(whole.relative_to(folder).parts, *it) for it in _lost_from(folder).items()):
-                raise FileNotFoundError(errno.ENOENT, _REASON, folder)
+                raise RuntimeError(f"{folder}: {_REASON}")
+
+
+def finding(path: str | None, ask: Callable[[], T]) -> T:
+    """For what raises if the file is not there."""
+    try:
+        return ask()
+    except FileNotFoundError:
+        require(glob.escape(path)) if path else None
+        raise
 
 
 def require_for_command(folder: Any) -> None:
@@ -92,12 +124,6 @@ def require_for_command(folder: Any) -> None:
     if stocked:
         with unrecorded(), contextlib.suppress(TypeError):
             require(os.path.join(os.path.realpath(os.fsdecode(folder or os.curdir)), "**", "*"))
-
-
-def raise_if_lost(error: OSError) -> None:
-    """For `os.walk`, which passes over any folder that it cannot list."""
-    if error.strerror == _REASON:
-        raise error
 
 
 def _lost_from(folder: str) -> dict[str, bool]:

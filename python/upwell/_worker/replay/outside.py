@@ -422,9 +422,9 @@ def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
         save(path, is_done=False, follows_up=only_reads)
 
 
-def asker(depth: int = 1) -> tuple[FrameType, Author] | None:
+def asker(depth: int = 1, *, even_unlogged: bool = False) -> tuple[FrameType, Author] | None:
     """For a shim: the frame that called it, and whose code that is working for. None if nothing is to be logged."""
-    if not Recorder.is_recording():
+    if not Recorder.is_recording() and not even_unlogged:
         return None
     frame = caller = sys._getframe(depth).f_back
     while frame and (sites.is_by(frame, Author.STANDARD_LIBRARY) or frame.f_code.co_name in _GO_BETWEENS):

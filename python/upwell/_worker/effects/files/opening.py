@@ -181,6 +181,8 @@ def _open_object(
         opener = functools.partial(open_descriptor, *asker)
     elif opener is None and mode.strip("rbt") and outside.is_stray():
         opener = _open_stray
+    elif opener is None and lost_folders.is_inherited and lost_folders.is_childs_question():
+        opener = _open_guarded
     if buffering == -1 and (opener or handles.find(file)):  # Otherwise it follows the file system.
         buffering = io.DEFAULT_BUFFER_SIZE
     opened = _real_open(file, mode, buffering, encoding, errors, newline, closefd, opener)
@@ -217,11 +219,18 @@ def _open_bare(path: Any, flags: int, mode: int = 0o777, *, dir_fd: int | None =
         if handle := handles.find(descriptor):
             handle.is_trace = bool(flags & os.O_APPEND)
             handle.fileno(is_kept=True)
+    elif lost_folders.is_inherited and lost_folders.is_childs_question():
+        descriptor = _fresh(_open_guarded(path, flags, mode, dir_fd))
     else:
         descriptor = _fresh(open_for_real(path, flags, mode, dir_fd=dir_fd))
     if (frame := sys._getframe().f_back) and sites.is_by(frame, Author.USER):
         descriptors.note(descriptor, frame)
     return descriptor
+
+
+def _open_guarded(file: Any, flags: int, mode: int = 0o666, dir_fd: int | None = None) -> int:
+    path = folders.path_in(dir_fd, file) if lost_folders.stocked and not flags & os.O_CREAT else None
+    return lost_folders.finding(path, lambda: open_for_real(file, flags, mode, dir_fd=dir_fd))
 
 
 def _open_stray(file: Any, flags: int) -> int:
@@ -306,7 +315,7 @@ def open_descriptor(
             raise exclusive_files.refusal(file)
         if not flags & os.O_TRUNC:
             contested_files.note_reading(path)
-        descriptor = open_for_real(file, flags_now, mode, dir_fd=dir_fd)
+        descriptor = _open_guarded(file, flags_now, mode, dir_fd)
         if flags_now & os.O_EXCL:
             exclusive_files.mark(descriptor, request.intent)
         return descriptor

@@ -28,6 +28,7 @@ _QUESTIONS = {
     "pathlib:Path": "exists is_file is_dir is_symlink stat lstat iterdir glob rglob resolve readlink",
 }
 _OF_PRESENCE = "exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"
+_OF_A_FILE = "stat", "lstat", "getsize", "getmtime", "readlink"
 _LISTINGS = "listdir", "scandir", "iterdir", "glob", "iglob", "rglob"
 _KERNEL_FOLDERS = "/proc/", "/dev/"
 _SYSTEM_FOLDERS = "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/"
@@ -35,14 +36,6 @@ _SYSTEM_FOLDERS = "/etc/", "/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/"
 
 def install() -> None:
     replace_all(_QUESTIONS, _asking)
-    replace_all({"os": "walk"}, _walking)
-
-
-def _walking(real: Any, _name: str) -> Any:
-    def walk(top: Any, topdown: bool = True, onerror: Any = None, followlinks: bool = False) -> Any:
-        return real(top, topdown, onerror or lost_folders.raise_if_lost, followlinks)
-
-    return walk
 
 
 def replace_all(table: dict[str, str], wrap: Callable[[Any, str], Any]) -> None:
@@ -85,6 +78,8 @@ def _asking(real: Any, name: str) -> Any:
         if args and type(args[0]) is str and args[0].startswith("/proc/"):
             args = locations.present_path(args[0]), *args[1:]
         if not (asker := outside.asker()):
+            if lost_folders.is_inherited and lost_folders.is_childs_question():
+                return _ask_in_child(real, name, args, keywords)
             return real(*args, **keywords)
         subject = args[0] if args else next(iter(keywords.values()), None)
         if (descriptor := subject if type(subject) is int else None) is None:
@@ -101,10 +96,11 @@ def _asking(real: Any, name: str) -> Any:
             args = owned.follow(subject, path), *args[1:]
         ask = functools.partial(real, *args, **keywords)
         if name in _LISTINGS:
-            within = str(args[1] if args[1:] else keywords.get("pattern", "*"))
-            pattern = path if real.__module__ == "glob" else os.path.join(path, "**" * (name == "rglob"), within)
+            pattern = _pattern_of(real, name, path, args, keywords)
             path = (os.path.dirname(path) if real.__module__ == "glob" else path) + os.sep
             ask = functools.partial(_list_visible, ask, pattern, subject, args[0] if args else subject)
+        elif name in _OF_A_FILE and lost_folders.stocked:
+            ask = functools.partial(lost_folders.finding, path, ask)
         if name == "scandir":
             return _Entries(_listing(site, lambda: list(map(_Entry.describe, ask())), path), descriptor)
         if name == "iterdir" and sys.version_info >= (3, 13):  # It raises at once.
@@ -127,6 +123,23 @@ def _asking(real: Any, name: str) -> Any:
             return ask()
 
     return call
+
+
+def _pattern_of(real: Any, name: str, path: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> str:
+    within = str(args[1] if args[1:] else keywords.get("pattern", "*"))
+    return path if real.__module__ == "glob" else os.path.join(path, "**" * (name == "rglob"), within)
+
+
+@unrecorded()
+def _ask_in_child(real: Any, name: str, args: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    subject, ask = args[0] if args else next(iter(keywords.values()), None), functools.partial(real, *args, **keywords)
+    if not (path := folders.path_in(keywords.get("dir_fd"), "." if subject is None else subject)):
+        return ask()
+    if name in _LISTINGS:
+        lost_folders.require(_pattern_of(real, name, path, args, keywords))
+    if name in _OF_PRESENCE or name == "access":
+        return _is_there(ask, path)
+    return lost_folders.finding(path, ask) if name in _OF_A_FILE else ask()
 
 
 def _is_there(ask: Callable[[], bool], path: str) -> bool:

@@ -1,7 +1,10 @@
-"""A parent's side of the `multiprocessing` children that may use the cluster: see `_core/child_notes.py`."""
+"""A parent's side of the forks and `multiprocessing` children that may use the cluster: see `_core/child_notes.py`."""
 
 from __future__ import annotations
 
+import functools
+import os
+import posix
 import weakref
 from typing import Any
 
@@ -11,9 +14,14 @@ from upwell._core.process import process, thread
 from upwell._core.reachable_refs import refs_within
 from upwell._core.recording import excused, recall, record, site_of
 from upwell._native import ObjectRef, Recorder
+from upwell._worker.effects import terminals
+from upwell._worker.patching import sites
 from upwell._worker.replay import disks, entropy, notices, outside, repeats
+from upwell.exceptions import OutcomeUnknownError
 
 _PLACE = site_of("a child's place")
+_OTHER_FORKERS = "multiprocessing.popen_fork", "subprocess"
+_WAITS = "wait", "waitpid", "waitid", "wait3", "wait4"
 
 Started = tuple[Place | None, int, list[ObjectRef[Any]]]
 """With the count of restores at its start, and the refs that are held for it."""
@@ -22,22 +30,83 @@ _running: weakref.WeakKeyDictionary[Any, Started] = weakref.WeakKeyDictionary()
 """By each one's `Popen`."""
 
 
+def begin_worker() -> None:
+    """After `nondeterminism.begin`, so that a fork's wait for the log saves its token."""
+    os.register_at_fork(before=_prepare_fork, after_in_parent=lambda: vars(child_notes.forking).clear())
+
+
+def _prepare_fork() -> None:
+    frame = sites.caller(past=terminals.forkpty.__code__) if process.is_worker else None
+    if frame and frame.f_globals.get("__name__") not in _OTHER_FORKERS:
+        _place_fork(sites.at(frame, "a fork's place"))
+
+
+@excused
+def _place_fork(site: int) -> None:
+    try:
+        if (place := _place_at(site, 0)) and (input_stream := Recorder.input_stream()):
+            child_notes.forking.place = place._replace(step=input_stream.step.hex())
+            _watch_waits()
+    except OutcomeUnknownError:  # A fork goes on whatever its hooks raise.
+        notices.refuse("a child's tasks", "its child process had submitted tasks, and would submit them again")
+
+
+def _place_at(site: int, depth: int) -> Place | None:
+    """None if nothing is recorded, or if the child is to make its calls again regardless."""
+    if not (Recorder.is_recording() and Recorder.is_durable()) or disks.is_debugging() or not (driver := _driver()):
+        return None
+    past = recall(site)
+    place = Place(driver, past[0] if past else record(site, entropy.real_urandom(12).hex()), depth)
+    kinds = list(place.notes()) if past else []
+    if any(it.startswith(child_notes.CALLS) for it in kinds):
+        notices.refuse("a child's calls", child_notes.REASON)
+        return None
+    if kinds:
+        repeats.allow("a child process that submits tasks")
+    return place
+
+
+def _driver() -> str | None:
+    if thread.run:
+        return thread.run.driver
+    return process.actor.driver if process.actor else process.task[1] if process.task else None
+
+
+@functools.cache
+def _watch_waits() -> None:
+    """From the first bare fork on, so that no other work pays for it."""
+    for name in _WAITS:
+        wait = _checking(getattr(os, name))
+        for module in os, posix:
+            setattr(module, name, wait)
+
+
+def _checking(real: Any) -> Any:
+    @functools.wraps(real)
+    def wait(*args: Any, **keywords: Any) -> Any:
+        ending = real(*args, **keywords)
+        if outside.restores and process.is_worker and ending and ending[0]:
+            _check_forks()
+        return ending
+
+    return wait
+
+
+@excused
+def _check_forks() -> None:
+    input_stream, driver = Recorder.input_stream(), _driver()
+    if input_stream and driver and Place(driver, input_stream.step.hex(), 0).notes(child_notes.REFUSED):
+        notices.refuse("a child's calls", child_notes.REASON)
+
+
 @excused
 def prepare(child: Any) -> Started:
     """Ahead of its start."""
     if not process.is_worker:
+        child_notes.pass_on(child)
         return None, 0, []
-    place = None
-    if (run := thread.run) and Recorder.is_recording() and Recorder.is_durable() and not disks.is_debugging():
-        past = recall(_PLACE)
-        token = past[0] if past else record(_PLACE, entropy.real_urandom(12).hex())
-        child._config[child_notes.KEY] = tuple(place := Place(run.driver, token, len(child._identity)))
-        kinds = list(place.notes()) if past else []
-        if any(it.startswith(child_notes.CALLS) for it in kinds):
-            notices.refuse("a child's calls", child_notes.REASON)
-            del child._config[child_notes.KEY]  # It is to go on regardless.
-        elif kinds:
-            repeats.allow("a child process that submits tasks")
+    if place := _place_at(_PLACE, len(child._identity)):
+        child._config[child_notes.KEY] = tuple(place)
     return place, outside.restores, refs_within(child)
 
 

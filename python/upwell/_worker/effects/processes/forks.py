@@ -29,7 +29,7 @@ from upwell._worker.effects.processes import child_changes, child_maps, cluster_
 from upwell._worker.effects.sqlite import databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import children, disks, entropy, input_streams, made, outside, repeats
+from upwell._worker.replay import children, disks, entropy, input_streams, lost_folders, made, outside, repeats
 
 _INPUT_LOG = site_of("process")
 _HAS_JOINED_CLUSTER = site_of("process with a session")
@@ -64,6 +64,30 @@ def _forget_parent() -> None:
     Nondeterminism.before_first_output(lambda: None)  # The parent's listener would use the parent's session.
     _running.clear()
     _children.clear()
+    if lost_folders.stocked:
+        lost_folders.inherit(lost_folders.lost())
+
+
+def _install_in_child() -> None:
+    """Unless it was forked."""
+    global _is_installed
+    if not _is_installed:
+        _is_installed = True
+        for source in clocks, entropy, opening, native_files, databases, commands, responses, http_clients:
+            source.install()
+        os.register_at_fork(after_in_child=_forget_parent)
+
+
+class _LostFolders:
+    """Among a child's settings. One that is spawned is guarded as it unpickles them."""
+
+    def __init__(self, lost: dict[str, lost_folders.Stock] | None = None) -> None:
+        if lost:
+            _install_in_child()
+            lost_folders.inherit(lost)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _LostFolders, (lost_folders.lost(),)
 
 
 def _adapt_processes(module: Any) -> None:
@@ -71,6 +95,8 @@ def _adapt_processes(module: Any) -> None:
 
     def start_for_real(self: Any) -> None:
         started = cluster_children.prepare(self)
+        if lost_folders.stocked and lost_folders.lost():
+            self._config["upwell-lost-folders"] = _LostFolders()
         real(self)
         cluster_children.note_start(self._popen, started)
 
@@ -146,11 +172,8 @@ def _log(input_log: bytes) -> None:
 def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> None:
     """In the child. It leaves its input log at `path` if it has changed anything."""
     del child.run
-    if not _is_installed:  # It was not forked.
-        for source in clocks, entropy, opening, native_files, databases, commands, responses, http_clients:
-            source.install()
-        os.register_at_fork(after_in_child=_forget_parent)
-        disks.remade().update(remade)
+    _install_in_child()
+    disks.remade().update(remade)
     if path:
         siblings.begin()
     children.is_child, saves, pid = True, outside.count_saves(), os.getpid()
