@@ -39,6 +39,6 @@ Simulated, a leader whose pauses have grown to 2 s took 80 s to bury a silent no
 To have it call itself a slow machine was not chosen: that moves its copies, and warns the user, on any host that is briefly crowded.
 
 **Tests.** `a_starved_leader_hands_over_and_lives_and_the_dead_are_soon_buried`, and the program, which is as it was at `5b4d25da`. No real run has had turns long enough for a hand-over.
-On a machine at a load of 55 to 75, with six cores' share given to the program, it passed twice of two, with stalls of 28 and 26 s. There `5b4d25da` failed it twice of two, since a simulator never answered, as in N861.
+On a machine at a load of 55 to 75, with six cores' share given to the program, it passed four times of four, with stalls of 28, 26, 26 and 18 s. There `5b4d25da` failed it twice of two, since a simulator never answered, as in N861.
 
 **The stalls with all fifty buried** are [M3101](M3101-actor-is-sent-to-a-starved-node.md).
