@@ -48,6 +48,9 @@ What it reads from a worker's descriptors joins the same queue. A submitted scri
 While outputs wait for cuts, inputs do too, so a print stays behind them and asks for a cut that nobody waits for. So does the first print after a native draw. A task's last prints follow its result, which takes the place of that cut,
 and a process that ends itself lets them out at once. With 4 MB held, each print pauses its thread.
 
+Those cuts then last for the work item's life, which made an actor's calls 1.4 and 3.6 times as slow in two noisy runs, for one draw and one print in its constructor. So a worker's first three such prints by its main thread take a savepoint instead, as a call would.
+A submitted script's relay is another thread, so a script that prints after a draw, and before its next call, still turns to cuts.
+
 A private node saves nothing, so there the inputs are only sent ahead of a print or a send. At first a print took a cut there too after a native draw, which no change does. One such print made the rest of Python's tests of `os` six times slower.
 
 ### What it does not hold
@@ -56,6 +59,7 @@ A private node saves nothing, so there the inputs are only sent ahead of a print
 - A native draw on a private node, on standard error, or on a connection: gloo and gRPC would take a cut for each packet, and a cut finds its connections reset. Standard error also passes inputs that wait for a cut.
 - A print whose cut has been obstructed for 20 s. To fail a task for it, as for an output, would end programs that only log their progress.
 - A step's inputs, from a change to a file under `unrecorded`. That is meant to be made in every attempt.
+- A clock that a child process has read. Its random numbers follow from a seed that is saved, and so come again.
 - Stores to memory that is shared with a child, and the handlers of signals that cannot be postponed.
 
 ### To run ahead behind it

@@ -4,6 +4,7 @@ import ctypes
 import os
 import socket
 import time
+from pathlib import Path
 
 import pytest
 
@@ -110,3 +111,16 @@ def test_so_is_one_by_a_call_that_had_replied_if_its_cut_is_in_reserve(testbed, 
         testbed.kill_worker_of("Maker")
         assert upwell.get(maker.ping.remote()) and os.listdir(made) == first
     testbed.warnings()  # Its connection was under way.
+
+
+def test_one_print_after_a_draw_does_not_slow_the_later_replies(testbed):
+    @upwell.remote
+    class Seeded:
+        def __init__(self):
+            ctypes.CDLL(None).getrandom(seed := ctypes.create_string_buffer(8), 8, 0)
+            print(seed.raw.hex())
+
+        def threads(self):
+            return [it.read_text().strip() for it in Path("/proc/self/task").glob("*/comm")]
+
+    assert "upwell-cuts" not in upwell.get(Seeded.remote().threads.remote())

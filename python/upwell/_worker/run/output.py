@@ -20,6 +20,9 @@ _Stream = Literal["stdout", "stderr"]
 
 _LINE_LIMIT_BYTES = 64 << 10
 
+_savepoints_left = 3
+"""Most libraries draw once, and cuts would slow every later output. But a savepoint stalls its print."""
+
 
 class Output:
     """Takes over `sys.stdout` and `sys.stderr`.
@@ -62,17 +65,24 @@ class Output:
                 self._send(stream, rest)
 
     def _send(self, stream: _Stream, data: bytes) -> None:
-        driver = thread.run.driver if thread.run else self.driver
+        is_drawn, driver = needs_cut(), thread.run.driver if thread.run else self.driver
         source = f"{self.owner or thread.label or 'worker'} pid={os.getpid()}"
         outside.send_background_inputs()
-        self._session.print(driver, stream, source, data.decode(errors="replace"), needs_cut())
+        self._session.print(driver, stream, source, data.decode(errors="replace"), is_drawn)
 
 
 def needs_cut() -> bool:
-    """Whether the next print may show what native code has drawn."""
-    if has_drawn := Nondeterminism.take_draw_for_print():
-        process.begin_cuts()
-    return has_drawn
+    """Whether the next print may show what native code has drawn. The process may be a restored one by then."""
+    global _savepoints_left
+    if not Nondeterminism.take_draw_for_print():
+        return False
+    if _savepoints_left and threading.current_thread() is threading.main_thread():
+        _savepoints_left -= 1
+        Nondeterminism.save_ahead()
+        if not Nondeterminism.has_drawn():
+            return False
+    process.begin_cuts()
+    return True
 
 
 class _Sink(io.RawIOBase):
