@@ -294,3 +294,6 @@ An output that can have no cut [now fails its step](no-wait-gives-up.md), so `te
 ## A lost folder's error
 
 `missing_folder_is_missed_after_a_checkpoint.py` and `lost_folder_is_listed_in_part.py` demanded `FileNotFoundError`, which code [takes for an absent file](bugs/F1533-missing-folder-comes-back-empty.md). Each now demands `RuntimeError`, and is otherwise unchanged. Nobody else has read this yet.
+
+`test_a_call_that_was_cut_short_adds_to_a_map…` sets up an obstacle, and its replay lasts six seconds. So it excuses "runs for long" by that obstacle's words, as 0.2.0 did by any.
+A second reading found the two programs of F1533 that now demand `RuntimeError` as strict as before.
