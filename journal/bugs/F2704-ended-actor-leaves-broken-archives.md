@@ -14,8 +14,9 @@ At first any attribute that could be closed counted. An actor with a pipe then w
 
 An archive in a global, or within another object, stayed unfinished. Now whatever has a finalizer and wraps an open file is closed, and so is every shelf. An actor that has loaded `shelve` and written a file gets the last step, and so does one with a `FileIO` of its own making.
 If native code still has a file open for writing, the process ends by C's `exit`, whose handlers are how HDF5 finishes its files in plain Python too. To clear the modules' globals, as the interpreter does, would pull them from under the actor's threads.
+An actor that ends itself runs those handlers before it tells its node, unless it has threads or a loop: one that hung beside them would leave its callers waiting for good.
 
 **Still open** is an archive that a task leaves in a global (`extras/tasks_global_archive_is_broken.py`). The next task may go on writing to it, so it can be closed only as the worker ends. A worker for tasks has no last step, and is killed at any time with nothing to recover it from.
-No attempt was made at a command that is still reading from an actor's pipe, or at C's handlers after `exit_actor`.
+No attempt was made at a command that is still reading from an actor's pipe, or at C's handlers in a concurrent actor that ends itself.
 
-**Tests.** `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py` and `nested_archives_stay_broken.py` in `tests/bugs/extras`.
+**Tests.** `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py` and `nested_archives_stay_broken.py` in `tests/bugs/extras`.

@@ -1882,6 +1882,9 @@ def has_only_changes_of(path: str, ownership: int) -> bool:
 def exit_as_c_does() -> None:
     """Ends the process after the exit handlers of its libraries, by which HDF5 finishes its files."""
 
+def run_c_exit_handlers() -> None:
+    """The same handlers, for a process that must then tell its node that it ends."""
+
 def memory_file(name: str) -> int:
     """As `os.memfd_create`, which conda-forge's Python lacks."""
 

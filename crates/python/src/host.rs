@@ -76,6 +76,16 @@ pub fn exit_as_c_does(py: Python) {
     py.detach(|| std::process::exit(0))
 }
 
+/// The same handlers, for a process that must then tell its node that it ends.
+#[pyfunction]
+pub fn run_c_exit_handlers(py: Python) {
+    unsafe extern "C" {
+        fn __cxa_finalize(library: *mut libc::c_void);
+    }
+    // SAFETY: null stands for all libraries. The caller has no threads of the user's, and uses no library afterwards.
+    py.detach(|| unsafe { __cxa_finalize(ptr::null_mut()) })
+}
+
 /// As `os.memfd_create`, which a Python that was built for an old C library lacks.
 #[pyfunction]
 pub fn memory_file(name: &str) -> io::Result<RawFd> {

@@ -63,7 +63,7 @@ mod _native {
         frames::current_frames,
         gate::Gate,
         heap::find_objects,
-        host::{SessionLost, ShardQuarantinedError, exit_as_c_does, memory_file},
+        host::{SessionLost, ShardQuarantinedError, exit_as_c_does, memory_file, run_c_exit_handlers},
         images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
         images::{
             birth_ns, cache_libraries, capture_image, have_same_needs, image_index, image_lacks, image_libraries,

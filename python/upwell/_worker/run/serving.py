@@ -31,6 +31,7 @@ from upwell._native import (
     Variables,
     adopt,
     exit_as_c_does,
+    run_c_exit_handlers,
     watch_cache_fills,
 )
 from upwell._remote.interface import ActorExit
@@ -166,15 +167,21 @@ class Worker:
     def die_of(self, error: BaseException) -> NoReturn:
         if isinstance(error, ActorExit):
             self._clean_up()
-            self._session.exit(ActorExit.REASON)
+            self._end_actor(ActorExit.REASON)
         if isinstance(error, SystemExit) and process.actor and process.actor.is_ended_by_exit():
             if not process.actor.overlap:  # Otherwise its other calls are still running.
                 self._clean_up()
-            self._session.exit(f"it ended itself, by sys.exit({error.code!r})")
+            self._end_actor(f"it ended itself, by sys.exit({error.code!r})")
         if not isinstance(error, SessionLost | SystemExit):
             traceback.print_exception(error, file=sys.__stderr__)
             os._exit(1)
         os._exit(0)
+
+    def _end_actor(self, reason: str) -> None:
+        # Beside a thread a handler might hang, and the node would never hear of the end.
+        if (actor := process.actor) and not actor.overlap and not actor.background and buffers.has_native_files():
+            run_c_exit_handlers()
+        self._session.exit(reason)
 
     def _clean_up(self) -> None:
         if process.actor:
