@@ -136,7 +136,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F79](bugs/F79-files-without-open.md): a replay writes again to a file that was made by `io.FileIO` itself.
 - [F85](bugs/F85-children-that-share-a-queue.md): children that shared out a queue lost some of its items. **Still open, in whole or in part.**
 - [F86](bugs/F86-streamed-file-filled-the-disk.md): a task that streamed a file filled the disk, with no failure at all.
-- [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files. **Still open, in whole or in part.**
+- [F95](bugs/F95-savepoint-loses-scratch-files.md): a savepoint for noise cut a step off from its scratch files.
 - [F98](bugs/F98-temporary-folder-on-debian.md): on Debian's Python a replay raised as it left a `TemporaryDirectory`.
 - [F100](bugs/F100-half-written-data-set.md): a worker that died while it wrote a partitioned data set left that unreadable.
 - [F120](bugs/F120-unbuffered-file-crashed-the-worker.md): on Python 3.12 and later, an unbuffered file crashed its worker.
@@ -401,7 +401,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O422](bugs/O422-stop-misses-a-chain.md): `upwell stop` never caught a chain of brief tasks.
 - [O423](bugs/O423-private-node-skips-hooks.md): a private node did not wait for `__ray_shutdown__` and `__del__`.
 - [O424](bugs/O424-misread-surroundings.md): a node or a script misread what it had been given.
-- [O425](bugs/O425-hook-meets-the-old-server.md): a restoring hook meets the server that its actor had started. **Still open, in whole or in part.**
+- [O425](bugs/O425-hook-meets-the-old-server.md): a restoring hook meets the server that its actor had started.
 - [O295](bugs/O295-slurm-node-killed-as-it-starts.md): under Slurm, a node that was killed as it started was not started again.
 - [R1](bugs/R1-rerun-kills-actors.md): a re-run that differed killed the actors that its task had made.
 - [R2](bugs/R2-calls-applied-twice.md): one difference made a re-run apply all of its later calls twice.
@@ -561,13 +561,12 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [C1701](bugs/C1701-scripts-executor-drops-calls.md): a submitted script ended before its executor's late calls had run.
 - [C1703](bugs/C1703-interrupted-get-loses-an-item.md): an interrupted `Queue.get` lost its item.
 - [C1704](bugs/C1704-fork-of-a-busy-executor.md): the forked child of a busy executor hung.
-- [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short. **Still open, in whole or in part.**
+- [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short.
 - [C1611](bugs/C1611-class-has-another-versions-attributes.md): an instance can show the class attributes of another version. **Still open, in whole or in part.**
 - [C1708](bugs/C1708-forked-child-cannot-use-refs.md): a driver's forked child could not use the refs that it inherited. **Still open, in whole or in part.**
 - [C2456](bugs/C2456-removed-working-dir.md): first use after `shutdown` raised if the `working_dir` had been removed.
 - [C1716](bugs/C1716-daemon-keeps-script-alive.md): a daemon thread's executor kept its script from ending.
 - [C3100](bugs/C3100-id-dropped-a-cancellation.md): `id()` dropped a cancellation.
-- [F1312](bugs/F1312-childs-write-cut-short.md): a snapshot cuts a child's blocking write short.
 - [F1614](bugs/F1614-threads-lose-appends.md): threads that shared a descriptor lost appends, with no fault.
 - [S1](bugs/S1-old-founder-disk.md): one old disk of the founder erased the good copies of its shard.
 - [S2](bugs/S2-damaged-logs.md): one bad byte on each of three disks lost every shard.
@@ -631,7 +630,6 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
 - [O1604](bugs/O1604-status-calls-dead-voters-ready.md): `upwell status` passed off an old view as the present.
 - [M1116](bugs/M1116-ended-programs-workers-stay.md): an ended program's workers kept their memory.
-- [O1601](bugs/O1601-replay-before-its-recording.md): `upwell replay` denied a recording that was still being written.
 - [O1117](bugs/O1117-finished-search-changes.md): a submitted script's search came back with other results.
 - [O1118](bugs/O1118-run-outlives-its-driver.md): a run of Tune or Train outlived its driver.
 - [O1123](bugs/O1123-stop-misses-childrens-tasks.md): `stop` missed the tasks of a job's child processes.
@@ -675,7 +673,6 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1902](bugs/F1902-look-for-a-file-was-a-secret.md): after a restart, a task that had polled in `unrecorded` repeated its writes.
 - [O1901](bugs/O1901-failed-run-was-run-again.md): a script's run of Train that had failed was run again.
 - [O1900](bugs/O1900-resumed-search-reseeded-the-script.md): a resumed search gave its script other random numbers.
-- [R1313](bugs/R1313-file-named-by-an-unrecorded-input.md): a file that is named by an unrecorded input is made twice. **Still open, in whole or in part.**
 - [R1908](bugs/R1908-marker-finds-no-waypoint.md): work that leaves a marker and crashes lost all its cuts.
 - [R2600](bugs/R2600-idle-cut-passed-for-progress.md): a warm task crashed at its marker without end.
 - [R2601](bugs/R2601-base-rested-on-a-freed-image.md): a warm worker's cuts rested on an image that had been freed.
@@ -683,18 +680,12 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O2302](bugs/O2302-ending-script-gave-up-its-cuts.md): a script that died as it was ending ran again from its start.
 - [R2303](bugs/R2303-logged-port-reset-a-connection.md): a port in a log cost an actor its connection.
 - [O2301](bugs/O2301-live-run-had-free-replays.md): a script that died during a search had its inputs blamed.
-- [F1906](bugs/F1906-partial-cut-was-never-turned-to.md): beside something that no snapshot holds, native code made its folders twice.
-- [F1905](bugs/F1905-change-beside-the-gil-passed-the-door.md): a change beside a kept GIL went ahead in silence.
 - [L2206](bugs/L2206-look-at-frames-deadlocks.md): a threaded actor hangs as the engine looks at its threads.
-- [R1904](bugs/R1904-obstacle-outlived-its-task.md): a task went without snapshots for what had hindered an earlier one.
-- [O1903](bugs/O1903-second-search-forgot-the-first.md): a death in a script's second search lost what the first one's callbacks had done.
 - [R1709](bugs/R1709-own-interrupt-ends-the-worker.md): a SIGINT that a task sent itself could end its worker.
 - [R2454](bugs/R2454-childs-interrupt-ends-the-worker.md): a child's SIGINT ended its parent's worker.
 - [R3200](bugs/R3200-print-showed-a-lost-draw.md): a print showed a value that a recovery took back.
 - [R3201](bugs/R3201-send-showed-a-lost-draw.md): a server was sent two keys for one request. **Still open, in whole or in part.**
 - [R1717](bugs/R1717-uuid1-shifts-random.md): `uuid1` shifts a seeded generator.
-- [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine. **Still open, in whole or in part.**
-- [M1217](bugs/M1217-waiting-work-takes-a-lost-bundle.md): waiting work took the bundle of work that had lost its machine.
 - [M2500](bugs/M2500-actors-kill-each-other.md): after a death, actors killed each other for memory, and lost calls.
 - [M2800](bugs/M2800-huge-call-waits-for-a-dead-machine.md): work that fits no machine's memory waits while any machine is away. **Still open, in whole or in part.**
 - [M2801](bugs/M2801-crowded-actors-pause-for-minutes.md): actors that were crowded out paused for minutes beside an empty machine.
