@@ -3,6 +3,39 @@
 **Problem.** The engine's own tests share its assumptions. So the checks in `chaos/` judge it from outside, through the Python API and the `upwell` command, with a checker that imports neither.
 This entry lists their runs and what they found. [Testing](../docs/testing.md) says how to run them.
 
+## Before 0.3.0
+
+These were run independently of the fixes, with nothing skipped, on 32 cores at a load of 50 to 140. Every such run is listed, and none was repeated. First [the promise check](#the-promise-check), with all its kinds of request and of fault:
+
+| Commit | Seed | Nodes | Requests | Faults | Held | Broken | Forgiven |
+|---|---|---|---|---|---|---|---|
+| `00daf6f6` | 5801 | 7 | 11,497 | 87 | 62 | **B9** | One request out of retries, and one secret lost with every node |
+| `f267af09` | 5803 | 6 | 13,219 | 82 | 63 | **B9** | Two out of retries, and one such secret |
+
+Both breaches are [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you). Every node was killed, and node 1 stayed down. The others logged that they waited for that voter, and no client got anything done in 42 s.
+The first run had that fault once more, with node 5 down, and went on at once.
+
+The *observer* records what tasks, actors and scripts show by files, prints and sockets while their node cannot save, and then loses that node in nine ways.
+
+| Commit | Seed | Subjects | Lines seen | Verdict |
+|---|---|---|---|---|
+| `00daf6f6` | 5802 | 369 | 3,234 | Held |
+| `f267af09` | 5804 | 369 | 3,246 | Held |
+
+It draws nothing natively. A program that does, and sends the key, was **wrong three times of three** on `00daf6f6`, and in its one run on 0.2.0 ([R3201](bugs/R3201-send-showed-a-lost-draw.md)).
+
+**Of the 18 programs that had shown lost data or wrong answers, 17 were right three times of three** on `f267af09`. The other asks for pickles by `checkpoint="every_call"`, which now means snapshots. Each of these is three runs:
+
+| That program | 0.2.0 | `807d39a7` | `f267af09` |
+|---|---|---|---|
+| As it is | **Fails:** a library is refused | **Fails:** it has a savepoint | **Fails** likewise |
+| Its control | Right | **Fails** likewise | |
+| With `"pickle_every_call"` | | Right, as is its control | Right |
+
+The copy is as strict: given a library that is really unknown, it failed as the first had on 0.2.0, in one run.
+
+**Not shown.** Running ahead and `memory` durability were not run, nor any commit after `f267af09`. Many kinds had only a few requests, and the first run had none for D56. The p99 of the overhead was 190 and 41 ms, so B10 is not met.
+
 ## The runs since `d39d859`
 
 ### The promise check
