@@ -54,11 +54,11 @@ Three nodes on one machine of 32 cores at a load of 50 to 60, in µs for each ap
 | Two files in turn, for a pair | 564 | 336 |
 | `with open(path, "a")` for each line | 10,554 | 9,153 |
 
-The main job looks slower on a busy machine. It ran side by side with the commit before, 12 times, with 4 to 12 simulators on four nodes, at a load of 40 to 80.
-Its utilisation was 0.9 times as high (the median, from 0.71 to 1.31), and a step's median overhead 1.25 times. It has not been measured on a quiet machine.
+The main job is slower. It ran side by side with the commit before, 12 times, with 4 to 12 simulators on four nodes, at a load of 40 to 80.
+Its utilisation was 0.9 times as high (the median, from 0.71 to 1.31), and a step's median overhead 1.25 times. On a quiet machine, with the output gate too, it was 41.2% against 0.2.0's 46.9%, and an actor call's median 4.5 ms against 3.0 (three runs each).
 With the wait for the append left out of a step's time, most of the difference went. One rollout alone takes 2.1 ms for an append either way. So the likely cause is that two more threads must wake for each.
 
-- **Deferring all of a run's appends,** outputs or no, gained the main job nothing in three runs, since its next call waits for them.
+- **Deferring all of a run's appends,** outputs or no, gained the main job nothing in three runs, since its next call waits for them. The machine was busy. That call cannot stop waiting until the node holds a callee on the same node, which would miss the line.
 - **A sync for each append** was not built. It is the last row's cost for every line.
 - **A replay that puts the last run back** (`unsynced.py`, [F2103](bugs/F2103-torn-appends.md)) is deleted. It did nothing for a task that had finished, or for a file that others append to.
 - **Waiting for every append** came first. Three programs that append 50,000 lines then ran out of their 40 s, since a line that held no new input had waited for no save. Hence deferral.
