@@ -186,3 +186,14 @@ The search cures wrong answers, so it stays. A function that comes by name now h
 | With all the fixes | 16.4, 8.2, 36.7 | 111, 200, 26.3 | 107, 172, 25.6 |
 | One search for a function | 31.5, 40.5, 43.1 | 43, 18, 16.3 | 45, 18, 16.1 |
 | No search, which is unsafe | 15.6, 43.6, 45.9 | 112, 14, 11.8 | 131, 16, 14.5 |
+
+## With the output gate and the node's appends
+
+[The appends](node-appends.md) have the fair comparison with `5b4d25da`, in which the main job lost about six points. They cure a loss, so they stay, and the cost should go once workers run ahead.
+A second comparison, of `0f60325f` and with Ray 2.61 in turn, fell on a host that took away up to a tenth of the cores' time. It agrees in its order, and says no more than that. Every answer was right.
+
+| `--nodes 4 --seconds 15 --seed 2` | Useful time, % | A task's p99, ms | An actor call's p99, ms |
+|---|---|---|---|
+| `5b4d25da` | 38.4, 34.2, 36.8 | 19, 24, 23 | 25, 27, 28 |
+| `0f60325f` | 30.3, 35.7, 22.3 | 22, 18, 31 | 26, 21, 39 |
+| Ray | 28.8, 24.2, 17.5 | 3,909, 5,123, 14,710 | 34, 42, 74 |

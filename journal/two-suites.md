@@ -27,3 +27,18 @@ The choice is a list, `tests/short-suite.txt`, and not a marker. With a marker e
 
 Asking through the driver's session would have saved the last 0.03 s of a look. But it would have needed a second way to list work, and many tests look while that session's node is dead.
 The second's sleep in `differs` stays. A program may check a file after it, and so rest on it to see a late repeat.
+
+## Runs
+
+All were on 32 cores, at a load of 50 to 100 from other tests.
+
+| What | Result |
+|---|---|
+| The first list, as an ordinary user on Debian's Python | One file needed JAX. Eight tests of the other 1,133 needed PyTorch, root, other packages or a later `tarfile`, and were passed over as the rule says |
+| `make test` at `ced21725` | A lint error. Then six tests failed for changes that had just been merged. Each has a successor or a fix |
+| Every test that may run beside others, with 3,868 in all, at `0fbb1d43` or just after | 14 failures and two errors. All have a fix or a successor, but for O422's program, which passed alone and is not explained |
+| `make test` at `ccbb5868`, as an ordinary user | Passed in 13 minutes, with Rust's dependencies already built |
+| `make test-worker` there | One error: a warning that a stricter check no longer excused |
+
+Every open bug's program that may share the machine was also run on `5b4d25da`, to find what the later fixes had broken. Two pass there and failed every time since. F2700 is fixed.
+[M2800](bugs/M2800-huge-call-waits-for-a-dead-machine.md) stays: it is a wait that names its cause, and undoing it would let a machine's absence fail work that fits.

@@ -1,6 +1,6 @@
 # O2301: a script that died during a search had its inputs blamed
 
-**Found by** the lead, as a test that took 59 s of its 60.
+**Found** as a test that took 59 s of its 60.
 
 **How it showed.** A submitted script whose Tune callback kills it died six times before it was given up, and not four. It was also made to forget what it had last read and changed.
 
