@@ -9,7 +9,7 @@ from .faults import Timetable
 from .script import Script, Settings
 
 RATES = ["rate", "skewed-rate", "logged-rate", "skewed-logged-rate"]
-STEPS = ["network", "up", "declared", "up", "ordinary", "up", *RATES, "down"]
+STEPS = ["network", "up", "calm", "declared", "up", "ordinary", "up", *RATES, "down"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -26,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--depth", type=int, default=5000, help="of each node's chain (default: 5000)")
     add("--warm-up-s", type=float, default=35, help="from the end of the launch to measuring (default: 35)")
     add("--pace", type=float, default=1, help="multiplies the times between faults (default: 1)")
-    add("--rate-s", type=int, default=60, help="of each rate (default: 60)")
+    add("--rate-s", type=int, default=60, help="of each rate, and of calm (default: 60)")
     add("--logged-rate", type=float, default=300, help="ordinary tasks a second for each node (default: 300)")
     add("--patience-s", type=float, default=90, help="for the cluster to be whole (default: 90)")
     add("--seed", type=int, default=0, help="chooses the victims (default: 0)")

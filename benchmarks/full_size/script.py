@@ -57,6 +57,7 @@ class Script:
         return {
             "network": self._network,
             "up": self._up,
+            "calm": self._calm,
             "declared": lambda: self._main_job("--declared"),
             "ordinary": self._main_job,
             "rate": lambda: self._rate("--declared", "--producers=1"),
@@ -99,6 +100,13 @@ class Script:
     def _down(self) -> dict:
         self._host.signal_all(signal.SIGKILL)
         return {}
+
+    def _calm(self) -> dict:
+        settings = self._settings
+        training = self._launch("training", settings.rate_s, "--json", f"--share={settings.simulators_each}")
+        report = {"training": training(time.time() + settings.warm_up_s)()}
+        self._barrier.gather()
+        return report
 
     def _main_job(self, *flags: str) -> dict:
         """Each node first makes a deep chain, which a survivor reads once its node has died."""

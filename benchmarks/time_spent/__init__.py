@@ -1,0 +1,1 @@
+"""Where the time of the main job goes: see README.md."""
