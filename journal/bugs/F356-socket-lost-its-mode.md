@@ -13,4 +13,6 @@
 **Cost.** None with no failure. If something else has removed the old socket, the new one has the default mode.
 
 **A socket that was bound twice** lost its mode all the same, since the replay's first bind removed the second's file. What is removed is now remembered until its own bind comes. The test is
-`extras/socket_bound_twice_loses_its_mode.py`. If the replay itself dies between those two binds, the mode is still lost. A process that is restored from [a cut](../cuts.md#sockets) needs none of this.
+`extras/socket_bound_twice_loses_its_mode.py`. A process that is restored from [a cut](../cuts.md#sockets) needs none of this.
+
+**A replay that died between the two binds** lost that memory. The socket itself now waits under a hidden name, which has its time in it, so any replay finds it at its own bind. At first one of an earlier bind was hidden too, and never removed. The test is `extras/socket_loses_its_mode_to_a_second_death.py`.

@@ -20,15 +20,13 @@ from upwell._native import Recorder
 from upwell._worker.effects.network import conversations, tls, waits
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import children, disks, outside
+from upwell._worker.replay import children, disks, outside, owned
 from upwell._worker.replay.spawning import here
 
 _RECEIVED = site_of("received")
 
 _received: Any = None
 """A hash of all that an actor's running call has received on sockets."""
-_displaced: dict[int, os.stat_result] = {}
-"""The sockets that a replay has removed, by their times. One may be of a later bind than that which removed it."""
 
 
 def install() -> None:
@@ -49,6 +47,7 @@ def binding(frame: FrameType, path: str) -> Iterator[None]:
     """A replay leaves out the removal that made room for a socket, and would find that of its lost attempt.
 
     That one may still listen, if its worker is frozen or leaving. So all attempts give theirs the same time.
+    It may be of a later bind, so it waits for that one under a hidden name, where the next replay finds it too.
     """
     request = outside.Request(sites.at(frame, "bind", outside.path_of(path)))
     if not request.is_logged:
@@ -61,16 +60,19 @@ def binding(frame: FrameType, path: str) -> Iterator[None]:
             if stat.S_ISSOCK(status.st_mode) and (
                 status.st_mtime_ns == stamp_ns or probe.connect_ex(path) == errno.ECONNREFUSED
             ):
-                os.unlink(path)
-                _displaced[status.st_mtime_ns] = status
+                hidden = owned.hidden_name(path, f"{status.st_mtime_ns:016x}")
+                is_ahead = status.st_mtime_ns == stamp_ns or stamp_ns < status.st_mtime_ns != status.st_ctime_ns
+                os.rename(path, hidden) if is_ahead and not disks.exists(hidden) else os.unlink(path)
     yield
     if stamp_ns:
         with unrecorded(), contextlib.suppress(OSError):
             os.utime(path, ns=(stamp_ns, stamp_ns))
-            if stamp_ns in _displaced:
-                status = _displaced.pop(stamp_ns)  # The replay leaves out the changes to these too.
+            status = os.lstat(hidden := owned.hidden_name(path, f"{stamp_ns:016x}"))
+            try:  # The replay leaves out the changes to these too.
                 os.chmod(path, stat.S_IMODE(status.st_mode))
                 os.chown(path, status.st_uid, status.st_gid)
+            finally:
+                os.unlink(hidden)
 
 
 def _check_sockets(socket: Any) -> None:
