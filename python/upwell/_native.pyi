@@ -754,6 +754,10 @@ class OwnFiles:
         """As a claim does. It may wait for a cut."""
 
     @staticmethod
+    def set_lost(folders: dict[str, list[str]]) -> None:
+        """A step fails if its native code lists one of these, or misses one of the names that it had."""
+
+    @staticmethod
     def set_rebuilt(places: list[str]) -> None:
         """A restore has made these again, so native code's logged changes to and within them are made again too."""
 

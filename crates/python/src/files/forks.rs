@@ -47,6 +47,7 @@ pub fn watch() {
             super::WORK_ITEM.reset(|lock| lock.is_locked().then(|| super::NO_WORK_ITEM.into()));
             super::notes::reset_in_fork();
             super::displaced::reset_in_fork();
+            super::lost::reset_in_fork();
             super::mapped::reset_in_fork();
         }
     }

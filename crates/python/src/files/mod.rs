@@ -24,6 +24,7 @@ mod lending;
 pub mod loans;
 #[cfg(target_arch = "x86_64")]
 mod locks;
+mod lost;
 pub mod mapped;
 mod marks;
 mod mutexes;
@@ -288,6 +289,9 @@ impl OwnFiles {
         if displaced::has_any() {
             displaced::set(BTreeMap::new());
         }
+        if lost::has_any() {
+            lost::set(BTreeMap::new());
+        }
         if IS_IN_USE.load(Relaxed) {
             IS_IN_USE.store(false, Relaxed);
             *WORK_ITEM.lock() = NO_WORK_ITEM;
@@ -297,6 +301,11 @@ impl OwnFiles {
     #[staticmethod]
     fn set_displaced(paths: BTreeMap<PathBuf, PathBuf>) {
         displaced::set(paths);
+    }
+
+    #[staticmethod]
+    fn set_lost(folders: BTreeMap<PathBuf, Vec<PathBuf>>) {
+        lost::set(folders);
     }
 
     #[staticmethod]

@@ -21,7 +21,7 @@ use upwell_protocol::TaskId;
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::input_log::{InputLog, fill};
 use super::sessions::{self, FAILED, Past, Session, Step};
-use super::{barrier, displaced, held, opened};
+use super::{barrier, displaced, held, lost, opened};
 
 /// The input stream, and the site, of the entry which says that a step is unlogged.
 const UNLOGGED: u64 = 0x756e_6c6f_6767_6564;
@@ -330,6 +330,7 @@ fn open(input_log: InputLog, call: &Syscall, path: &Path, flags: i32) -> Option<
             Past::Abandoned => {}
         }
     };
+    lost::require_for_path(ByPath::Open { flags }, path);
     let found = fs::metadata(path).ok();
     if found.as_ref().is_some_and(|it| !it.is_file()) || (!is_writable && !has_room_for_reads(input_log)) {
         return (note_unlogged_use(path), None).1;
@@ -380,6 +381,7 @@ fn ask(input_log: InputLog, call: &Syscall, path: &Path, output: Option<(usize, 
         unsafe { fill(address, &input_log.fetch(&outcome.output)?) };
         return Some(outcome.result);
     }
+    lost::require_for_path(ByPath::Ask { output }, path);
     // A folder that native code makes is made again, so a replay must see whether it is there.
     if !has_room_for_reads(input_log) || path.is_dir() {
         return None;
@@ -400,6 +402,7 @@ fn change(input_log: InputLog, call: &Syscall, paths: &[PathBuf]) -> Option<i64>
         (Some(Entry::Done(_, outcome)), _) => return Some(outcome.result),
         (_, was_there) => was_there,
     };
+    (paths.len() > 1 && was_there.is_none()).then(|| lost::require_for_path(ByPath::Move, source));
     if source.is_dir() {
         return (stop_logging(Some(input_log.step)), None).1; // The files in it are known by their paths.
     }

@@ -5,8 +5,8 @@ use upwell_interpose::{Effect, Excuse, Observer, Syscall, Verdict, set_excuse};
 use super::calls::{self, ByDescriptor, ByPath, PathArgument};
 use super::notes::{self, Act};
 use super::{
-    covered, deferred, displaced, former_inodes, held, lending, locks, mapped, native, opened, protected, reservations,
-    unlogged,
+    covered, deferred, displaced, former_inodes, held, lending, locks, lost, mapped, native, opened, protected,
+    reservations, unlogged,
 };
 
 pub struct Files;
@@ -27,6 +27,7 @@ impl Observer for Files {
             .filter(|(kind, _)| matches!(kind, ByPath::Remove | ByPath::Move) && !upwell_interpose::is_in_handler());
         let _doomed = unnamed.and_then(|(_, arguments)| arguments.last()?.absolute(call)).map(held::Doomed::begin);
         (!is_stand_ins).then(|| unlogged::handle_question(call));
+        (!is_stand_ins).then(|| lost::require_for_listing(call));
         let result = match by_path {
             None => handle_descriptor(call, is_stand_ins),
             Some((ByPath::Ask { .. }, _)) if is_stand_ins => (pass_gate_early(call), handle_unlogged(call)).1,
@@ -174,7 +175,10 @@ fn handle_path(given: &Syscall, kind: ByPath, arguments: &[PathArgument]) -> Opt
     let _doomed = losing.and_then(|it| protected::doom(&it.absolute(&call)?)).inspect(|_| covered::cover_past());
     let is_redirected = places.iter().any(Option::is_some);
     native::handle_path(&call, kind, arguments)
-        .or_else(|| handle_unlogged(&call))
+        .or_else(|| {
+            lost::has_any().then(|| arguments[0].absolute(&call).map(|path| lost::require_for_path(kind, &path)));
+            handle_unlogged(&call)
+        })
         .or_else(|| match kind {
             ByPath::Open { flags } if !arguments[0].is_installed(&call) => {
                 unlogged::open(&call, &arguments[0].absolute(&call)?, flags)

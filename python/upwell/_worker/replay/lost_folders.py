@@ -3,6 +3,7 @@
 If the lost one had the files of others, the new one must not pass for it. So a new question that one of those
 would have answered fails, as does a new command in that folder, until somebody has put one of them back.
 The error is no `OSError`, which code would take for a file that was never there.
+Native code takes any error for that, so its step fails: see `crates/python/src/files/lost.rs`.
 """
 
 from __future__ import annotations
@@ -17,7 +18,7 @@ from pathlib import PurePath
 from typing import Any, TypeVar
 
 from upwell._core.recording import recall, record, site_of, unrecorded
-from upwell._native import Recorder
+from upwell._native import OwnFiles, Recorder
 from upwell._worker.replay import disks, outside, owned
 
 T = TypeVar("T")
@@ -42,6 +43,12 @@ def lost() -> dict[str, Stock]:
         return {folder: stock for folder, stock in stocked.copy().items() if _lost_from(folder)}
 
 
+def guard_native_code() -> None:
+    """Whenever a folder may have come to be lost."""
+    if stocked:
+        OwnFiles.set_lost({folder: list(names) for folder, (_, names) in lost().items()})
+
+
 def inherit(parents: dict[str, Stock]) -> None:
     global is_inherited
     stocked.update(parents)
@@ -61,6 +68,7 @@ def make(folder: str) -> None:
         for each in absent:
             with contextlib.suppress(OSError):
                 os.setxattr(each, _SUBSTITUTE, b"")
+    guard_native_code()
 
 
 def note_entry(folder: str, *, is_logged: bool) -> None:
@@ -71,12 +79,15 @@ def note_entry(folder: str, *, is_logged: bool) -> None:
     if stock and len(stocked) < _MAX_FOLDERS:
         stocked[folder] = stock
         owned.note_use()
+        if is_logged:
+            guard_native_code()
 
 
 def note_removal(path: str) -> None:
     folder, name = os.path.split(disks.place_of(path) if stocked else "")
     if stock := stocked.get(folder):
         stocked[folder] = stock[0], {other: is_folder for other, is_folder in stock[1].items() if other != name}
+        guard_native_code()
 
 
 @unrecorded()
@@ -156,3 +167,4 @@ def load(saved: dict[str, Stock], working_folder: str) -> None:
     if working_folder:
         with contextlib.suppress(OSError):  # The restore itself says that it lacks this.
             make(working_folder)
+    guard_native_code()

@@ -20,7 +20,7 @@ from upwell._worker.checkpoint.image import first_release, headers, memory, seal
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.effects import nondeterminism
-from upwell._worker.replay import disks, unwinding
+from upwell._worker.replay import disks, lost_folders, unwinding
 from upwell._worker.startup.fork_server import NODES_VARIABLES
 
 if TYPE_CHECKING:
@@ -176,6 +176,7 @@ def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
     os.environ.update(note.variables)
     disks.note_restore(note.put_back)
     own_files.go_on(note.files)
+    lost_folders.guard_native_code()
     for hook in hooks:
         hook.after_snapshot(is_restored=True)
     if disks.is_debugging():

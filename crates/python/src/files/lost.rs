@@ -1,0 +1,104 @@
+//! Keeps native code from taking a folder that a recovery has made for the lost one: see
+//! `_worker/replay/lost_folders.py`. It may take any error for an absent file, so the step itself fails.
+
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "no other processor has the net"))]
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use super::forks::ForkSafe;
+
+/// The names that others had in each. An empty one stands for any.
+type Folders = BTreeMap<PathBuf, Vec<PathBuf>>;
+
+static FOLDERS: ForkSafe<Mutex<Option<Arc<Folders>>>> = ForkSafe::new(Mutex::new(None));
+static HAS_ANY: AtomicBool = AtomicBool::new(false);
+
+fn folders() -> MutexGuard<'static, Option<Arc<Folders>>> {
+    FOLDERS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// # Safety
+/// As for [`ForkSafe::reset`].
+pub unsafe fn reset_in_fork() {
+    // SAFETY: the caller's promise.
+    unsafe { FOLDERS.reset(|lock| lock.try_lock().is_err().then(Mutex::default)) };
+}
+
+pub fn has_any() -> bool {
+    HAS_ANY.load(Relaxed)
+}
+
+pub fn set(all: Folders) {
+    HAS_ANY.store(!all.is_empty(), Relaxed);
+    *folders() = Some(all.into());
+}
+
+/// The folder whose loss would show at this place.
+fn find(place: &Path) -> Option<PathBuf> {
+    let all = folders().clone()?;
+    let is_back = |path: PathBuf| path.symlink_metadata().is_ok() && !super::is_own(&path) && !is_substitute(&path);
+    let mut lost = all.iter().filter(|(folder, names)| {
+        let had = |rest: &Path| rest.as_os_str().is_empty() || names.iter().any(|name| rest.starts_with(name));
+        place.strip_prefix(folder).is_ok_and(had)
+            && !names.iter().any(|name| !name.as_os_str().is_empty() && is_back(folder.join(name)))
+    });
+    lost.next().map(|(folder, _)| folder.clone())
+}
+
+fn is_substitute(path: &Path) -> bool {
+    rustix::fs::getxattr(path, "user.upwell.substitute", &mut [0_u8; 0]).is_ok()
+}
+
+#[cfg(target_arch = "x86_64")]
+pub use self::guard::{require_for_listing, require_for_path};
+
+#[cfg(target_arch = "x86_64")]
+mod guard {
+    use std::path::Path;
+
+    use upwell_interpose::Syscall;
+
+    use super::super::calls::ByPath;
+    use super::super::input_log::InputLog;
+    use super::super::{displaced, is_own, opened, place_of, repeats};
+
+    /// Ahead of a call that no input log answers.
+    pub fn require_for_path(kind: ByPath, path: &Path) {
+        let seeks_contents = match kind {
+            ByPath::Open { flags } if flags & libc::O_CREAT != 0 => {
+                flags & (libc::O_TRUNC | libc::O_EXCL) == 0 && flags & libc::O_ACCMODE != libc::O_WRONLY
+            }
+            ByPath::Open { .. } | ByPath::Ask { .. } | ByPath::Move => true,
+            _ => false,
+        };
+        if super::has_any() && seeks_contents && path.symlink_metadata().is_err() {
+            place_of(path).filter(|place| displaced::find(place.clone()).is_none()).map(|place| require(&place));
+        }
+    }
+
+    pub fn require_for_listing(call: &Syscall) {
+        if super::has_any() && [libc::SYS_getdents, libc::SYS_getdents64].contains(&call.number) {
+            _ = std::fs::read_link(opened::link_to(call.arguments[0] as i32)).map(|folder| require(&folder));
+        }
+    }
+
+    /// A library's thread may be working for any step.
+    fn require(place: &Path) -> Option<()> {
+        let folder = super::find(place)?;
+        let mut within = place.ancestors().take_while(|it| *it != folder);
+        (!within.any(|it| it.is_dir() && is_own(it) && !super::is_substitute(it))).then_some(())?;
+        let reason = format!(
+            "native code looked in {}, whose files were on a disk that is lost. Put one of them back, or work in \
+             another folder",
+            folder.display()
+        );
+        for input_log in InputLog::of_this_thread().map_or_else(InputLog::of_running_steps, |it| vec![it]) {
+            input_log.as_input_stream(input_log.input_stream.id, || input_log.refuse(reason.clone()));
+        }
+        repeats::warn_running_steps(format!("After a recovery, {reason}."));
+        Some(())
+    }
+}
