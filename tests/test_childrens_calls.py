@@ -1,8 +1,12 @@
 """A worker's child that uses the cluster never makes a call twice."""
 
+import asyncio
 import multiprocessing
 import os
+import shlex
 import signal
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -107,4 +111,71 @@ def test_a_parent_that_dies_beside_a_bare_fork(manner, shared_cluster, tmp_path)
             with pytest.raises(NondeterminismError, match="its child process had made calls"):
                 upwell.get(ref)
         assert upwell.get(counter.add.remote(0)) == (manner != "no call")
+    signal.signal(signal.SIGUSR1, earlier)
+
+
+PROGRAM = """
+import os, pathlib, signal, sys, time, upwell
+
+folder, manner = pathlib.Path(sys.argv[1]), sys.argv[2]
+if manner == "after a cut":
+    (folder / "begun").touch()
+upwell.init("local" if manner == "another cluster" else (folder / "address").read_text())
+if manner in ("own actor", "another cluster"):
+    upwell.get(upwell.remote(num_cpus=0)(type("Own", (), dict(call=lambda _: 0))).remote().call.remote())
+else:
+    upwell.get(upwell.get_actor("counter", namespace="commands").add.remote(1))
+if manner != "ends":
+    os.kill(int((folder / "listener").read_text()), signal.SIGUSR1)
+    while not (folder / "go").exists():
+        time.sleep(0.05)
+"""
+
+
+async def by_asyncio(words):
+    await (await asyncio.create_subprocess_exec(*words)).wait()
+
+
+STARTERS = {
+    "run": subprocess.run,
+    "Popen": lambda words: subprocess.Popen(words, env=os.environ | {"OTHER": "1"}).wait(),
+    "system": lambda words: os.system(shlex.join(words)),
+    "asyncio": lambda words: asyncio.run(by_asyncio(words)),
+    "fork and exec": lambda words: os.spawnv(os.P_WAIT, words[0], words),
+    "a child's": lambda words: in_a_spawned_child(subprocess.run, words),
+}
+
+
+@upwell.remote
+def commander(folder, starter, manner):
+    (folder / "pid").write_text(str(os.getpid()))
+    words = [sys.executable, "-c", PROGRAM, str(folder)]
+    if manner == "after one that has ended":
+        STARTERS[starter]([*words, "ends"])
+        manner = "own actor"
+    STARTERS[starter]([*words, manner])
+
+
+RAISING = [(it, "call") for it in STARTERS] + [(it, "after a cut") for it in ("run", "Popen", "system")]
+GOING_ON = [("run", it) for it in ("own actor", "another cluster", "after one that has ended")]
+
+
+@pytest.mark.parametrize(("starter", "manner"), RAISING + GOING_ON)
+def test_a_parent_that_dies_beside_a_command(starter, manner, shared_cluster, tmp_path):
+    heard = []
+    earlier = signal.signal(signal.SIGUSR1, lambda *_: heard.append(True))
+    (tmp_path / "listener").write_text(str(os.getpid()))
+    (tmp_path / "address").write_text(shared_cluster.address)
+    with upwell.init(shared_cluster.address, namespace="commands"):
+        counter = Counter.options(name="counter").remote()
+        ref = commander.remote(tmp_path, starter, manner)
+        until(lambda: heard)
+        os.kill(int((tmp_path / "pid").read_text()), signal.SIGKILL)
+        (tmp_path / "go").touch()
+        if (starter, manner) in GOING_ON:
+            upwell.get(ref)
+        else:
+            with pytest.raises(NondeterminismError, match="its child process had made calls"):
+                upwell.get(ref)
+        assert upwell.get(counter.add.remote(0)) == (manner not in ("own actor", "another cluster"))
     signal.signal(signal.SIGUSR1, earlier)

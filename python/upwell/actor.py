@@ -19,7 +19,7 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Generic, NoReturn, ParamSpec, TypeVar, overload
 
-from upwell._core import class_changes, environments, names
+from upwell._core import child_notes, class_changes, environments, names
 from upwell._core.code import Code
 from upwell._core.ids import ActorID
 from upwell._core.process import Engine, attached, process, thread
@@ -143,6 +143,8 @@ class ActorClass(Remote, Generic[_Instance]):
             process.leftovers.append(functools.partial(_end_if_named, name, namespace, actor._id))
         if process.is_worker and not (process.actor or process.is_script):
             class_changes.created_actors.append(actor._id)
+        if child_notes.command and not is_detached:
+            child_notes.own_actors.add(actor._id)
         return ActorHandle(actor, interface, deterministic)
 
     @property

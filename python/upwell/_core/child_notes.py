@@ -11,13 +11,16 @@ import threading
 from typing import Any, NamedTuple
 
 from upwell._core.process import attached, process
+from upwell._core.recording import site_of
 from upwell._native import Failure
 from upwell.exceptions import NondeterminismError
 
-CALLS, TASKS, REFUSED = "calls", "tasks", "refused"
+CALLS, TASKS, REFUSED, STALE = "calls", "tasks", "refused", "stale"
 REASON = "its child process had made calls to actors, and would make them again"
 KEY = "upwell-place"
 """Among the settings that `multiprocessing` gives a child and all its descendants."""
+VARIABLE = "UPWELL_CHILD_PLACE"
+"""The same for a command, and for all that it starts."""
 
 _left: set[str] = set()
 _forked_as: object = None
@@ -26,6 +29,10 @@ _bare: tuple[Place, int] | None = None
 """In a worker's bare fork and in the forks of that, its place and how many forks lie between."""
 forking = threading.local()
 """Its `place` is that of the bare fork which this thread is making."""
+command: Place | None = None
+"""If this driver is part of a command that a worker of its cluster has started."""
+own_actors: set[bytes] = set()
+"""Those that end with such a driver, so that no call to them outlasts it."""
 
 
 class Place(NamedTuple):
@@ -36,6 +43,9 @@ class Place(NamedTuple):
     depth: int
     step: str = ""
     """That made it, if it is a bare fork. Its parent knows it by no PID, so its refusal is noted under this."""
+
+    def as_variable(self) -> str:
+        return f"{self.driver} {self.token}"
 
     def notes(self, kind: str = "", name: str = "", nonce: bytes | None = None) -> dict[str, bytes]:
         """Leaves one if there is a nonce. Returns all that begin alike, by the rest of their keys."""
@@ -54,6 +64,35 @@ def pass_on(child: Any) -> None:
         child._config[KEY] = tuple(_bare[0])
 
 
+def pass_to_commands() -> None:
+    """In a worker's child."""
+    if place := getattr(_current(), "_config", {}).get(KEY) or (_bare and _bare[0]):
+        os.environ[VARIABLE] = Place(*place).as_variable()
+
+
+def note_session(*, is_parents_cluster: bool) -> None:
+    global command
+    driver, _, token = os.environ.get(VARIABLE, "").partition(" ")
+    command = Place(driver, token, 0) if token and is_parents_cluster else None
+    own_actors.clear()
+
+
+def note_call(actor: bytes) -> bool:
+    """Returns whether no later call needs a note."""
+    if is_workers_child() or not command:
+        leave(CALLS)
+    elif actor in own_actors:
+        return False
+    else:
+        # A command may start many drivers. Only their arguments tell one that a restored command starts again.
+        name = f"{site_of(sys.orig_argv):x}."
+        if command.notes(STALE, name):
+            command.notes(REFUSED, "", b"")
+            raise _refusal()
+        command.notes(CALLS, name + attached().session.caller_id, b"")
+    return True
+
+
 def leave(kind: str) -> None:
     """It raises rather than let a child that has come back from a snapshot make its calls again."""
     if kind in _left or not is_workers_child():
@@ -66,8 +105,12 @@ def leave(kind: str) -> None:
         name = f"{current._identity[place.depth :]}{nonce.decode() if current is _forked_as else ''}."
     if place.notes(kind, name, nonce).get(kind + name, nonce) != nonce and kind == CALLS:
         place._replace(token=place.step or place.token).notes(REFUSED, "", b"")
-        raise NondeterminismError(f"This process's parent was recovered after a failure, and {REASON}.")
+        raise _refusal()
     _left.add(kind)
+
+
+def _refusal() -> NondeterminismError:
+    return NondeterminismError(f"This process's parent was recovered after a failure, and {REASON}.")
 
 
 def _current() -> Any:
@@ -81,6 +124,8 @@ def _note_fork() -> None:
     _bare = (place, 0) if place else _bare and (_bare[0], _bare[1] + 1)
     _forked_as = _current()
     _left.clear()
+    if place:
+        os.environ[VARIABLE] = place.as_variable()
 
 
 os.register_at_fork(after_in_child=_note_fork)

@@ -10,6 +10,7 @@ import os
 import resource
 import signal
 
+from upwell._core import child_notes
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Failure, Session, SessionLost
@@ -28,7 +29,7 @@ def nodes_of_job(address: str) -> set[_Node] | None:
     process has one session at a time."""
     if address == (own_node := f"unix:{os.environ.get('UPWELL_SOCKET')}"):
         return None
-    if os.environ.get(JOB_VARIABLE):
+    if os.environ.get(JOB_VARIABLE) or os.environ.get(child_notes.VARIABLE):
         with contextlib.suppress(ConnectionError, SessionLost), contextlib.closing(Session.driver(own_node)) as session:
             return _nodes_of(session)
     return set()
@@ -38,10 +39,14 @@ def _nodes_of(session: Session) -> set[_Node]:
     return {(node["id"], node["host"], node["port"]) for node in session.members()}
 
 
+def is_jobs_cluster(session: Session, jobs_nodes: set[_Node] | None) -> bool:
+    return jobs_nodes is None or bool(jobs_nodes and jobs_nodes & _nodes_of(session))
+
+
 def join_job(session: Session, jobs_nodes: set[_Node] | None) -> int:
     """Has a driver that a job has started be stopped with it. Returns the mark of its own work, or else 0."""
     job = os.environ.get(JOB_VARIABLE)
-    if not job or (jobs_nodes is not None and jobs_nodes.isdisjoint(_nodes_of(session))):
+    if not job or not is_jobs_cluster(session, jobs_nodes):
         return 0
     session.offer_source(job, _CHILD + session.caller_id, b"")
     return mark_of(session.caller_id)

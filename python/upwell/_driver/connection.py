@@ -252,8 +252,9 @@ def init(
         program = program.changed(environment=environment._replace(key=0), on_divergence=on_divergence, mark=mark)
         _driver, process.attachment = driver, Attachment(session, program)
         process.address = driver["address"]
-        if child_notes.is_workers_child():
-            ActorMethod.before_next_call(lambda: child_notes.leave(child_notes.CALLS))
+        child_notes.note_session(is_parents_cluster=bool(found) and marks.is_jobs_cluster(session, jobs_nodes))
+        if child_notes.is_workers_child() or child_notes.command:
+            ActorMethod.before_next_call(child_notes.note_call)
         heritage.pass_on(importlib.import_module("multiprocessing.process"))
         settings = {
             "namespace": namespace,

@@ -44,12 +44,13 @@ class ActorMethod(Remote):
         return None if isinstance(self._actor, WeakRef) else self._make_recipe()
 
     @classmethod
-    def before_next_call(cls, hook: Callable[[], None]) -> None:
-        """Of any method, until the hook has returned. It costs other processes' calls nothing."""
+    def before_next_call(cls, hook: Callable[[bytes], bool]) -> None:
+        """Of any method, until the hook returns True for an actor's ID. It costs other processes' calls nothing."""
 
-        def call_hook(_: ActorMethod) -> None:
-            hook()
-            cls._recipe = _RECIPE  # type: ignore[method-assign]
+        def call_hook(self: ActorMethod) -> Any:
+            if hook(self._actor._id):
+                cls._recipe = _RECIPE  # type: ignore[method-assign]
+            return _RECIPE.__get__(self, cls)
 
         cls._recipe = property(call_hook)  # type: ignore[assignment]
 

@@ -1,18 +1,24 @@
-"""A parent's side of the forks and `multiprocessing` children that may use the cluster: see `_core/child_notes.py`."""
+"""A parent's side of the children that may use the cluster: see `_core/child_notes.py`."""
 
 from __future__ import annotations
 
+import contextlib
+import ctypes
 import functools
+import itertools
 import os
 import posix
+import shlex
+import threading
 import weakref
+from collections.abc import Iterator
 from typing import Any
 
 from upwell._core import child_notes
 from upwell._core.child_notes import Place
 from upwell._core.process import process, thread
 from upwell._core.reachable_refs import refs_within
-from upwell._core.recording import excused, recall, record, site_of
+from upwell._core.recording import excused, recall, record, site_of, unrecorded
 from upwell._native import ObjectRef, Recorder
 from upwell._worker.effects import terminals
 from upwell._worker.patching import sites
@@ -28,10 +34,14 @@ Started = tuple[Place | None, int, list[ObjectRef[Any]]]
 
 _running: weakref.WeakKeyDictionary[Any, Started] = weakref.WeakKeyDictionary()
 """By each one's `Popen`."""
+_commands: weakref.WeakSet[Command] = weakref.WeakSet()
+_starting = threading.local()
+"""Its `place` is that of the command which this thread is starting."""
 
 
 def begin_worker() -> None:
     """After `nondeterminism.begin`, so that a fork's wait for the log saves its token."""
+    os.environ.pop(child_notes.VARIABLE, None)  # A command may have started this node.
     os.register_at_fork(before=_prepare_fork, after_in_parent=lambda: vars(child_notes.forking).clear())
 
 
@@ -119,3 +129,76 @@ def note_end(popen: Any) -> None:
     place, restores, _ = _running.pop(popen, (None, 0, []))
     if place and restores != outside.restores and place.notes(child_notes.REFUSED):
         notices.refuse("a child's calls", child_notes.REASON)
+
+
+class Command:
+    """One that may use the cluster. It is made in every attempt, and ahead of the save that precedes its start."""
+
+    def __init__(self, site: int, *, is_logged: bool) -> None:
+        self._place: Place | None = None
+        self._step, self._restores = _step(), outside.restores
+        self._past = past = recall(site := site_of(_PLACE, site))
+        if process.is_worker and Recorder.is_durable() and (past or not is_logged) and (driver := _driver()):
+            token = past[0] if past else record(site, excused(entropy.real_urandom)(12).hex())
+            self._place = None if disks.is_debugging() else Place(driver, token, 0)
+
+    @contextlib.contextmanager
+    def starting(self) -> Iterator[None]:
+        if self._place and (self._past or self._restores != outside.restores) and self._has_note(child_notes.CALLS):
+            notices.refuse("a child's calls", child_notes.REASON)
+            self._place = None
+        _starting.place = self._place
+        _commands.add(self)
+        try:
+            yield
+        finally:
+            _starting.place = None
+
+    def note_end(self) -> None:
+        _commands.discard(self)
+        if self._restores != outside.restores and self._has_note(child_notes.REFUSED):
+            notices.refuse("a child's calls", child_notes.REASON)
+
+    @unrecorded()
+    def _has_note(self, kind: str) -> bool:
+        return bool(self._place and self._place.notes(kind))
+
+
+def _step() -> bytes | None:
+    return input_stream.step if (input_stream := Recorder.input_stream()) else None
+
+
+def environment_for(given: Any) -> Any:
+    """Of the command that this thread is starting. One that is given none of the engine's variables gets none."""
+    if not (place := getattr(_starting, "place", None)):
+        return given
+    variables = _native_environment() if given is None else {os.fsencode(name): it for name, it in given.items()}
+    if given is not None and not any(name.startswith(b"UPWELL_") for name in variables):
+        return given
+    return variables | {child_notes.VARIABLE.encode(): place.as_variable()}
+
+
+def _native_environment() -> dict[bytes, bytes]:
+    """`os.environ` lacks what `putenv` and native code have set."""
+    entries: Any = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.pythonapi, "environ")
+    parts = (bytes(it).partition(b"=") for it in itertools.takewhile(bool, entries or ()))
+    return {name: value for name, _, value in parts if name}
+
+
+def for_shell(line: Any) -> Any:
+    """The same for `os.system`."""
+    if not (place := getattr(_starting, "place", None)):
+        return line
+    return os.fsencode(f"export {child_notes.VARIABLE}={shlex.quote(place.as_variable())}; ") + os.fsencode(line)
+
+
+@unrecorded()
+def note_restore() -> None:
+    """Before the children go on. A command of an open step must not go on to a driver that has made its calls.
+
+    One that an actor has kept from an earlier call is a server, which may well have to announce itself again.
+    """
+    for it in list(_commands):
+        if it._place and thread.run and thread.run.id == it._step:
+            for key in it._place.notes(child_notes.CALLS):
+                it._place.notes(child_notes.STALE, key.removeprefix(child_notes.CALLS), b"")

@@ -26,7 +26,7 @@ from upwell._core.recording import excused, recall, record, site_of, unrecorded
 from upwell._native import ChildChanges, Recorder
 from upwell._worker.effects.files import copies, handles, maps
 from upwell._worker.effects.identity import locations
-from upwell._worker.effects.processes import child_changes, wandb_runs
+from upwell._worker.effects.processes import child_changes, cluster_children, wandb_runs
 from upwell._worker.effects.processes.following import Follower
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -70,7 +70,9 @@ save_soon: Callable[[FrameType], None] | None = None
 
 
 def install() -> None:
-    sites.replace(os, "system", _once(os.system, lambda command: {"args": command}))
+    real = os.system
+    system = functools.wraps(real)(lambda command: real(cluster_children.for_shell(command)))
+    sites.replace(os, "system", _once(system, lambda command: {"args": command}))
     when_imported("subprocess", _adapt)
     when_imported("asyncio.base_subprocess", _adapt_transports)
 
@@ -282,12 +284,14 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
             return real(*args, **keywords)
         site, watch = _site_for(asker[0], options), _Watch(options)
         act = functools.partial(real, *map(locations.present_command, args[:1]), *args[1:], **keywords)
-        if (request := Request(site)).is_logged:
+        request = Request(site)
+        in_cluster = cluster_children.Command(site, is_logged=request.is_logged)
+        if request.is_logged:
             if (past := [it.put_back() for it in recall(site ^ 1) or ()]) and past[0].is_lost():
                 with child_changes.sparing_logs(past[0].logs), child_changes.with_scratch(request.intent):
                     past[0].make_room()
                     with unrecorded():
-                        with watch.begin(), contextlib.suppress(Exception):
+                        with in_cluster.starting(), watch.begin(), contextlib.suppress(Exception):
                             act()
                         watch.end()
                 past[0].compare()
@@ -306,10 +310,11 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
             try:
                 if was_under_way or (outside.restores != restores and repeats.has_no_retries()):
                     repeats.allow(_name_of(options))
-                with following:
+                with in_cluster.starting(), following:
                     result = act()
                 _tell_if_restored(options, restores)
             finally:
+                in_cluster.note_end()
                 trace = watch.end()
                 was_paused = Recorder.set_paused(False)
                 record(site ^ 1, trace)
@@ -353,8 +358,8 @@ def _output_bytes(result: Any) -> int:
 class _Child:
     """What is known of a `Popen` that was made while recording."""
 
-    def __init__(self, token: int, watch: _Watch, trace: _Trace | None) -> None:
-        self.token, self._watch, self._trace = token, watch, trace
+    def __init__(self, token: int, watch: _Watch, trace: _Trace | None, in_cluster: cluster_children.Command) -> None:
+        self.token, self._watch, self._trace, self.in_cluster = token, watch, trace, in_cluster
         self.is_idler = trace is not None and not trace.is_lost()
         self.is_exposed = False
         """Something that is not recorded may talk to it, so a replay starts it again."""
@@ -373,16 +378,22 @@ class _Child:
 
     @staticmethod
     def adapt(popen: Any, options_of: Callable[..., dict[str, Any]]) -> None:
-        start, wait, kill, send_signal = popen.__init__, popen.wait, popen.kill, popen.send_signal
+        real_start, wait, kill, send_signal = popen.__init__, popen.wait, popen.kill, popen.send_signal
+
+        def start(self: Any, *args: Any, **keywords: Any) -> None:
+            options = options_of(*args, **keywords)
+            if (variables := cluster_children.environment_for(options.get("env"))) is not options.get("env"):
+                args, keywords = (), options | {"env": variables}
+            real_start(self, *args, **keywords)
 
         def starting(self: Any, *args: Any, **keywords: Any) -> None:
             options = options_of(*args, **keywords)
             if "args" not in options or not (asker := outside.asker()):
-                return start(self, *args, **keywords)  # type: ignore[no-any-return]
-            request, watch = Request(_site_for(asker[0], options)), _Watch(options)
+                return start(self, *args, **keywords)
+            request, watch = Request(site := _site_for(asker[0], options)), _Watch(options)
             token = request.outcome() if request.is_logged else site_of(excused(entropy.real_urandom)(8))
             trace = past[0].put_back() if (past := recall(token)) else None
-            child = _Child(token, watch, trace)
+            child = _Child(token, watch, trace, cluster_children.Command(site, is_logged=request.is_logged))
             if isinstance(options.get("stdin"), _Pipe):
                 options["stdin"] = options["stdin"].hand_to(child)
 
@@ -402,7 +413,7 @@ class _Child:
                     repeats.allow(_name_of(options))
                 if trace:
                     trace.make_room()
-                with watch.begin():
+                with child.in_cluster.starting(), watch.begin():
                     start(self, **options | {"args": locations.present_command(options["args"])})
 
             if child.is_idler:
@@ -467,7 +478,14 @@ class _Child:
 
     def ask(self, request: Request, act: Callable[[], Any], popen: Any) -> Any:
         had_timed_out, self.has_timed_out = self.has_timed_out, True
-        answer = request.carry_out(act, lambda answer: (answer, popen.returncode))
+
+        def act_and_check() -> Any:
+            answer = act()
+            if popen.returncode is not None:
+                self.in_cluster.note_end()
+            return answer
+
+        answer = request.carry_out(act_and_check, lambda answer: (answer, popen.returncode))
         self.has_timed_out = had_timed_out
         outside.touch(sum(len(stream or "") for stream in answer) if isinstance(answer, tuple) else 0)
         self.has_exited = popen.returncode is not None
@@ -524,6 +542,7 @@ class _Child:
 
     def end_for_asyncio(self, status: int) -> None:
         assert self.received
+        self.in_cluster.note_end()
         if not self._has_ended and not self.is_exposed and status >= 0 and Recorder.is_recording():
             self._has_ended = True
             output, errors = (outside.keep(bytes(it)) for it in self.received)

@@ -19,6 +19,7 @@ import sys
 import weakref
 from typing import Any
 
+from upwell._core import child_notes
 from upwell._core.process import process
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import InputLog, Nondeterminism, Recorder, memory_file
@@ -173,6 +174,7 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
     """In the child. It leaves its input log at `path` if it has changed anything."""
     del child.run
     _install_in_child()
+    child_notes.pass_to_commands()
     disks.remade().update(remade)
     if path:
         siblings.begin()

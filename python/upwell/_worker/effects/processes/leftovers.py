@@ -21,7 +21,7 @@ from typing import Any
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import ChildChanges, Leftovers
-from upwell._worker.effects.processes import commands, forks, pools, segments
+from upwell._worker.effects.processes import cluster_children, commands, forks, pools, segments
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import disks
 from upwell._worker.replay.children import has_children
@@ -126,6 +126,8 @@ class _Snapshots:
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored:
+            cluster_children.note_restore()
         ChildChanges.settle_in()
         for number, reference in list(_running.items()) if is_restored else ():
             if popen := reference():
