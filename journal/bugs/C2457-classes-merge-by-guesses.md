@@ -52,3 +52,12 @@ The "last release" above is 0.1. Against 0.2.0 these rules had made right progra
 That third program now expects what was its symptom. This is by design, and no fix: an older value does not set back a class that an actor's code names.
 
 **Given up:** `operator/upgrade_replays_a_class_by_new_rules.py`, which fails in 0.2.0 too. 0.1 let each pickle overwrite an actor's class, and 0.2.0 let none. Their stored code, arguments and programs have the same fields and names (compared file by file), so a replay cannot tell which rule had run. It takes the later release's. Code now carries its format.
+
+**One more attempt.** The constructor's input log does tell the two apart: only 0.2.0 and later record `tracebacks.are_logged` there. So [an actor without that entry took each pickle](../patches/first-releases-actors-take-each-pickle.diff), as in 0.1.
+
+| Program in `tests/bugs/operator` | Now | With that |
+|---|---|---|
+| `upgrade_replays_a_class_by_new_rules.py`: from 0.1 straight to this release | `[3, 3, 3]` | Right |
+| `upgrade_through_0_2_0_keeps_an_actors_class.py`: made in 0.1, used in 0.2.0 | Right | A count of 1 for 3 |
+
+The rule belongs to each call, and a call has no such entry. So it was not kept. A shard does know the format of its last primary, and could mark its actors' calls at an upgrade that skips 0.2.0. That takes a stored mark which moves with an actor, and is **not built**.
