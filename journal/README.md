@@ -59,7 +59,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **How it is checked.** [The seeded simulator](simulator.md) · [simulating the real client](one-client.md) · [model checking](model-checking.md) · [real faults](real-faults.md) · [real libraries](library-workloads.md) ·
 [failures that came and went](failures-that-came-and-went.md) · [a steady suite](steady-tests.md) · [a short suite and a long one](two-suites.md) · [what is left before speed work](left-before-speed.md) · [tests on a starved machine](tests-on-a-starved-machine.md) · [fuzzing](fuzzing.md) · [simulating 2,000 nodes](simulating-at-scale.md) · [how the main job is timed](main-job.md) · [the promises, from outside](audits.md) · [the last check](last-check.md) · [what testers found](testers-finds.md) · [leads in plain use](leads-in-plain-use.md) · [Python's own tests](pythons-own-tests.md) · [changed tests, read again](changed-tests.md) · [a short manual](a-short-manual.md) · [layers in the Python package](python-layers.md)
 
-**Measurements of earlier engines.** [Against Ray](first-comparison.md) · [2,000 simulated nodes](first-scale-runs.md) · [the first climb to 1,968 real ones](first-climb.md) · [the next, with images](full-size-runs.md) · [long runs](long-runs.md)
+**Measurements of earlier engines.** [Against Ray](first-comparison.md) · [2,000 simulated nodes](first-scale-runs.md) · [the first climb to 1,968 real ones](first-climb.md) · [the next, with images](full-size-runs.md) · [long runs](long-runs.md) · [where the time goes](where-the-time-goes.md)
 
 ## Bugs
 

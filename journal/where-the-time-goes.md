@@ -1,4 +1,62 @@
 # Where the main job's time goes
 
 **The question for many machines.** On one machine all nodes share a disk and a kernel, and there is no network. With twenty simulators on each core of separate machines, are the cores busy, is it a tail,
-or do they wait? That decides between less work for each step, moving work, and other coordination. Sixteen machines of eight cores are the fewest that have several sections and a quorum of racks.
+or do they wait? That decides between less work for each step, moving work, and other coordination. Sixteen machines of eight cores are enough for several sections.
+
+## 128 nodes, before the work on speed
+
+One run of `benchmarks.full_size --warm-up-s 60 --rate-s 60 calm` under [`benchmarks.time_spent`](../benchmarks/time_spent/README.md), with the engine of `5d9658f3` built without link-time optimisation. It had 2,560 simulators on sixteen virtual machines of eight cores.
+**That is a sixteenth of full size,** which is kept for the faster engine. Traffic goes through tunnels on the machines' own cores, at 1,500 Mbit/s, and processors differ up to twofold. Every answer was right, and 22.4% was useful.
+
+The limit is the nominal processor time of the work, on cores that do nothing else. The job's shape with no engine keeps 95% of that. **The last machine took eight times the limit, and the median one five times.**
+
+|  | Every simulator has stepped | 8.0 s of work on each core | 16.0 s of work on each core | 32.1 s of work on each core |
+| --- | --- | --- | --- | --- |
+| Limit, s |  | 8.0 | 16.0 | 32.1 |
+| Half; 90%; the last, s | 19.3; 24.0; 26.6 | 66.6; 85.9; 94.2 | 102.3; 136.7; 160.7 | 168.1; 218.2; 256.2 |
+| % of the cores: useful work | 7.4 | 16.5 | 22.5 | 21.8 |
+| % of the cores: workers, beyond that | 41.4 | 30.9 | 29.8 | 24.4 |
+| % of the cores: writing and trying snapshots | 4.8 | 7.7 | 0.9 | 0.6 |
+| % of the cores: nodes | 12.6 | 19.9 | 20.1 | 18.7 |
+| % of the cores: other programs and the kernel's threads | 11.0 | 11.6 | 12.4 | 11.8 |
+| % of the cores: waiting for a disk | 0.2 | 0.5 | 0.7 | 0.7 |
+| % of the cores: waiting for the hypervisor | 11.3 | 9.7 | 9.9 | 9.0 |
+| % of the cores: idle | 11.4 | 2.8 | 3.8 | 12.7 |
+| % of the cores: in the kernel, of all the above | 39.2 | 39.8 | 36.1 | 32.7 |
+| % of the cores: in the network's interrupts, of those | 1.8 | 2.7 | 2.6 | 2.5 |
+| % of the time that a disk is busy | 39.6 | 56.6 | 59.7 | 55.3 |
+| MB/s that a machine sends | 17.4 | 36.2 | 19.1 | 11.5 |
+| MB/s that a machine writes | 42.6 | 61.7 | 34.8 | 33.2 |
+
+|  | The median machine | host-6 | host-10 | host-13 |
+| --- | --- | --- | --- | --- |
+| Finished, s | 168.8 | 204.5 | 231.9 | 256.2 |
+| Simulators that it stepped | 154 | 160 | 160 | 160 |
+| % of the cores: useful work | 19.0 | 15.7 | 13.8 | 12.5 |
+| % of the cores: workers, beyond that | 32.9 | 32.9 | 31.0 | 27.1 |
+| % of the cores: writing and trying snapshots | 4.1 | 3.9 | 3.6 | 2.9 |
+| % of the cores: nodes | 19.8 | 19.9 | 20.5 | 12.3 |
+| % of the cores: other programs and the kernel's threads | 11.8 | 8.6 | 12.5 | -4.2 |
+| % of the cores: waiting for a disk | 0.6 | 0.6 | 0.6 | 0.7 |
+| % of the cores: waiting for the hypervisor | 7.2 | 13.4 | 13.4 | 43.4 |
+| % of the cores: idle | 4.5 | 4.9 | 4.4 | 4.8 |
+| % of the cores: in the kernel, of all the above | 37.7 | 34.6 | 37.3 | 24.0 |
+| % of the cores: in the network's interrupts, of those | 2.5 | 2.3 | 2.7 | 1.5 |
+| % of the time that a disk is busy | 54.3 | 63.0 | 62.6 | 75.9 |
+| MB/s that a machine sends | 21.6 | 19.9 | 21.2 | 11.3 |
+| MB/s that a machine writes | 44.4 | 37.3 | 40.8 | 20.8 |
+
+Each column's shares run from the last column's 90% to its own. The job was told to stop at 138 s, so the last column holds its final episodes, as machines fell idle. A process's time includes what the hypervisor took while it ran, so "other programs" is too low where much was taken.
+
+| Overhead of one call, ms | Typical | The slowest 1% |
+|---|---|---|
+| A step | 413 | 1,499 |
+| A reward | 818 | 2,991 |
+| An offer, between machines | 215 | 3,901 |
+
+A step mostly waits for the other nineteen on its core: 120 ms would be the floor.
+
+**The answer: the machines are busy.** They are idle for under 4% of the time and wait for disks for under 1%, so coordination is not the limit here. For each unit of useful work, workers spend 1.3 more, nodes 0.9, and tunnels and the driver 0.6.
+A third of all time is in the kernel. Snapshots take 5 to 8% in the first minute and a half, and then under 1%. So each step must cost less, in workers first and then in nodes. And 41% of tasks left their node, though all nodes were equally full.
+
+**The last machines were slower, and had no more work.** The hypervisor took 13 to 43% of their time, against 7% of the median one's. Nothing moves simulators off such a machine ([N970](../docs/known-issues.md#work-can-wait-for-ever-or-for-you)), so the tail from 90% to the last is 15 to 18% of the run.

@@ -51,6 +51,7 @@ class Script:
         self._barrier = Barrier(self._addresses, host.index, Path(os.environ["UPWELL_KEY_FILE"]).read_bytes())
         self._victims = Victims({}, [], [])
         self._runs = 0
+        host.dir.mkdir(parents=True, exist_ok=True)
 
     @property
     def steps(self) -> dict[str, Callable[[], dict]]:
