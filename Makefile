@@ -230,9 +230,9 @@ rust-tools:
 # The dashboard is tested in a real browser, /metrics by a real Prometheus, and faults on real links and disks.
 # Installing them needs root.
 system-tools:
-	@PATH=$$PATH:/usr/sbin:/sbin which chromium chromedriver prometheus promtool ip nft mkfs.ext4 openssl slurmd slurmctld srun \
+	@PATH=$$PATH:/usr/sbin:/sbin which chromium chromedriver prometheus promtool ip nft mkfs.ext4 openssl slurmd slurmctld srun strace \
 		> /dev/null || { apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends \
-		chromium chromium-driver prometheus iproute2 nftables e2fsprogs openssl slurmd slurmctld slurm-client; }
+		chromium chromium-driver prometheus iproute2 nftables e2fsprogs openssl slurmd slurmctld slurm-client strace; }
 
 # After a change to the dependencies in pyproject.toml. PIN_FLAGS=--upgrade moves every pin.
 pins: .venv/dev-tools

@@ -296,6 +296,7 @@ class Worker:
                     task_run.begin = begin
                     if task_run.manner.saves_every_output:
                         self.snapshots.cuts.begin(is_needed=True)
+                        recording.note_unrecorded(run.id)  # So that its changes to files rest on cuts too.
                     self._count_call(function, task_run.manner.max_calls)
                     if process.actor:
                         task_run.save_actor = process.actor.save_in_call

@@ -134,6 +134,7 @@ def settle_others(connection: Any, path: str, version: str | None) -> None:
                     sync([path])
                     _replace(path, name, Witness(DONE, counts=other.counts))
                 elif is_made is False or (version and other[:2] in _undone_at(version)):
+                    frames.void_uncommitted(path)
                     _replace(path, name, Witness(FAILED))
 
 
@@ -164,9 +165,11 @@ def verdict(connection: Any, path: str, intent: Intent) -> tuple[bool | None, Wi
         if witness.state in (DONE, FAILED, PREPARING):
             return witness.state == DONE, witness
         query(connection, "pragma schema_version")  # SQLite rolls a hot journal back.
-        if witness.mark and (is_made := frames.is_committed(connection, path, witness.mark)) is not None:
-            return is_made, witness
-        if witness.version and witness.version == version_of(connection, path):
+        if is_made := witness.mark and frames.is_committed(connection, path, witness.mark):
+            return True, witness
+        if is_made is False or (witness.version and witness.version == version_of(connection, path)):
+            if is_own and is_in_transaction(connection):
+                frames.void_uncommitted(path)
             return False, witness
         if disks.exists(_proof_of(path, intent)):
             return True, witness

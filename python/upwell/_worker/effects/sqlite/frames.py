@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import _sqlite3
 import contextlib
+import itertools
 import os
 import sys
 from collections.abc import Sequence
@@ -37,9 +38,13 @@ def _index(path: str) -> tuple[int, bytes]:
     return int.from_bytes(header[_LAST_COMMITTED], sys.byteorder), header[_INDEX_SALT]
 
 
-def _header(path: str, number: int) -> bytes:
+def _offset(path: str, number: int) -> int:
     frame_bytes = _FRAME_HEADER_BYTES + int.from_bytes(_read(f"{path}-wal", _WAL_HEADER_BYTES)[_PAGE_SIZE], "big")
-    return _read(f"{path}-wal", _FRAME_HEADER_BYTES, _WAL_HEADER_BYTES + (number - 1) * frame_bytes)
+    return _WAL_HEADER_BYTES + (number - 1) * frame_bytes
+
+
+def _header(path: str, number: int) -> bytes:
+    return _read(f"{path}-wal", _FRAME_HEADER_BYTES, _offset(path, number))
 
 
 def _has_index(connection: Any) -> bool:
@@ -68,3 +73,17 @@ def is_committed(connection: Any, path: str, mark: Mark) -> bool | None:
             return False
         return (now == header and _header(path, number + 1)[_PAGE] == _FIRST_PAGE) or None
     return None
+
+
+def void_uncommitted(path: str) -> None:
+    """With the write lock, before a commit is said to have failed. Its frames may be whole though the index lacks
+    them, and SQLite would take them in if it rebuilt that. So the frame that marks it loses its header."""
+    with contextlib.suppress(FileNotFoundError, TypeError):  # It has no WAL with an index.
+        committed, salt = _index(path)
+        wal = disks.descriptor_of(os.stat(f"{path}-wal"))
+        for number in itertools.count(committed + 1):
+            if (header := _header(path, number))[_SALT] != salt or not header:
+                return
+            if any(header[_COMMIT]):
+                os.pwrite(wal, bytes(_FRAME_HEADER_BYTES), _offset(path, number))  # type: ignore[arg-type]
+                disks.sync(wal)  # type: ignore[arg-type]

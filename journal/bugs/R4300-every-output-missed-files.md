@@ -1,0 +1,9 @@
+# R4300: `checkpoint="every_output"` did not cover changes to files
+
+**Found by** a second reading of that option, which no release has had.
+
+**Cause.** The cut that goes with a change is kept in reserve, and the task is replayed first. A replay turns to that cut only if it knows of an unrecorded input. The option exists for inputs that nothing notices, so the replay drew other values, and the files kept the first ones.
+
+**Fix.** Such a task counts as having read something unrecorded from its start.
+
+**Test.** `listed/every_output_misses_files.py`.
