@@ -297,3 +297,7 @@ An output that can have no cut [now fails its step](no-wait-gives-up.md), so `te
 
 `test_a_call_that_was_cut_short_adds_to_a_map…` sets up an obstacle, and its replay lasts six seconds. So it excuses "runs for long" by that obstacle's words, as 0.2.0 did by any.
 A second reading found the two programs of F1533 that now demand `RuntimeError` as strict as before.
+
+## A connection with no key
+
+`kept_connection_shows_a_lost_native_draw.py` took a connection on which nothing was sent for an empty key. A replay now connects, finds that it would send another key, and [turns to its cut](bugs/R3201-send-showed-a-lost-draw.md#a-native-draw-on-a-python-socket). So the program counts only what was sent, and still fails for any second key, or for none.

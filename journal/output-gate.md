@@ -23,7 +23,7 @@ The gate above passed whatever a stand-in had claimed, and so a send on a kept c
 
 | The call | Waits for |
 |---|---|
-| Sends on a connection | All that an unclaimed send does, but no cut for a native draw |
+| Sends on a connection | All that an unclaimed send does. Its stand-in [sees to native draws](bugs/R3201-send-showed-a-lost-draw.md#a-native-draw-on-a-python-socket) |
 | Writes to standard error, or prints as a module is loaded | The lead and the inputs, but never a cut |
 | Any other, such as a write under `unrecorded` or the engine's own | What the worker has been told |
 
@@ -56,7 +56,7 @@ A private node saves nothing, so there the inputs are only sent ahead of a print
 ### What it does not hold
 
 - Anything of a program that runs ahead, but for its prints' stay in the node.
-- A native draw on a private node, on standard error, or on a connection: gloo and gRPC would take a cut for each packet, and a cut finds its connections reset. Standard error also passes inputs that wait for a cut.
+- A native draw on a private node, on standard error, or on a connection that no stand-in follows: gloo and gRPC would take a cut for each packet, and a cut finds its connections reset. Standard error also passes inputs that wait for a cut.
 - A print whose cut has been obstructed for 20 s. To fail a task for it, as for an output, would end programs that only log their progress.
 - A step's inputs, from a change to a file under `unrecorded`. That is meant to be made in every attempt.
 - A clock that a child process has read. Its random numbers follow from a seed that is saved, and so come again.

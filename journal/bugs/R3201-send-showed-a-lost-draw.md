@@ -10,7 +10,37 @@ A task connected, drew a key and sent it. After its node's death it sent another
 
 **Cost.** A send waits for one save if anything has been read since the last.
 
-**Still open** for a key that native code draws, since a send takes no cut (`promises/kept_connection_shows_a_lost_native_draw.py`: three times of three, and in 0.2.0 too). A forked child's own draw leaves early too. The gate's entry has [the reason, and its other holes](../output-gate.md#what-it-does-not-hold).
-
 **A second reading** tried 14 other channels with the backups frozen, 14 ways to upset the breakpoints of [R1406](R1406-processors-counter-and-generator.md), and tasks that print and crash. It found no regression.
-One value was seen early: a forked child's own UUID, on a connection that it keeps. After a death the child sent the same UUID again, but another time of day. A child records nothing, and nothing was tried for that.
+One value was seen early: a forked child's own UUID, on a connection that it keeps. After a death the child sent the same UUID again, but another time of day.
+
+## A native draw on a Python socket
+
+`effects/network/drawn_sends.py` has the fix. Its tests are `promises/kept_connection_shows_a_lost_native_draw.py`, which was wrong three times of three, and `promises/conversations_after_native_draws.py`.
+
+- **Drawn before connecting:** a savepoint is taken, with the socket still unconnected. The recovery has the same key, whatever the server answers.
+- **Drawn later:** the next send waits for a cut, which is in reserve, and 64 sends log their checksums. A replay that has heard the same and comes to say something else turns to that cut, or raises if there is none.
+  The restored process connects again and sends what it had sent. It gets `ConnectionResetError` if the answers differ, or with TLS, over 1 MB sent, or a connection of an earlier call.
+
+| Option | Why not |
+|---|---|
+| Record `getrandom` (on paper) | A pool's seed would come again in another worker, whose later tasks would then repeat the first one's keys |
+| Always go on from the cut | A login by a native nonce is reset. See the first row below |
+| No savepoint, and every later send compared | One draw made each plain send cost 6 ms for 0.07, for the work item's life |
+| A cut only after each draw | A recorded UUID that was sent after that cut was drawn afresh. So each such send has a cut too |
+
+**Cost.** Nothing without a draw, and one savepoint for a draw before connecting. A send that follows a draw on an open connection, or an input after one, takes a cut: 3 to 20 ms on a crowded machine, where a save took 1 to 3.
+A client that opens with a native nonce, is challenged, and has a later cut now meets `ConnectionResetError`, where it logged in again. Its calls are those of one that sends a key and is answered differently the second time.
+
+## Given up
+
+[A patch](../patches/hold-every-channel.diff) has each attempt behind a variable, and the program that ran them. Each figure is of one run, on a crowded machine.
+
+| Clause | Attempt | What broke |
+|---|---|---|
+| A native draw on a socket that is not followed (native code's, an event loop's, one that threads share), or after an answer that differs in the replay | Go on from the cut ahead of the send | A task that logs in by a nonce raised `ConnectionResetError`, where it logs in again. A nonce and a key make the same calls, but one needs a new connection and the other the old draw. Native TLS always has such a nonce |
+| One that is first sent over 64 sends later | Compare them all | 90 times as slow, as above |
+| A native draw on standard error, or in a print that precedes a crash | A cut ahead of the write | The key was right. But each process that goes on from that cut crashes again. Of 30 tasks that abort on half of their draws, 14 failed for 5 with one retry, and 4 for 1 with three. A line after a draw took 14 ms for 0.15 |
+| A child's own clock or native draw (`promises/childs_send_shows_a_lost_time.py`) | A cut ahead of each of its sends | A child that only asks a server was restored with its connection reset, and ended with status 1. Today it starts again, and is right |
+| Memory shared with a child, which sends what it finds | Each of its sends waits for its parent's inputs | The key was right. But nothing tells which sends rest on a store: beside a parent that polls, each took 1.1 ms for 0.055 |
+| A write under `unrecorded` | It waits for the step's inputs | 1.4 ms for 0.046. To spare that is why users ask for it, and the manual says that it costs nothing |
+| A print whose cut is obstructed for 20 s | Treat it as an output | `test_a_print_waits_for_an_obstacle_but_fails_no_task` fails: a task that only logs is ended |

@@ -357,6 +357,16 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn count_unsaved_draws() -> u64 {
+        output_gate::count_unsaved_draws()
+    }
+
+    #[staticmethod]
+    fn cover_send() {
+        crate::files::cover_send();
+    }
+
+    #[staticmethod]
     fn take_draw_for_print() -> bool {
         look_at_code();
         output_gate::take_draw_for_print()

@@ -45,7 +45,7 @@ from upwell._worker.concurrency.frames import NotAtRestError
 from upwell._worker.effects import nondeterminism
 from upwell._worker.effects.files import changes, large_files
 from upwell._worker.effects.identity import locations, thread_ids
-from upwell._worker.effects.network import conversations
+from upwell._worker.effects.network import conversations, drawn_sends
 from upwell._worker.effects.processes import child_maps, commands, leftovers, wandb_runs
 from upwell._worker.replay import contents, made, moments, native_races, native_reads
 from upwell._worker.replay.contents import NO_STEP
@@ -579,6 +579,7 @@ class Snapshotter:
                 "copied_files": self.open_files.removed_maps,
                 "removed_files": self.open_files.removed_files,
                 "copy_ranges": holdings.ranges,
+                "carried_sockets": drawn_sends.unconnected,
                 "holds_children": True,
                 "frames": tops,
                 **exclusions([*left, *holdings.descriptors]),

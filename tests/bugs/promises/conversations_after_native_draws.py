@@ -1,0 +1,98 @@
+# Bug R3201: fixed.
+"""Tasks and actors talk to a server after native draws, and their node dies. Right: the server has only the keys that
+they return, and one whose draw was a login's nonce, or was never sent, goes on as if it had drawn nothing."""
+
+import collections
+import ctypes
+import socket
+import socketserver
+import threading
+import uuid
+
+from harness import *
+from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+keys, waiting, is_over = collections.defaultdict(set), set(), threading.Event()
+
+
+class Handler(socketserver.StreamRequestHandler):
+    def handle(self):
+        for line in self.rfile:
+            name, verb, word = line.decode().split()
+            if verb == "key":
+                keys[name].add(word)
+            elif verb == "wait":
+                waiting.add(name)
+                is_over.wait()
+            self.wfile.write(f"{uuid.uuid4().hex if verb == 'challenge' else 'ok'}\n".encode())
+
+
+def draw():
+    ctypes.CDLL(None).getrandom(drawn := ctypes.create_string_buffer(8), 8, 0)
+    return drawn.raw.hex()
+
+
+class Client:
+    def __init__(self, name, port):
+        self.name, self.connection = name, socket.create_connection(("127.0.0.1", port))
+
+    def ask(self, verb, word="-"):
+        self.connection.sendall(f"{self.name} {verb} {word}\n".encode())
+        return self.connection.recv(100).decode().strip()
+
+
+def talk(name, port):
+    sent = [draw()] if name == "before_connecting" else []
+    client = Client(name, port)
+    match name:
+        case "before_connecting":
+            for _ in range(100):
+                client.ask("challenge")
+            client.ask("key", sent[0])
+        case "in_a_loop" | "in_a_call":
+            for _ in range(3):
+                sent.append(draw())
+                client.ask("hello")
+                client.ask("key", sent[-1])
+        case "then_recorded":
+            for key in draw, draw, lambda: uuid.uuid4().hex, lambda: uuid.uuid4().hex:
+                sent.append(key())
+                client.ask("key", sent[-1])
+        case "nonce_first":
+            client.ask("login", draw())
+            client.ask("hello")
+        case "nonce_after_challenge":
+            client.ask("login", client.ask("challenge") + draw())
+            client.ask("challenge")
+        case "never_sent":
+            draw()
+            for _ in range(3):
+                client.ask("challenge")
+    client.ask("wait")
+    return set(sent)
+
+
+@ray.remote(num_cpus=0, max_task_retries=-1)
+class Talker:
+    def talk(self, name, port):
+        return talk(name, port)
+
+
+def main():
+    start()
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
+    server.handle_error = lambda *_: None  # Each death resets its connections.
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    port, own = server.server_address[1], ray.get_runtime_context().get_node_id()
+    victim = next(it["NodeID"] for it in ray.nodes() if it["NodeID"] != own)
+    there = {"scheduling_strategy": NodeAffinitySchedulingStrategy(victim, soft=True)}
+    names = ["before_connecting", "in_a_loop", "then_recorded", "nonce_first", "nonce_after_challenge", "never_sent"]
+    refs = {name: ray.remote(num_cpus=0, **there)(talk).remote(name, port) for name in names}
+    refs["in_a_call"] = Talker.options(**there).remote().talk.remote("in_a_call", port)
+    assert until(lambda: len(waiting) == len(refs), 60), waiting
+    kill(victim)
+    is_over.set()
+    return differs([name for name, ref in refs.items() if get(ref) != keys[name]], [])
+
+
+run(main)
