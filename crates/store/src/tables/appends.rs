@@ -59,6 +59,18 @@ pub enum Duty {
     None,
     /// It is given back only if the file is out of reach, and its step has not ended.
     Defer(StepId, Bytes),
+    /// It is kept, and this step takes it for made.
+    Late(StepId),
+}
+
+impl Duty {
+    /// For one that can no longer be given back.
+    fn kept(&self) -> Duty {
+        match self {
+            Duty::GiveBack(step, _) | Duty::Defer(step, _) | Duty::Late(step) => Duty::Late(*step),
+            Duty::Keep | Duty::None => Duty::Keep,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +129,7 @@ impl AppendedFile {
             let (duty, given) = match it.duty.clone() {
                 Duty::GiveBack(step, inputs) => (Duty::None, Some((step, inputs))),
                 Duty::Defer(step, inputs) if may_give(step) => (Duty::None, Some((step, inputs))),
-                Duty::Defer(..) | Duty::Keep => (Duty::Keep, None),
+                Duty::Defer(..) | Duty::Late(_) | Duty::Keep => (it.duty.kept(), None),
                 Duty::None => (Duty::None, None),
             };
             it.duty = duty;
@@ -133,7 +145,7 @@ impl AppendedFile {
             match position {
                 Some(position) => self.placed.push_back(Placed { number: it.number, position, bytes: it.bytes }),
                 None if it.duty == Duty::None => {}
-                None => self.unplaced.push_back(Unplaced { duty: Duty::Keep, ..it }),
+                None => self.unplaced.push_back(Unplaced { duty: it.duty.kept(), ..it }),
             }
         }
     }
@@ -170,7 +182,7 @@ pub(super) fn apply(tables: &mut Tables, id: FileId, record: AppendRecord) {
             file.unplaced.push_back(Unplaced { number: std::mem::replace(next_number, *next_number + 1), bytes, duty });
         }
         AppendRecord::Keep(number) => {
-            file.unplaced.iter_mut().filter(|it| it.number == number).for_each(|it| it.duty = Duty::Keep)
+            file.unplaced.iter_mut().filter(|it| it.number == number).for_each(|it| it.duty = it.duty.kept())
         }
         AppendRecord::Place { position, size_bytes } => file.place(position, size_bytes),
         AppendRecord::Fail => {
