@@ -6,11 +6,13 @@
 //! A power cut also shortens the file, and others may then append the same bytes in the same place. So whoever begins to
 //! append first gives each mark a *cap*: the file's size just then. Unless that mark has changed since, its writer has
 //! stopped, and nothing beyond the cap is that writer's.
+//!
+//! A mark also names the *mount* that it was set through. While that lasts, so does all that was written there.
 
 use std::fs::File;
 use std::io;
 
-use rustix::fs::{XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr};
+use rustix::fs::{AtFlags, StatxFlags, XattrFlags, fgetxattr, flistxattr, fremovexattr, fsetxattr, statx};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::{Epoch, codec};
@@ -33,15 +35,23 @@ pub struct Batch {
     pub is_written: bool,
 }
 
+type Value = (Vec<Batch>, Option<u64>);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Mark {
     name: u64,
     epoch: Epoch,
+    mount: Option<u64>,
 }
 
 impl Mark {
     pub fn new(name: u64, epoch: Epoch) -> Self {
-        Mark { name, epoch }
+        Mark { name, epoch, mount: None }
+    }
+
+    /// As it is set through this [mount](mount_of).
+    pub fn through(self, mount: Option<u64>) -> Self {
+        Mark { mount, ..self }
     }
 
     /// That of another of its shard's primaries.
@@ -63,11 +73,11 @@ impl Mark {
 
     fn parse(attribute: &str) -> Option<Self> {
         let (name, epoch) = attribute.strip_prefix(PREFIX)?.split_once('.')?;
-        Some(Mark { name: u64::from_str_radix(name, 16).ok()?, epoch: Epoch(epoch.parse().ok()?) })
+        Some(Mark::new(u64::from_str_radix(name, 16).ok()?, Epoch(epoch.parse().ok()?)))
     }
 
     pub fn set(&self, file: &File, batches: &[Batch]) -> io::Result<()> {
-        Ok(fsetxattr(file, self.attribute(), &codec::encode(&batches), XattrFlags::empty())?)
+        Ok(fsetxattr(file, self.attribute(), &codec::encode(&(batches, self.mount)), XattrFlags::empty())?)
     }
 
     /// From now on, earlier primaries see that they have a successor.
@@ -82,7 +92,13 @@ impl Mark {
     /// Its batches, and its cap if that still holds.
     pub fn read(&self, file: &File) -> io::Result<(Vec<Batch>, Option<u64>)> {
         let Some(value) = get(file, &self.attribute())? else { return Ok((Vec::new(), None)) };
-        Ok((codec::decode(&value).unwrap_or_default(), self.cap_of(file, &value)?))
+        Ok((codec::decode::<Value>(&value).unwrap_or_default().0, self.cap_of(file, &value)?))
+    }
+
+    /// Whether it was set through the same mount, so that no power cut has come since.
+    pub fn is_of_same_mount(&self, file: &File) -> io::Result<bool> {
+        let value = get(file, &self.attribute())?.and_then(|it| codec::decode::<Value>(&it).ok());
+        Ok(self.mount.is_some() && value.is_some_and(|(_, mount)| mount == self.mount))
     }
 
     fn cap_of(&self, file: &File, value: &[u8]) -> io::Result<Option<u64>> {
@@ -112,6 +128,13 @@ impl Mark {
             |it: &&String| it.strip_suffix(CAP_SUFFIX).is_some_and(|it| !names.iter().any(|name| name == it));
         names.iter().filter(is_orphan).for_each(|cap| _ = fremovexattr(file, cap));
     }
+}
+
+/// A number that no other mount has, in this boot or another. Linux gives one from 6.8 on.
+pub fn mount_of(file: &File, boot: u64) -> Option<u64> {
+    let unique = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
+    let status = statx(file, "", AtFlags::EMPTY_PATH, unique).ok().filter(|it| it.stx_mask & unique.bits() != 0)?;
+    Some(xxh3_64(&codec::encode(&(boot, status.stx_mnt_id))))
 }
 
 pub fn all(file: &File) -> io::Result<Vec<Mark>> {

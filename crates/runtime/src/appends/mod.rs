@@ -24,6 +24,7 @@ use upwell_link::write_lease::now_us;
 use upwell_node::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Input, Writes};
 use upwell_protocol::appends::FileId;
 use upwell_protocol::{Durability, Duration, Map, NodeId, View};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::marks::{Batch, Mark};
 use crate::mailbox::Mailbox;
@@ -46,11 +47,14 @@ pub struct Appends {
 }
 
 #[derive(Clone, Default)]
-struct Files(Arc<Mutex<Map<AppendTarget, Arc<Open>>>>);
+struct Files(Arc<Mutex<Map<AppendTarget, Arc<Open>>>>, Option<BootId>);
+
+type BootId = u64;
 
 struct Open {
     /// For reading.
     file: File,
+    mount: Option<u64>,
     /// Only if it is needed, since a file that is open for writing cannot be run as a program.
     appender: Mutex<Option<File>>,
     /// Those of its mark.
@@ -68,7 +72,8 @@ impl Appends {
     pub fn start(node: NodeId, mailbox: Mailbox) -> io::Result<Self> {
         let writer = ChoreThread::start("appends", Priority::Urgent)?;
         let syncer = ChoreThread::start("syncs", Priority::Normal)?;
-        Ok(Appends { node, files: Files::default(), writer, syncer, mailbox, view_version: 0 })
+        let files = Files(Arc::default(), fs::read("/proc/sys/kernel/random/boot_id").ok().map(|it| xxh3_64(&it)));
+        Ok(Appends { node, files, writer, syncer, mailbox, view_version: 0 })
     }
 
     pub fn add(&self, job: Box<AppendJob>, view: Option<&View>, lease_until_us: u64) {
@@ -102,7 +107,8 @@ impl Files {
             AppendWork::Settle(unsettled) => {
                 self.0.lock().unwrap().retain(|it, _| (it.shard, it.file) != (job.target.shard, job.target.file));
                 let settle = |file| {
-                    let Some(positions) = settling::settle(&file, &mark, unsettled)? else {
+                    let Some(positions) = settling::settle(&file, &mark.through(self.mount_of(&file)), unsettled)?
+                    else {
                         return Ok(AppendOutcome::Fenced);
                     };
                     self.keep(job.target, file);
@@ -132,8 +138,13 @@ impl Files {
         self.0.lock().unwrap().remove(&target)
     }
 
+    fn mount_of(&self, file: &File) -> Option<u64> {
+        marks::mount_of(file, self.1?)
+    }
+
     fn keep(&self, target: AppendTarget, file: File) -> Arc<Open> {
-        let open = Arc::new(Open { file, appender: Mutex::default(), batches: Mutex::default() });
+        let open =
+            Arc::new(Open { mount: self.mount_of(&file), file, appender: Mutex::default(), batches: Mutex::default() });
         self.0.lock().unwrap().insert(target, open.clone());
         open
     }
@@ -149,7 +160,7 @@ impl Files {
         };
         let mut appender = open.appender.lock().unwrap();
         let file = appender.take().map_or_else(|| reopen(&open.file, File::options().append(true)), Ok)?;
-        let mark = terms.is_durable.then(|| Mark::new(job.name, job.target.epoch));
+        let mark = terms.is_durable.then(|| Mark::new(job.name, job.target.epoch).through(open.mount));
         let outcome = open.write(&file, mark, writes, terms.deadline_us);
         *appender = writes.stays_open.then_some(file);
         outcome

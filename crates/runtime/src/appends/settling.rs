@@ -23,6 +23,8 @@ struct Search<'a> {
     /// Nothing from here on is that primary's.
     cap: u64,
     is_suspect: bool,
+    /// There has been no power cut, so whatever was written and has gone is somebody's doing.
+    has_lost_nothing: bool,
 }
 
 /// Where each is, the placed ones first. `None` if the shard has a later primary.
@@ -39,17 +41,18 @@ pub fn settle(file: &File, own: &Mark, unsettled: &Unsettled) -> io::Result<Opti
     if earlier.read(file)?.0.last().is_some_and(|batch| !batch.is_written) {
         thread::sleep(MAX_DELAY); // It may be about to write.
     }
+    let has_lost_nothing = !is_suspect && earlier.is_of_same_mount(file)?;
     let discarded = count_discarded(file, anchor.as_ref(), placed)?;
-    if discarded == 0 {
+    if discarded == 0 && !has_lost_nothing {
         make_room_for_others(file, own)?;
     }
     marks::cap_all(file)?;
     let (batches, cap) = earlier.read(file)?;
-    let search = Search { file, cap: cap.unwrap_or(u64::MAX), is_suspect: *is_suspect };
+    let search = Search { file, cap: cap.unwrap_or(u64::MAX), is_suspect: *is_suspect, has_lost_nothing };
 
     let mut positions = Vec::from_iter(placed[..discarded].iter().map(|it| Some(it.position)));
     for Placed { position, bytes, .. } in &placed[discarded..] {
-        positions.push(search.mend(*position, bytes)?.then_some(*position));
+        positions.push(search.mend(*position, bytes, true)?.then_some(*position));
     }
     let batch_of =
         |number: u64| batches.iter().position(|it| number <= it.last).map(|at| (at, number >= batches[at].first));
@@ -108,12 +111,14 @@ fn read(file: &File, position: u64, size_bytes: u64) -> io::Result<Vec<u8>> {
 }
 
 impl Search<'_> {
-    /// Whether the bytes are there, or were torn there and are now whole.
-    fn mend(&self, position: u64, bytes: &[u8]) -> io::Result<bool> {
+    /// Whether the bytes are there, or were torn there and are now whole, or are to stay gone.
+    fn mend(&self, position: u64, bytes: &[u8], was_written: bool) -> io::Result<bool> {
         let found = read(self.file, position, bytes.len() as u64)?;
         let is_own = !found.is_empty() && position + found.len() as u64 <= self.cap;
-        if !is_own || found.iter().zip(bytes).any(|(found, byte)| found != byte && *found != 0) {
-            return Ok(false);
+        let stays_gone = was_written && self.has_lost_nothing;
+        let differs = found.iter().zip(bytes).any(|(found, byte)| found != byte && *found != 0);
+        if !is_own || differs || (stays_gone && found.len() < bytes.len()) {
+            return Ok(stays_gone);
         }
         if found != bytes || self.is_suspect {
             reopen(self.file, File::options().write(true))?.write_all_at(bytes, position)?;
@@ -132,7 +137,9 @@ impl Search<'_> {
         let found = if batch.is_written { None } else { self.find(batch.position, &join(appends))? };
         let (mut position, mut positions) = (Some(found.unwrap_or(batch.position)), Vec::new());
         for (_, bytes) in appends {
-            let is_there = position.map_or(Ok(false), |position| self.mend(position, bytes))?;
+            let is_there = position.map_or(Ok(false), |position| {
+                self.mend(position, bytes, position + bytes.len() as u64 <= batch.position + batch.size_bytes)
+            })?;
             positions.push(position.filter(|_| is_there));
             position = position.filter(|_| is_there).map(|position| position + bytes.len() as u64);
         }
