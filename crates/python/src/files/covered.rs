@@ -9,13 +9,13 @@
 
 use std::fs;
 use std::os::fd::RawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use libc::*;
 use upwell_interpose::Syscall;
 
+use super::append_marks::Begun;
 use super::calls::{self, ByDescriptor, ByPath};
 use super::cutting::{self, Outcome};
 use super::input_log::InputLog;
@@ -32,6 +32,12 @@ enum Change {
     Release(RawFd),
     /// It has been made once this path has appeared, or has gone.
     Naming(PathBuf),
+}
+
+/// What shows later whether a change has been made.
+enum Sign {
+    Append(Begun),
+    Name,
 }
 
 /// It is held from ahead of a cut until the change has been made, and never while the interpreter's lock is.
@@ -93,7 +99,7 @@ impl Change {
         }
         let may_cut = cutting::is_possible() && self.close_gate(call);
         let unsaved = self.note(call);
-        let (sign, restores) = (self.sign(), held::restores());
+        let (sign, restores) = (self.sign(Some(*held::TOKEN)), held::restores());
         let released = if let Change::Release(descriptor) = self { Some(*descriptor) } else { None };
         let outcome = if may_cut { held::take_cut(released) } else { Outcome::Refused };
         let is_restored = held::restores() != restores;
@@ -103,10 +109,10 @@ impl Change {
             Outcome::Superseded => released.is_none(),
             Outcome::Taken => false,
         };
-        let make = move || self.make(call, sign, restores);
+        let make = move || self.make(call, &sign, restores);
         Some(move || match self {
             _ if is_superseded => sessions::FAILED,
-            Change::Placed(descriptor) | Change::Append(descriptor) => held::change(*descriptor, make),
+            Change::Placed(descriptor) | Change::Append(descriptor) => held::change(*descriptor, &make),
             Change::Release(_) | Change::Naming(_) => make(),
         })
     }
@@ -121,11 +127,11 @@ impl Change {
     }
 
     /// The `sign` and the count of `restores` are from ahead of any cut that may have found the thread in this call.
-    fn make(&self, call: &Syscall, sign: Option<u64>, restores: u64) -> i64 {
-        (held::restores() != restores)
-            .then(|| self.settle(call, sign))
-            .flatten()
-            .unwrap_or_else(|| calls::perform(call))
+    fn make(&self, call: &Syscall, sign: &Option<Sign>, restores: u64) -> i64 {
+        (held::restores() != restores).then(|| self.settle(call, sign)).flatten().unwrap_or_else(|| match sign {
+            Some(Sign::Append(append)) => append.make(call),
+            _ => calls::perform(call),
+        })
     }
 
     /// For a replay that would come to it again. A restore puts a claimed file back.
@@ -149,23 +155,25 @@ impl Change {
         path.parent().filter(|_| may_differ() && cutting::is_possible())
     }
 
-    /// What shows later whether it has been made.
-    fn sign(&self) -> Option<u64> {
+    /// An append is marked if it has a `writer`.
+    fn sign(&self, writer: Option<u64>) -> Option<Sign> {
         match self {
-            Change::Append(descriptor) => opened::stamp_at(*descriptor).map(|(size_bytes, _)| size_bytes),
-            Change::Naming(path) => path.symlink_metadata().ok().map(|it| it.ino()),
+            Change::Append(descriptor) => {
+                Some(Sign::Append(Begun::new(*descriptor, writer, opened::stamp_at(*descriptor)?.0)))
+            }
+            Change::Naming(path) => path.symlink_metadata().ok().map(|_| Sign::Name),
             Change::Placed(_) | Change::Release(_) => None,
         }
     }
 
     /// In a restored process. The result, if the process that was cut had made it.
-    fn settle(&self, call: &Syscall, sign: Option<u64>) -> Option<i64> {
+    fn settle(&self, call: &Syscall, sign: &Option<Sign>) -> Option<i64> {
         match self {
-            Change::Append(descriptor) => sessions::has_from(*descriptor, sign?, call).then(|| {
+            Change::Append(descriptor) => matches!(sign, Some(Sign::Append(it)) if it.was_made(call)).then(|| {
                 _ = rustix::fs::seek(opened::borrow(*descriptor), rustix::fs::SeekFrom::End(0));
                 calls::written_bytes(call) as i64
             }),
-            Change::Naming(_) => match (calls::by_path(call)?.0, sign, self.sign()) {
+            Change::Naming(_) => match (calls::by_path(call)?.0, sign, self.sign(None)) {
                 (ByPath::Open { .. }, None, Some(_)) => Some(calls::perform(&calls::without_exclusion(call))),
                 (ByPath::Remove | ByPath::Move, Some(_), None) | (ByPath::Make, None, Some(_)) => Some(0),
                 _ => None,
@@ -255,8 +263,8 @@ pub fn make_behind_barrier(call: &Syscall) -> Option<i64> {
         return Some(barrier::pass(|| if is_write { held::marked(call.arguments[0] as RawFd, make) } else { make() }));
     }
     let (restores, change) = (held::restores(), call.is_claimed.then(|| Change::of(call))??);
-    let sign = change.sign();
-    Some(barrier::pass(|| change.make(call, sign, restores)))
+    let sign = change.sign(None);
+    Some(barrier::pass(|| change.make(call, &sign, restores)))
 }
 
 /// For a batch of deferred appends. `write` is given what makes it, whether or not that could have a cut.

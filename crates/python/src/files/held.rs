@@ -24,7 +24,7 @@ const MARK: &str = "user.upwell.covered";
 const MAX_CHANGED: usize = 4096;
 
 /// A restored process has the same.
-static TOKEN: LazyLock<u64> = LazyLock::new(|| Site::of(&(std::process::id(), Clock::Wall.real_ns())).0);
+pub static TOKEN: LazyLock<u64> = LazyLock::new(|| Site::of(&(std::process::id(), Clock::Wall.real_ns())).0);
 /// How often the files have been listed for a cut.
 static LISTINGS: AtomicU64 = AtomicU64::new(0);
 /// From a listing until its cut has been taken: the process that took it. So a restored one finds another's here, until

@@ -1,5 +1,6 @@
 //! The files that this worker's work item has made, by Python or by native code: see the `files` crate.
 
+mod append_marks;
 mod barrier;
 #[cfg(target_arch = "x86_64")]
 mod calls;

@@ -14,13 +14,13 @@ use std::{process, thread};
 
 use rustix::fs::{MemfdFlags, Mode, OFlags, fgetxattr, fremovexattr, memfd_create};
 use upwell_client::Site;
-use upwell_files::appends;
 use upwell_files::entries::{Entry, Outcome, Place, Request, Stamp};
 use upwell_interpose::Syscall;
 
+use super::append_marks::Begun;
 use super::calls::{self, ByDescriptor};
 use super::input_log::{InputLog, fill};
-use super::opened::{borrow, link_to, stamp_at};
+use super::opened::{borrow, stamp_at};
 use super::{barrier, cutting, held, locks, marks, reservations};
 
 /// The mark of a session's latest change, whose outcome is saved only with the next.
@@ -306,7 +306,9 @@ impl Session {
                 Some(Step::Answer(result))
             }
             Entry::Begun(logged, stamp) if matches(logged) => {
-                let is_made = self.has_appended(call, *stamp);
+                let start = self.start_of_append(call, *stamp);
+                let is_made =
+                    start.is_some_and(|it| Begun::recall(self.descriptor, Some(self.token), it).was_made(call));
                 self.past.clear();
                 is_made.then(|| {
                     _ = rustix::fs::seek(borrow(self.descriptor), rustix::fs::SeekFrom::End(0));
@@ -323,9 +325,10 @@ impl Session {
         }
     }
 
-    fn has_appended(&self, call: &Syscall, before: Option<Stamp>) -> bool {
+    /// The size that the file had, if the call is an append.
+    fn start_of_append(&self, call: &Syscall, before: Option<Stamp>) -> Option<u64> {
         let is_append = calls::by_descriptor(call) == ByDescriptor::Write && self.flags & libc::O_APPEND != 0;
-        is_append && before.is_some_and(|(size_bytes, _)| has_from(self.descriptor, size_bytes, call))
+        before.filter(|_| is_append).map(|(size_bytes, _)| size_bytes)
     }
 
     fn perform(&mut self, call: &Syscall, kind: ByDescriptor, request: Request, is_input_log_large: bool) -> Step {
@@ -333,12 +336,17 @@ impl Session {
         match kind {
             ByDescriptor::Write | ByDescriptor::Change => {
                 let (stamp, restores) = (stamp_at(self.descriptor), held::restores());
+                let append =
+                    self.start_of_append(call, stamp).map(|it| Begun::new(self.descriptor, Some(self.token), it));
                 self.input_log.begin(site, &Entry::Begun(request, stamp));
                 if !self.input_log.save() {
                     return Step::Answer(FAILED);
                 }
-                let is_made = || held::restores() != restores && self.has_appended(call, stamp);
-                let make = || if is_made() { calls::written_bytes(call) as i64 } else { calls::perform(call) };
+                let make = || match &append {
+                    Some(it) if held::restores() != restores && it.was_made(call) => calls::written_bytes(call) as i64,
+                    Some(it) => it.make(call),
+                    None => calls::perform(call),
+                };
                 let make = || {
                     if self.only_appends() {
                         make()
@@ -399,12 +407,6 @@ impl Session {
         self.input_log
             .record(Site(self.token), &Entry::Done(request, Outcome { position: self.position(), ..outcome }));
     }
-}
-
-/// For an attempt that died in the very act of an append, when the file had this size.
-pub fn has_from(descriptor: RawFd, size_bytes: u64, call: &Syscall) -> bool {
-    let find = |path: PathBuf| appends::find(&path, size_bytes, &calls::written_data(call), super::claim_thread);
-    fs::read_link(link_to(descriptor)).and_then(find).is_ok_and(|it| it.is_some())
 }
 
 /// The address that a call fills.
