@@ -37,9 +37,9 @@ To let workers run ahead, every append of a run must be deferred: `_HOT_APPENDS`
 | The file ends in the middle of another shard's line | It is extended to where that shard's mark ends, and each mends its own lines |
 | The next primary cannot reach the file | Appends with no place are *given back*: the node adds an input, which the worker had supplied, that has the replay look for them and make them. The others wait in the log for the shard to come home |
 | A replaced primary is still running | It sees its successor's mark after setting its own. And a write is the last instruction of a restartable sequence, which checks the write lease and that under 250 ms have passed |
-| The disk is full | The append is given back, and the worker's own write raises. None is deferred with under 64 MB free. If a deferred one fails all the same it is kept and tried each second, drivers are warned, and the next that is waited for raises |
+| The disk is full | The append is given back, and the worker's own write raises. None is deferred with under 64 MB free. If a deferred one fails all the same it is kept and tried each second, drivers are warned, and the next that is waited for raises. Until then its work shows nothing |
 | A sync fails | The file is settled again, and every line is written again in its place |
-| Somebody truncates the file, and the node dies | The log has the end of the last synced append. If that has gone too, it was no power cut. The work's own truncation syncs first |
+| Somebody truncates the file, and the node dies | The log has the end of the last synced append. If that has gone too, it was no power cut. Nor was it if the mark names the same mount. The work's own truncation syncs first |
 
 A file is closed, its marks are removed and the log forgets it as soon as all is synced, or a quarter of a second after the last step that had a run there. A shard has at most 128, with 16 MB each.
 
@@ -75,9 +75,8 @@ It now keeps the file open for writing until the step ends or closes it, and wri
 
 ## Left
 
-- A deferred append that meets `EIO` or a quota is late, with a warning, and its step may have returned by then.
 - A copy that is made with its attributes, while the node has the file open, keeps the node's mark.
 - A node that is killed between its mark and its write, while another writer appends the same bytes, takes those for its own. So does a worker for the appends that it makes. Both histories leave the same disk and the same log.
 - After a power cut the last lines of a run come back only with the node. If its disk is used without it, they are missing until it returns.
-- A partial truncation from outside, in the quarter of a second before the node dies, passes for a power cut.
+- A partial truncation from outside, in the quarter of a second before the node dies, passes for a power cut if the file's mount is another by then, or before Linux 6.8.
 - All of a node's files share one thread for writes, so one that hangs holds up the others' appends.

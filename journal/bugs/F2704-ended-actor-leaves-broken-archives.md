@@ -14,9 +14,25 @@ At first any attribute that could be closed counted. An actor with a pipe then w
 
 An archive in a global, or within another object, stayed unfinished. Now whatever has a finalizer and wraps an open file is closed, and so is every shelf. An actor that has loaded `shelve` and written a file gets the last step, and so does one with a `FileIO` of its own making.
 If native code still has a file open for writing, the process ends by C's `exit`, whose handlers are how HDF5 finishes its files in plain Python too. To clear the modules' globals, as the interpreter does, would pull them from under the actor's threads.
-An actor that ends itself runs those handlers before it tells its node, unless it has threads or a loop: one that hung beside them would leave its callers waiting for good.
+An actor that ends itself runs those handlers before it tells its node. If it has threads or a loop their turns are frozen first, and a timer tells the node after 30 s, should one have stopped with a lock that a handler needs.
 
-**Still open** is an archive that a task leaves in a global (`extras/tasks_global_archive_is_broken.py`). The next task may go on writing to it, so it can be closed only as the worker ends. A worker for tasks has no last step, and is killed at any time with nothing to recover it from.
-No attempt was made at a command that is still reading from an actor's pipe, or at C's handlers in a concurrent actor that ends itself.
+## A task's archive
 
-**Tests.** `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py` and `nested_archives_stay_broken.py` in `tests/bugs/extras`.
+The next task may go on writing to it, so it can be closed only as the worker ends. A worker in which a task has left one says so, once. Its node then dismisses it as it does an actor's, where it would have killed it: after `max_calls`, when idle, with its script's private node, in a drain, and at `upwell down`.
+A task that is run again for its result does not ask for that, since the file is the first run's.
+
+**Given up** is a worker that is killed, or whose node is (`extras/killed_workers_archive_is_broken.py`). The archive's ending is only in that process, and its tasks have finished, so nothing replays them. The file would have to be whole after each task. Two ways were run, with 30 tasks that write to one global:
+
+| At each task's end | A ZIP file | A gzip stream that appends |
+|---|---|---|
+| Nothing, as now | Right, 1.0 ms a task | Right, 0.8 ms |
+| Close it | The second task raises | The second task raises |
+| Close it in a fork, and put the position back | Right, 30 ms a task | Corrupt, with no fault |
+
+## A command that reads a pipe
+
+In plain Python its input ends at the exit, and it outlives that. A worker's commands end with it. So one with an open `stdin` now counts as an unfinished file: the worker closes that, and waits (`replay/consumers.py`).
+To release the command would leave for good each simulator that ignores the end of its input, and to wait for all alike would hold a core for them. So the wait lasts while the command has a file open for writing, or computes and has no pipe to answer by, and 2 s more.
+It is 25 s at most. A command that is then ended is named on standard error.
+
+**Tests.** In `tests/bugs/extras`: `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py`, `nested_archives_stay_broken.py`, `exiting_concurrent_actors_archive_is_broken.py`, `tasks_global_archive_is_broken.py`, `tasks_archives_end_with_their_workers.py` and `ended_actors_command_is_cut_short.py`.

@@ -245,6 +245,13 @@ impl Node {
         earliest(parts)
     }
 
+    /// Whether tasks have left files open in an idle worker, which closes them after [`Input::Terminate`].
+    pub fn has_files_to_close(&self) -> bool {
+        self.shards
+            .get(self.id().shard())
+            .is_some_and(|it| it.has_files_to_close() || !it.max_wait_for_files().is_zero())
+    }
+
     pub fn view(&self) -> Option<&Arc<View>> {
         self.commons.view.as_ref()
     }
@@ -574,6 +581,9 @@ impl Node {
 
     fn poll_departure(&mut self, now: Time) {
         let me = self.id();
+        if self.departure.is_some() && self.shards.get(me.shard()).is_some_and(Shard::has_files_to_close) {
+            self.with_shard(now, me.shard(), Shard::close_files);
+        }
         let Some(departure) = &mut self.departure else { return };
         let is_drained = self.shards.get(me.shard()).is_none_or(Shard::is_drained);
         if departure.doubts_voters(now) {
@@ -581,8 +591,8 @@ impl Node {
         }
         let is_embedded =
             self.commons.view.as_ref().is_some_and(|view| view.cluster_config.durability == Durability::None);
-        if is_embedded && self.shards.get(me.shard()).is_some_and(|it| departure.lingers(now, it.max_wait_for_hooks()))
-        {
+        let max_wait = if is_embedded { Shard::max_wait_for_hooks } else { Shard::max_wait_for_files };
+        if self.shards.get(me.shard()).is_some_and(|it| departure.lingers(now, max_wait(it))) {
             return;
         }
         match departure.poll(now, me, self.commons.view.as_deref(), self.coordinator.view_latest_at(), is_drained) {

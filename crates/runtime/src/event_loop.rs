@@ -58,9 +58,17 @@ pub trait Core {
     fn heard_at(&self) -> Option<Time> {
         None
     }
+
+    fn has_files_to_close(&self) -> bool {
+        false
+    }
 }
 
 impl Core for Node {
+    fn has_files_to_close(&self) -> bool {
+        Node::has_files_to_close(self)
+    }
+
     fn handle(&mut self, now: Time, input: Input) {
         Node::handle(self, now, input);
     }
@@ -133,6 +141,7 @@ pub struct EventLoop<C> {
     store_bytes: u64,
     disk_max_wait: Duration,
     ending: Option<Result<Ending, Error>>,
+    stops_once_files_are_closed: bool,
 }
 
 impl<C: Core> EventLoop<C> {
@@ -236,6 +245,7 @@ impl<C: Core> EventLoop<C> {
             store_bytes: options.store_bytes,
             disk_max_wait: options.timeouts.hung_disk(),
             ending: None,
+            stops_once_files_are_closed: false,
         })
     }
 
@@ -246,6 +256,9 @@ impl<C: Core> EventLoop<C> {
             self.think(clock::now());
             if let Some(ending) = self.ending.take() {
                 return ending;
+            }
+            if self.stops_once_files_are_closed && !self.core.has_files_to_close() {
+                return Ok(Ending::Stop);
             }
             self.write(clock::now());
             self.voucher.iter().for_each(Voucher::end_turn);
@@ -339,6 +352,10 @@ impl<C: Core> EventLoop<C> {
                 tokens::LOG_WRITTEN => writer(&mut self.volumes, Volume::Log).handle_kernel_done(&mut self.inbox)?,
                 tokens::ALARM => self.alarm.rang(),
                 tokens::SIGNALS if signals::stop_request_count() == 1 => self.inbox.push(Input::Terminate),
+                tokens::SIGNALS if signals::stop_request_count() == 2 && self.core.has_files_to_close() => {
+                    self.stops_once_files_are_closed = true;
+                    self.inbox.push(Input::Terminate)
+                }
                 tokens::SIGNALS | tokens::STOP => self.ending = Some(Ok(Ending::Stop)),
                 // The mailbox is looked at in every turn.
                 _ => {}

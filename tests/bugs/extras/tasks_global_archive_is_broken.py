@@ -1,5 +1,4 @@
-# Bug F2704: open.
-# Symptom: "got False"
+# Bug F2704: fixed.
 """A task leaves a ZIP file open in a global, and its worker ends. The file is left unreadable. Right: it is whole."""
 
 import zipfile

@@ -191,7 +191,8 @@ impl Shard {
                     captures::advance(cx, shard_log, blob_replicator, executor, worker)
                 }
                 Deferred::Retry(Waiter::Rebuild(blob)) => blob_replicator.rebuild(cx, shard_log, blob),
-                Deferred::Confirm(session, _) | Deferred::Reply(session, _) if self.callers.get(session).is_none() => {}
+                Deferred::Confirm(session, _) | Deferred::Reply(session, _) | Deferred::SavedAsOf(session, _)
+                    if self.callers.get(session).is_none() => {}
                 Deferred::Confirm(session, confirmation) => {
                     self.flush_predictor.handle_confirmed(cx.now, session);
                     cx.reply(
@@ -203,6 +204,12 @@ impl Shard {
                     )
                 }
                 Deferred::Reply(session, reply) => cx.reply(session, *reply),
+                Deferred::SavedAsOf(session, number) => {
+                    match self.appender.is_late(&self.shard_log, || self.executor.work_item_on(session)) {
+                        true => self.appender.park(Deferred::SavedAsOf(session, number)),
+                        false => cx.reply(session, Reply::SavedAsOf(number)),
+                    }
+                }
                 Deferred::Post(to, count) => self.messenger.post(to, count),
                 Deferred::Acknowledge(from, count) => self.messenger.acknowledge(cx.now, from, count),
                 Deferred::DropBlob(blob) => blob_replicator.drop_blob(cx, shard_log, blob),
@@ -388,7 +395,7 @@ impl Shard {
         }
         self.follow_up(cx);
         loop {
-            while let Some(worker) = self.interruptions.poll(cx, &mut self.shard_log, &self.executor) {
+            while let Some(worker) = self.interruptions.poll(cx, &mut self.shard_log, &mut self.executor) {
                 // An actor goes on elsewhere, and starts them again.
                 if self.executor.actor_on(worker).is_none() {
                     cx.outbox.push(Output::SpareSetApart(worker));
@@ -400,7 +407,9 @@ impl Shard {
             self.poll_claims(cx);
             self.executor.poll(cx, &mut self.shard_log, &mut self.blob_replicator);
             while let Some(worker) = self.executor.worker_pool.poll_retirement(cx.now) {
-                self.session_router().close(cx, worker);
+                if !self.interruptions.dismiss_if_closing(cx, &mut self.executor, worker) {
+                    self.session_router().close(cx, worker);
+                }
             }
             self.send_displaced_work(cx);
             self.placer.poll(cx, &mut self.shard_log, &mut self.executor);
@@ -658,8 +667,24 @@ impl Shard {
         max_waits.chain(self.interruptions.has_departing().then_some(FAREWELL_TIMEOUT)).max().unwrap_or_default()
     }
 
+    /// Whether tasks have left files open in an idle worker.
+    pub fn has_files_to_close(&self) -> bool {
+        self.interruptions.next_to_close(&self.executor).is_some()
+    }
+
+    /// For a node that is about to exit.
+    pub fn close_files(&mut self, cx: &mut Context) {
+        while let Some(worker) = self.interruptions.next_to_close(&self.executor) {
+            self.interruptions.dismiss_if_closing(cx, &mut self.executor, worker);
+        }
+    }
+
+    pub fn max_wait_for_files(&self) -> Duration {
+        if self.interruptions.is_any_closing() { FAREWELL_TIMEOUT } else { Duration::default() }
+    }
+
     pub fn is_drained(&self) -> bool {
-        self.drain.as_ref().is_none_or(|drain| drain.is_done(&self.shard_log))
+        self.drain.as_ref().is_none_or(|drain| drain.is_done(&self.shard_log)) && !self.interruptions.is_any_closing()
     }
 
     pub fn is_saving(&self) -> bool {

@@ -3,6 +3,7 @@
 //! saved.
 //!
 //! Whatever could show that they are missing waits for them: an output, a request of the outside, or a system call.
+//! Those that cannot be written are tried until they are, or until a later append has been given the error.
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
@@ -12,7 +13,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
-use std::{mem, thread};
+use std::{fs, io, mem, thread};
 
 use libc::*;
 use rustix::fs::{SeekFrom, Stat};
@@ -26,6 +27,7 @@ const MAX_BATCHES: usize = 16;
 /// While nobody waits, bytes gather for so many times as long as the last batch took, within a limit.
 const REST_RATIO: u32 = 4;
 const MAX_REST: Duration = Duration::from_millis(250);
+const FAILED_PAUSE: Duration = Duration::from_secs(1);
 /// Programs count on the numbers of their own descriptors.
 const LEAST_DESCRIPTOR: RawFd = 256;
 
@@ -54,6 +56,8 @@ static WRITTEN: AtomicU64 = AtomicU64::new(0);
 static AWAITED: AtomicU64 = AtomicU64::new(0);
 /// To close a batch's descriptor would give up the process's locks on that file.
 static HAS_LOCKED_LOG: AtomicBool = AtomicBool::new(false);
+/// Every append is then made at once, so that its caller has the error.
+static HAS_FAILED: AtomicBool = AtomicBool::new(false);
 
 fn queue() -> MutexGuard<'static, Queue> {
     QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
@@ -94,7 +98,8 @@ fn is_awaited() -> bool {
 /// The result, if the append is deferred.
 pub fn add(call: &Syscall, descriptor: RawFd) -> Option<i64> {
     let (file, size_bytes) = (opened::borrow(descriptor), calls::written_bytes(call));
-    let is_apt = held::was_covered() && !HAS_LOCKED_LOG.load(SeqCst) && opened::is_log(descriptor);
+    let is_apt =
+        held::was_covered() && !HAS_LOCKED_LOG.load(SeqCst) && !HAS_FAILED.load(SeqCst) && opened::is_log(descriptor);
     let (inode, mut queue) = (inode_of(&rustix::fs::fstat(file).ok()?), queue());
     if let Some((_, error)) = queue.error.take_if(|(failed, _)| *failed == inode) {
         return Some(error);
@@ -121,19 +126,20 @@ pub fn add(call: &Syscall, descriptor: RawFd) -> Option<i64> {
 fn write_all() {
     upwell_interpose::adopt_thread();
     while let Some((descriptor, bytes)) = begin_batch() {
-        let (began, mut rest) = (Instant::now(), &bytes[..]);
+        let (began, mut rest, mut failure) = (Instant::now(), &bytes[..], None);
         while !rest.is_empty() {
             let arguments = [descriptor as usize, rest.as_ptr().expose_provenance(), rest.len(), 0, 0, 0];
             let call = Syscall { number: SYS_write, arguments, caller: 0, is_claimed: false };
             covered::append(&call, |make| {
                 let mut queue = queue(); // So that no size counts these bytes twice.
                 let result = make();
-                rest = usize::try_from(result).ok().filter(|count| *count > 0).map_or(&[], |count| &rest[count..]);
+                let is_told = failure.is_some() && queue.error.is_none();
+                failure = Some(result).filter(|it| *it < 0 && !is_told);
+                rest = if result > 0 { &rest[result as usize..] } else { failure.map_or(&[], |_| rest) };
                 queue.batches[0].size_bytes = rest.len();
-                if result < 0 {
-                    queue.error = Some((queue.batches[0].inode, result));
-                }
+                queue.error = failure.map(|error| (queue.batches[0].inode, error));
             });
+            failure.inspect(|error| pause_after(descriptor, *error));
         }
         queue().batches.pop_front();
         WRITTEN.fetch_add(1, SeqCst);
@@ -142,6 +148,16 @@ fn write_all() {
             thread::sleep(5 * cutting::TICK);
         }
     }
+}
+
+fn pause_after(descriptor: RawFd, error: i64) {
+    if !HAS_FAILED.swap(true, SeqCst) {
+        let path = fs::read_link(opened::link_to(descriptor)).unwrap_or_default();
+        let (path, error) = (path.display(), io::Error::from_raw_os_error(-error as i32));
+        let warning = format!("upwell: appends to {path} cannot be written: {error}. Their work waits for that.\n");
+        _ = rustix::io::write(opened::borrow(STDERR_FILENO), warning.as_bytes());
+    }
+    thread::sleep(FAILED_PAUSE);
 }
 
 fn begin_batch() -> Option<(RawFd, Vec<u8>)> {

@@ -27,7 +27,7 @@ from upwell._worker.effects import gpus, randomness, tracebacks
 from upwell._worker.effects.call_inputs import CallInputs
 from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import finalizers, made, queues, unwinding
+from upwell._worker.replay import consumers, finalizers, made, queues, unwinding
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
 from upwell._worker.run import identities
 from upwell._worker.run.exits import has_users_handler
@@ -189,9 +189,9 @@ class ActorInstance:
             self.overlap.run_alone(None, self._run_hooks) if self.overlap else self._run_hooks()
         atexit._run_exitfuncs()
         if self._expects_farewell or buffers.is_any_unfinished(self._instance):
+            commands = consumers.find()
             self._finalise_attributes(buffers.open_files())
-            buffers.close_archives()
-            buffers.flush_all()
+            buffers.finish(commands)
         CoveredChanges.await_appends()
 
     def _finalise_attributes(self, files: list[Any]) -> None:

@@ -7,12 +7,13 @@ import functools
 import os
 import pickle
 import sys
+import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
 from upwell._core import attached_segments, errors, recording
 from upwell._core.process import process, thread
-from upwell._core.recording import Excuse, told
+from upwell._core.recording import Excuse, told, unrecorded
 from upwell._core.submission import unpack
 from upwell._native import (
     Checkpoint,
@@ -43,7 +44,7 @@ from upwell._worker.checkpoint.policy import CheckpointPolicy
 from upwell._worker.effects import gpus, nondeterminism, randomness, variables
 from upwell._worker.effects.files import buffers, maps
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import appends, importing, owned, queues, races, unwinding
+from upwell._worker.replay import appends, consumers, importing, owned, queues, races, unwinding
 from upwell._worker.run import cached_results, inheritance, inherited_settings, interruptions
 from upwell._worker.run.actors import ActorInstance
 from upwell._worker.run.library import Library, Loaded
@@ -60,6 +61,8 @@ if TYPE_CHECKING:
 
 
 _take_nondeterminism, _take_races, _set_excuse = Nondeterminism.take_at_reply, Races.take, Nondeterminism.set_excuse
+_written = Nondeterminism.written
+_EXIT_HANDLERS_S = 30.0
 
 
 def _repeat_reads() -> bool:
@@ -76,6 +79,8 @@ class Worker:
         self._output = Output(self._session)
         self._task_context = TaskContext(self._session)
         self._is_new = True
+        self._expects_farewell = False
+        """A task has left a file unfinished. The next may go on with it, so it is closed only as the worker ends."""
         self._minds_inheritance = False
         """It has run a task, and may have cuts."""
         self._past_turns: list[PastTurns] = []
@@ -169,23 +174,35 @@ class Worker:
             self._clean_up()
             self._end_actor(ActorExit.REASON)
         if isinstance(error, SystemExit) and process.actor and process.actor.is_ended_by_exit():
-            if not process.actor.overlap:  # Otherwise its other calls are still running.
+            is_abrupt = bool(process.actor.overlap)  # Its other calls are still running.
+            if not is_abrupt:
                 self._clean_up()
-            self._end_actor(f"it ended itself, by sys.exit({error.code!r})")
+            self._end_actor(f"it ended itself, by sys.exit({error.code!r})", is_abrupt=is_abrupt)
         if not isinstance(error, SessionLost | SystemExit):
             traceback.print_exception(error, file=sys.__stderr__)
             os._exit(1)
         os._exit(0)
 
-    def _end_actor(self, reason: str) -> None:
-        # Beside a thread a handler might hang, and the node would never hear of the end.
-        if (actor := process.actor) and not actor.overlap and not actor.background and buffers.has_native_files():
-            run_c_exit_handlers()
+    def _end_actor(self, reason: str, *, is_abrupt: bool = False) -> None:
+        actor = process.actor
+        if actor and ((is_abrupt and buffers.is_any_unfinished(None)) or buffers.has_native_files()):
+            if actor.background:
+                actor.background.turns.freeze()  # Its threads would find their files closed.
+                with unrecorded():  # One may have stopped with a lock that is needed here.
+                    timer = threading.Timer(_EXIT_HANDLERS_S, self._session.exit, [reason])
+                    timer.name = "upwell-exit"
+                    timer.start()
+            if is_abrupt:
+                buffers.finish(consumers.find())
+            if buffers.has_native_files():
+                run_c_exit_handlers()
         self._session.exit(reason)
 
     def _clean_up(self) -> None:
         if process.actor:
             process.actor.clean_up()
+        elif self._expects_farewell:
+            buffers.finish(consumers.find())
         Leftovers.release_set_apart()
         self._output.finish_lines()
 
@@ -329,8 +346,8 @@ class Worker:
             actor.note_open_files()
             checkpoint = self.policy.with_reply(actor, run, checkpoint)
         else:
-            if buffers.files:
-                buffers.flush_all()
+            if buffers.files.data or leftovers.has_started or _written() or "shelve" in sys.modules:  # type: ignore[attr-defined]
+                self._note_open_files(run)
             self.snapshots.cuts.end_task()
             randomness.end_task()
             _take_nondeterminism()
@@ -353,6 +370,13 @@ class Worker:
         self._orders.finish(results, checkpoint, digest_of)
         if actor is not None and self.snapshots.cuts.ident:
             self._await_reply(actor)
+
+    def _note_open_files(self, run: Run) -> None:
+        buffers.flush_all()
+        # The files of a task that is run again for its result are the first run's.
+        if not (self._expects_farewell or run.is_rerun) and buffers.is_any_unfinished(None):
+            self._task_context.expect_farewell()
+            self._expects_farewell = True
 
     def _await_reply(self, actor: ActorInstance) -> None:
         """Or else a crash in the next call would be counted against this one."""

@@ -38,7 +38,9 @@ pub(crate) struct Interruptions {
     retiring: BTreeSet<SessionId>,
     /// Workers that go at once, and are not heard meanwhile.
     silenced: BTreeSet<SessionId>,
-    /// Workers whose actors have ended, and when they go if they have not by themselves.
+    /// Workers in which tasks have left files open. They are dismissed, so that they can close those.
+    closing: BTreeSet<SessionId>,
+    /// Workers that have been dismissed, and when they go if they have not by themselves.
     departing: BTreeMap<SessionId, Time>,
     /// When a cancelled task that is being allowed to repeat its result may have run for too long to have had one.
     look_at: Option<Time>,
@@ -153,6 +155,31 @@ impl Interruptions {
         self.departing.insert(worker, cx.now + FAREWELL_TIMEOUT);
     }
 
+    pub fn expect_farewell(&mut self, worker: SessionId) {
+        self.closing.insert(worker);
+    }
+
+    /// For an idle worker that is to go. Returns whether it will by itself.
+    pub fn dismiss_if_closing(&mut self, cx: &mut Context, executor: &mut Executor, worker: SessionId) -> bool {
+        let is_closing = self.closing.contains(&worker);
+        if is_closing && !self.is_departing(worker) {
+            executor.worker_pool.withhold(worker);
+            executor.worker_pool.forget(worker);
+            self.retiring.remove(&worker);
+            self.dismiss(cx, worker);
+        }
+        is_closing
+    }
+
+    /// One that has files to close, is idle, and has not been dismissed.
+    pub fn next_to_close(&self, executor: &Executor) -> Option<SessionId> {
+        self.closing.iter().copied().find(|it| !self.is_departing(*it) && !executor.is_busy(*it))
+    }
+
+    pub fn is_any_closing(&self) -> bool {
+        self.closing.iter().any(|it| self.is_departing(*it))
+    }
+
     pub fn silence(&mut self, worker: SessionId) {
         self.silenced.insert(worker);
     }
@@ -171,12 +198,17 @@ impl Interruptions {
 
     pub fn remove_worker(&mut self, worker: SessionId) {
         self.retiring.remove(&worker);
+        self.closing.remove(&worker);
         self.silenced.remove(&worker);
         self.departing.remove(&worker);
     }
 
     /// Call this before starting work items, so that a cancelled step is not run again. Returns a worker that must go.
-    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor) -> Option<SessionId> {
+    pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor) -> Option<SessionId> {
+        for worker in Vec::from_iter(self.retiring.intersection(&self.closing).copied()) {
+            _ = !executor.is_busy(worker) && self.dismiss_if_closing(cx, executor, worker);
+        }
+        let executor = &*executor;
         let mut doomed = None;
         self.returning.retain(|step, until| cx.now < *until && executor.is_returning(step.work_item));
         self.look_at = self.returning.values().copied().min();

@@ -3,6 +3,8 @@
 //! A worker that waits for its append shows nothing meanwhile. For any other, *the append is part of its save*: the log
 //! counts as saved only up to it, so whoever learns of something later finds it in the file.
 //!
+//! One that cannot be written is *late*. Its work item then shows nothing until it is, or until an append has raised.
+//!
 //! A new primary first *settles* the appends that it inherits. It finds out which are in their file, and writes the rest.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,7 +12,7 @@ use std::io;
 
 use upwell_protocol::appends::{Append, Appended, FileId, Receipt};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{CallerId, Duration, Epoch, Lsn, SessionId, Set, Time, earliest};
+use upwell_protocol::{CallerId, Duration, Epoch, Lsn, SessionId, Set, TaskId, Time, earliest};
 use upwell_store::tables::appends::{AppendRecord, AppendedFile, Duty, Unplaced};
 use upwell_store::tables::{Record, StepId};
 
@@ -31,6 +33,8 @@ const EIO: i32 = 5;
 pub(crate) struct Appender {
     epoch: Epoch,
     files: BTreeMap<FileId, File>,
+    /// What waits for late appends.
+    parked: Vec<Deferred>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +68,8 @@ struct File {
     /// Why those that are kept could not be written.
     errno: Option<i32>,
     has_warned: bool,
+    /// The work items that have been given that error.
+    told: Vec<TaskId>,
 }
 
 /// The file's appends are yet to be settled.
@@ -99,7 +105,7 @@ impl Appender {
             (*id, File { doubt: Some(doubt), proof: end, ..File::default() })
         };
         let files = shard_log.tables().appends().files.iter().map(inherit).collect();
-        let appender = Appender { epoch, files };
+        let appender = Appender { epoch, files, parked: Vec::new() };
         appender.hold(shard_log);
         appender
     }
@@ -152,6 +158,22 @@ impl Appender {
         }
     }
 
+    /// Whether the work item takes an append for made that is missing, and has been given no error.
+    pub fn is_late(&self, shard_log: &ShardLog, work_item: impl Fn() -> Option<TaskId>) -> bool {
+        let mut failing =
+            self.files.iter().filter(|(_, it)| it.errno.is_some() || (it.was_settled && it.doubt.is_none()));
+        failing.any(|(id, file)| {
+            let owner = work_item().filter(|it| !file.told.contains(it));
+            let is_its = |it: &Unplaced| matches!(it.duty, Duty::Late(step) if Some(step.work_item) == owner);
+            listed(shard_log, *id).unplaced.iter().any(is_its)
+        })
+    }
+
+    /// It is tried again when a file has been.
+    pub fn park(&mut self, deferred: Deferred) {
+        self.parked.push(deferred);
+    }
+
     /// Its worker waits for the next append, if it makes any.
     pub fn handle_receipt(&mut self, cx: &mut Context, shard_log: &mut ShardLog, from: SessionId, receipt: Receipt) {
         let Some(file) = self.files.get_mut(&receipt.file) else { return };
@@ -199,7 +221,10 @@ impl Appender {
             AppendOutcome::Written { position, size_bytes, errno } => {
                 file.place(cx, shard_log, id, position, size_bytes);
                 file.errno = None;
-                errno.into_iter().for_each(|errno| file.fail(cx, shard_log, id, errno));
+                match errno {
+                    Some(errno) => file.fail(cx, shard_log, id, errno),
+                    None => file.told.clear(),
+                }
             }
             AppendOutcome::Fenced => file.pause(cx, FENCED_PAUSE),
             AppendOutcome::Settled(positions) => file.settle(cx, shard_log, target, positions),
@@ -216,12 +241,14 @@ impl Appender {
             self.files.remove(&id);
         } else if let Some(errno) = file.errno.filter(|_| !std::mem::replace(&mut file.has_warned, true)) {
             warning = Some(format!(
-                "Appends to {} cannot be written: {}. They are kept, and will be added to it as soon as they can be.",
+                "Appends to {} cannot be written: {}. They are kept, and will be added to it as soon as they can be. \
+                 Until then, the work that made them waits, unless one has raised that error.",
                 String::from_utf8_lossy(&listed(shard_log, id).path),
                 io::Error::from_raw_os_error(errno),
             ));
         }
         self.hold(shard_log);
+        self.parked.drain(..).for_each(|it| shard_log.defer(Mark::Replicated, Lsn(0), it));
         warning
     }
 
@@ -303,6 +330,9 @@ impl File {
         for asker in self.unwritten.drain(..).filter_map(|it| it.asker.filter(|_| it.holds.is_none())) {
             let reply = Deferred::Reply(asker.session, Reply::Appended { number: asker.request, outcome }.into());
             shard_log.wait_for(Mark::Replicated, self.last_record, reply);
+            if kept > 0 && !self.told.contains(&asker.step.work_item) {
+                self.told.push(asker.step.work_item);
+            }
         }
         self.keep(kept, None);
         if kept > 0 {

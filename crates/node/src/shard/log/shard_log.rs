@@ -67,6 +67,8 @@ pub(crate) enum Deferred {
     /// The session's requests up to this number have reached this mark.
     Confirm(SessionId, (Mark, u64)),
     Reply(SessionId, Box<Reply>),
+    /// The answer to this request, which waits for the worker's deferred appends too.
+    SavedAsOf(SessionId, u64),
     /// This many shard messages to that shard may leave.
     Post(ShardId, u64),
     /// This many shard messages from that shard are saved.

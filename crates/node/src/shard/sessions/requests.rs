@@ -205,7 +205,7 @@ impl RequestHandler<'_> {
                 }
             }
             Op::AwaitSave => {
-                let reply = Deferred::Reply(id.session, Reply::SavedAsOf(id.number).into());
+                let reply = Deferred::SavedAsOf(id.session, id.number);
                 self.shard_log.wait_for(Mark::Replicated, self.shard_log.appended(), reply)
             }
             // One that is among another's requests. Its session router sees to any other.
@@ -387,6 +387,9 @@ impl RequestHandler<'_> {
                 if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
                     attempt.has_read_afresh = true;
                 }
+            }
+            Op::ExpectFarewell if self.executor.actor_on(id.session).is_none() => {
+                self.interruptions.expect_farewell(id.session)
             }
             Op::ExpectFarewell => {
                 let actor = self.executor.actor_on(id.session);

@@ -14,9 +14,10 @@ from typing import IO, Any
 from upwell._core.recording import unrecorded
 from upwell._native import Nondeterminism, open_descriptors
 from upwell._worker.effects.files import handles
-from upwell._worker.replay import made
+from upwell._worker.replay import children, consumers, made
 
 files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
+_helpers: set[object] = children.helpers.data  # type: ignore[attr-defined]  # A weak set is slow to say that it is empty.
 
 
 def note(file: Any) -> Any:
@@ -35,9 +36,9 @@ def open_files() -> list[IO[Any]]:
 
 
 def is_any_unfinished(instance: object) -> bool:
-    """Whether to kill this actor may damage a file. A library may have that open natively, as HDF5 does, or write a
+    """Whether to kill this worker may damage a file. A library may have that open natively, as HDF5 does, or write a
     part only as it is finalised, as a shelf does."""
-    if (files and open_files()) or _has_written_natively():
+    if (files and open_files()) or _has_written_natively() or (_helpers and consumers.find()):
         return True
     attributes = list(getattr(instance, "__dict__", {}).values())
     return made.has_any() and ("shelve" in sys.modules or any(map(_is_shelf, attributes)))
@@ -66,11 +67,18 @@ def _is_closed_at_exit(thing: object) -> bool:
     return hasattr(type(thing), "__del__") and hasattr(type(thing), "close")
 
 
-def close_archives() -> None:
+def finish(commands: list[Any]) -> None:
+    """As the worker ends. The `commands` read from its pipes."""
+    _close_archives([it.stdin for it in commands])
+    flush_all()
+    consumers.finish(commands)
+
+
+def _close_archives(pipes: list[Any]) -> None:
     """A shelf, or what wraps a file as a `GzipFile` or a `ZipFile` does, writes its last bytes, wherever it is kept."""
     others = list(filter(_is_closed_at_exit, gc.get_objects()))
     shelves = [it for it in others if _is_shelf(it) and not any(_wraps(each, [it]) for each in others)]
-    layers: list[list[Any]] = [open_files()]
+    layers: list[list[Any]] = [open_files() + pipes]
     while outer := [it for it in others if _wraps(it, layers[-1])]:
         others = [it for it in others if not any(it is each for each in outer)]
         layers.append(outer)
