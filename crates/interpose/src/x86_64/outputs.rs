@@ -83,6 +83,9 @@ pub fn output_of(call: &Syscall) -> Output {
 pub fn pass_gate(call: &Syscall) {
     let is_fork = call.number == SYS_clone && call.arguments[0] & CLONE_VM as usize == 0;
     let has_passed = is_fork && FORKS_PASSED.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1)).is_ok();
+    if call.number == SYS_fork || (is_fork && !has_passed) {
+        super::children::prepare(); // A bare system call has run no handlers of glibc's.
+    }
     OUTPUT_GATE.get().filter(|_| !has_passed).inspect(|hold| hold(call, output_of(call)));
 }
 
