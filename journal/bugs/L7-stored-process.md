@@ -57,7 +57,13 @@ Upwell replaces it in a command's text only after `/proc/`, `--pid`, `--parent`,
 If the code has asked for its PID, or the command's text has that number, the child's paths and its signal 0 are held too. That slows only the commands of recovered work, and was not measured.
 The tests are `command_is_given_old_pid.py` and `commands_use_a_replayed_pid.py`.
 
+## A command's other calls
+
+`setpriority`, `sched_setaffinity`, `prlimit`, `pidfd_open` and their kin found no process, or acted on a stranger. So did a `readlink` under `/proc`.
+The filter that holds a command's paths now holds each call that has a PID other than 0, and the worker makes one with a former PID in the child's stead, as it does for a displaced path (`files/children/calls.rs`, `commands_calls_take_a_former_pid.py`).
+A held call's registers cannot be changed, so those that only the child could make fail with `EPERM`: `ptrace`, `perf_event_open`, and the ones that reach into another's memory.
+
 ## Still open
 
-- **A number that a stranger has by now** may mean either, so a command's signal by it fails with `EPERM` (`stranger_has_the_old_pid.py`). Calls other than signals and paths, such as `sched_setaffinity`, are not translated.
+- **A number that a stranger has by now** may mean either, so a command's call by it fails with `EPERM` (`stranger_has_the_old_pid.py`). Its paths under `/proc` stay the stranger's, since `ps` lists them all.
 - **A module that names a file by the PID,** as joblib does for each entry of its cache, makes no noise by asking for it. If it also shows the number, its replay differs.

@@ -42,11 +42,18 @@ enum Argument {
     /// The address of so many bytes that the call reads, or fills.
     Given(usize),
     Filled(usize),
+    /// The same, for as many bytes as the argument at this place says. The call may fill them.
+    Buffer(usize),
+    Process,
+    /// It says what kind of ID the next is, and has this value for a process.
+    KindOfId(usize),
+    /// An address that only the child could use, so nobody can make the call in its stead.
+    Opaque,
 }
 
 const TIMES: Argument = Given(2 * size_of::<timespec>());
 const STATUS: Argument = Filled(size_of::<stat>());
-const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
+const BY_PATH: [(c_long, Kind, &[Argument]); 33] = [
     (SYS_open, Kind::Open, &[Name, OpenFlags]),
     (SYS_openat, Kind::Open, &[Folder, Name, OpenFlags]),
     (SYS_creat, Kind::Open, &[Name]),
@@ -69,6 +76,8 @@ const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
     (SYS_lstat, Kind::Repeatable, &[Name, STATUS]),
     (SYS_newfstatat, Kind::Repeatable, &[Folder, Name, STATUS]),
     (SYS_statx, Kind::Repeatable, &[Folder, Name, Number, Number, Filled(size_of::<statx>())]),
+    (SYS_readlink, Kind::Repeatable, &[Name, Buffer(2)]),
+    (SYS_readlinkat, Kind::Repeatable, &[Folder, Name, Buffer(3)]),
     (SYS_access, Kind::Repeatable, &[Name]),
     (SYS_faccessat, Kind::Repeatable, &[Folder, Name]),
     (SYS_faccessat2, Kind::Repeatable, &[Folder, Name]),
@@ -80,7 +89,39 @@ const BY_PATH: [(c_long, Kind, &[Argument]); 31] = [
     (SYS_utimensat, Kind::Repeatable, &[Folder, Name, TIMES]),
 ];
 
-/// The first holds only changes. The second holds all uses of paths, for a work item whose files may be displaced
+const LIMITS: usize = size_of::<rlimit64>();
+const PRIORITY: usize = size_of::<sched_param>();
+const BY_PROCESS: [(c_long, &[Argument]); 27] = [
+    (SYS_kill, &[Process]),
+    (SYS_tkill, &[Process]),
+    (SYS_tgkill, &[Process, Process]),
+    (SYS_rt_sigqueueinfo, &[Process, Number, Given(size_of::<siginfo_t>())]),
+    (SYS_pidfd_open, &[Process]),
+    (SYS_getpgid, &[Process]),
+    (SYS_getsid, &[Process]),
+    (SYS_getpriority, &[KindOfId(PRIO_PROCESS as usize), Process]),
+    (SYS_setpriority, &[KindOfId(PRIO_PROCESS as usize), Process]),
+    (SYS_ioprio_get, &[KindOfId(1), Process]),
+    (SYS_ioprio_set, &[KindOfId(1), Process]),
+    (SYS_prlimit64, &[Process, Number, Given(LIMITS), Filled(LIMITS)]),
+    (SYS_sched_getaffinity, &[Process, Number, Buffer(1)]),
+    (SYS_sched_setaffinity, &[Process, Number, Buffer(1)]),
+    (SYS_sched_getscheduler, &[Process]),
+    (SYS_sched_setscheduler, &[Process, Number, Given(PRIORITY)]),
+    (SYS_sched_getparam, &[Process, Filled(PRIORITY)]),
+    (SYS_sched_setparam, &[Process, Given(PRIORITY)]),
+    (SYS_sched_getattr, &[Process, Buffer(2)]),
+    (SYS_sched_setattr, &[Process, Given(PAGE_BYTES)]),
+    (SYS_sched_rr_get_interval, &[Process, Filled(size_of::<timespec>())]),
+    (SYS_ptrace, &[Opaque, Process]),
+    (SYS_perf_event_open, &[Opaque, Process]),
+    (SYS_process_vm_readv, &[Process, Opaque]),
+    (SYS_process_vm_writev, &[Process, Opaque]),
+    (SYS_move_pages, &[Process, Opaque]),
+    (SYS_migrate_pages, &[Process, Opaque]),
+];
+
+/// The first holds only changes. The second holds all uses of paths and PIDs, for a work item whose files may be displaced
 /// or whose former PID may be given to a command.
 /// The third holds only signals, where nothing is saved.
 pub static FILTERS: LazyLock<[Filter; 3]> = LazyLock::new(|| {
@@ -98,7 +139,10 @@ pub static FILTERS: LazyLock<[Filter; 3]> = LazyLock::new(|| {
         (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
         (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
     ];
-    let probes = [(SYS_kill, Condition::Always)];
+    let probes = BY_PROCESS.iter().filter_map(|(number, arguments)| {
+        Some((*number, Condition::HasAnyBit(arguments.iter().position(|it| *it == Process)?, u32::MAX)))
+    });
+    let probes = [(SYS_kill, Condition::Always)].into_iter().chain(probes);
     [Filter::new(changes.chain(others)), Filter::new(uses.chain(others).chain(probes)), Filter::for_signals()]
 });
 
@@ -173,35 +217,65 @@ impl<'a> PathCall<'a> {
 
     /// Makes it in this process, with the paths and the flags as they are now.
     pub fn perform(&self) -> Answer {
-        let (mut arguments, mut paths) = (self.call.arguments, self.paths.iter());
-        let mut copies = vec![Vec::new(); arguments.len()];
-        for ((kind, value), copy) in self.arguments.iter().zip(&mut arguments).zip(&mut copies) {
-            match *kind {
-                Number | Folder => {}
-                OpenFlags => *value = self.open_flags as usize,
-                Name => *copy = [paths.next().map_or(&[][..], |it| it.as_os_str().as_bytes()), &[0]].concat(),
-                Text => *copy = [read_text(self.call, *value).unwrap_or_default(), vec![0]].concat(),
-                Given(_) | Filled(_) if *value == 0 => {}
-                Given(size_bytes) | Filled(size_bytes) => {
-                    *copy = read(self.call, *value, size_bytes);
-                    copy.resize(size_bytes, 0);
-                }
+        let result = perform(self.call, self.arguments, &self.paths, self.open_flags);
+        if self.kind == Kind::Open { give(result, self.open_flags & O_CLOEXEC != 0) } else { Answer::Return(result) }
+    }
+}
+
+/// The places of the arguments that are PIDs.
+pub fn processes_in(call: &HeldCall) -> impl Iterator<Item = usize> + use<> {
+    let kinds = BY_PROCESS.iter().find(|it| it.0 == call.number).map_or(&[][..], |it| it.1);
+    let is_of_others = matches!(kinds.first(), Some(KindOfId(kind)) if *kind as c_int != call.arguments[0] as c_int);
+    (0..kinds.len()).filter(move |place| kinds[*place] == Process && !is_of_others)
+}
+
+/// Makes a call that has those in this process, if that can be done.
+pub fn perform_by_process(call: &HeldCall) -> Option<Answer> {
+    let (_, kinds) = BY_PROCESS.iter().find(|it| it.0 == call.number && !it.1.contains(&Opaque))?;
+    let result = perform(call, kinds, &[], 0);
+    Some(if call.number == SYS_pidfd_open { give(result, true) } else { Answer::Return(result) })
+}
+
+fn perform(call: &HeldCall, kinds: &[Argument], paths: &[PathBuf], open_flags: c_int) -> i64 {
+    let (mut arguments, mut paths) = (call.arguments, paths.iter());
+    let mut copies = vec![Vec::new(); kinds.len()];
+    for (place, (kind, copy)) in kinds.iter().zip(&mut copies).enumerate() {
+        let value = arguments[place];
+        let sized = |size_bytes| {
+            let mut bytes = read(call, value, size_bytes);
+            bytes.resize(size_bytes, 0);
+            bytes
+        };
+        match *kind {
+            Number | Folder | Process | KindOfId(_) | Opaque => {}
+            OpenFlags => arguments[place] = open_flags as usize,
+            Name => *copy = [paths.next().map_or(&[][..], |it| it.as_os_str().as_bytes()), &[0]].concat(),
+            Text => *copy = [read_text(call, value).unwrap_or_default(), vec![0]].concat(),
+            Given(_) | Filled(_) | Buffer(_) if value == 0 => {}
+            Given(size_bytes) | Filled(size_bytes) => *copy = sized(size_bytes),
+            Buffer(length) => {
+                arguments[length] = (arguments[length] as u32 as usize).min(PAGE_BYTES);
+                *copy = sized(arguments[length]);
             }
-            if !copy.is_empty() {
-                *value = copy.as_mut_ptr().expose_provenance();
-            }
         }
-        // SAFETY: each address that it is given is that of a copy, of the size that it expects.
-        let result = unsafe { Syscall { number: self.call.number, arguments, caller: 0, is_claimed: true }.perform() };
-        if let Some(place) = self.arguments.iter().position(|it| matches!(it, Filled(_))) {
-            transfer(self.call, SYS_process_vm_writev, self.call.arguments[place], &mut copies[place]);
+        if !copy.is_empty() {
+            arguments[place] = copy.as_mut_ptr().expose_provenance();
         }
-        if self.kind != Kind::Open || result < 0 {
-            return Answer::Return(result);
-        }
+    }
+    // SAFETY: each address that it is given is that of a copy, of the size that it expects.
+    let result = unsafe { Syscall { number: call.number, arguments, caller: 0, is_claimed: true }.perform() };
+    if let Some(place) = kinds.iter().position(|it| matches!(it, Filled(_) | Buffer(_))) {
+        transfer(call, SYS_process_vm_writev, call.arguments[place], &mut copies[place]);
+    }
+    result
+}
+
+/// For the result of a call that opens a descriptor.
+fn give(result: i64, closes_on_exec: bool) -> Answer {
+    match result {
+        ..0 => Answer::Return(result),
         // SAFETY: it has just been opened.
-        let file = unsafe { OwnedFd::from_raw_fd(result as c_int) };
-        Answer::Give { file, closes_on_exec: self.open_flags & O_CLOEXEC != 0 }
+        _ => Answer::Give { file: unsafe { OwnedFd::from_raw_fd(result as c_int) }, closes_on_exec },
     }
 }
 

@@ -1,11 +1,13 @@
 //! A command may be given the PID that its worker had before a recovery. That stands for the worker, unless some process
-//! has it now. It may then mean either, so no signal is sent by it.
+//! has it now. It may then mean either, so no call is made by it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use upwell_link::supervisor::{Answer, HeldCall};
+
+use super::calls;
 
 /// Those that a replay has been told. The ones of the processes that this is an image of are known anyway.
 static TOLD: Mutex<Vec<i32>> = Mutex::new(Vec::new());
@@ -34,30 +36,35 @@ fn meaning_of(pid: i32) -> Meaning {
     }
 }
 
-fn meaning_in(call: &HeldCall) -> Meaning {
-    let pid = call.arguments[0] as i32;
-    if call.number == libc::SYS_kill && pid > 0 { meaning_of(pid) } else { Meaning::Itself }
+/// Each argument that is a PID, by its place. A `kill` names the group that a process leads by the negative of that.
+fn meanings_in(call: HeldCall) -> impl Iterator<Item = (usize, Meaning)> {
+    let meaning = move |id: i32| match id {
+        // A restored child may have had this ID, which only a `kill` is likely to mean it by.
+        1.. if id as u32 != std::process::id() || call.number == libc::SYS_kill => meaning_of(id),
+        ..-1 if call.number == libc::SYS_kill => match meaning_of(id.saturating_neg()) {
+            Meaning::Present(leader) => Meaning::Present(-leader),
+            other => other,
+        },
+        _ => Meaning::Itself,
+    };
+    calls::processes_in(&call).map(move |place| (place, meaning(call.arguments[place] as i32)))
 }
 
 /// The call with the present PID in it.
 pub fn translated(mut call: HeldCall) -> HeldCall {
-    if let Meaning::Present(pid) = meaning_in(&call) {
-        call.arguments[0] = pid as usize;
+    for (place, meaning) in meanings_in(call) {
+        if let Meaning::Present(pid) = meaning {
+            call.arguments[place] = pid as usize;
+        }
     }
     call
 }
 
-/// For a call that sends a signal by a former PID. That is sent here, if at all.
+/// For a call that has a former PID. It is made here, if at all.
 pub fn answer(call: &HeldCall) -> Option<Answer> {
-    let pid = match meaning_in(call) {
-        Meaning::Itself => return None,
-        Meaning::Either => return Some(Answer::Return(-libc::EPERM as i64)),
-        Meaning::Present(pid) => pid,
-    };
-    // SAFETY: it touches no memory.
-    let is_sent = upwell_interpose::exempt(|| unsafe { libc::kill(pid, call.arguments[1] as i32) }) == 0;
-    let error = std::io::Error::last_os_error().raw_os_error().filter(|_| !is_sent);
-    Some(Answer::Return(-i64::from(error.unwrap_or(0))))
+    let former = Vec::from_iter(meanings_in(*call).map(|it| it.1).filter(|it| *it != Meaning::Itself));
+    let perform = || (!former.contains(&Meaning::Either)).then(|| calls::perform_by_process(&translated(*call)))?;
+    (!former.is_empty()).then(|| perform().unwrap_or(Answer::Return(-libc::EPERM as i64)))
 }
 
 /// For what is under `/proc`.
