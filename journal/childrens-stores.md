@@ -62,6 +62,5 @@ Twenty forks in turn, beside a writable map of 200 MB, took 31 to 36 s on a crow
 
 - **Beyond 256 MB** there is no twin, and a recovery that finds the file's date changed raises. So does a replay with no cuts, at a fork that inherits a large map.
 - **A byte that a child changes and changes back** between two looks, a millisecond apart, keeps what the lost attempt left there.
-- **Bytes that both a child and an outsider change** between the last cut and the recovery lose the outsider's change. Nothing tells the two apart.
+- **Bytes that both a child and an outsider change** between the last cut and the recovery lose the outsider's change. Nothing tells the two apart: see [the proof](bugs/F6-memory-maps.md#a-child-and-an-outsider-change-the-same-bytes).
 - **A database's table of locks** has no twin, and its child is not held: the file is known by a lock in its folder.
-- **A fork by native code** does not announce itself.

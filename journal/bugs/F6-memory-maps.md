@@ -114,3 +114,33 @@ With no cuts nothing bounds what a lost fork has stored. So if its replay's fork
 
 Threads that race in native code may store elsewhere than the lost attempt's did. If two have stored to a restored view with no cut between, and bytes between their lowest and highest stores are left in doubt, the step raises too (`files/protected/races.rs`).
 `listed/native_threads_race_in_a_map.py` raised in four runs of four. To raise for any byte in doubt would have failed tasks that only fill neighbouring slices.
+
+## A fork by native code
+
+It ran none of Python's hooks, so no cut held it, and five ways of forking all counted 2 for 1 (`files/native_fork_stores_once.py`). Handlers of `pthread_atfork` now do what those hooks do (`files/protected/native_forks.rs`).
+A bare system call runs no handlers either. But its child's maps are still closed, so it announces itself at its first fault. With no cuts, a fork by one of Python's threads has its file's date logged, and one by a library's thread counts as an unsaved store. A replay raises for either.
+
+## Answered calls with no snapshots
+
+Three causes, in an actor that saves itself. Six cases counted 5, 5, 5, 5, 5 and 4 for 3 (`files/answered_calls_store_once.py`).
+
+| Cause | Fix |
+|---|---|
+| A map that `__upwell_restore__` had made was unknown, so every replayed call stored again, in silence | Maps are protected while an actor is unpickled |
+| A thread's store to a large map was in no log | Such a store counts as nondeterminism, so the reply has a pickle |
+| An actor that cannot be pickled either replays its forks and threads | The call's end completes its stretch, so the replay's large maps are private |
+
+**Given up: a fork that outlives its call,** in an actor with neither snapshots nor pickles, beside a large map. A private map would hide all its later stores. The replay compares the file's date, and warns.
+To end the actor there was tried (`notices.diverge` in `_compare_dates`). An actor whose fork only serves reads of a map that the script fills, as a loader's does, then died, where it answers rightly now. The date shows that somebody has stored, but not who.
+
+## A child and an outsider change the same bytes
+
+No fix is possible. A command adds 1 to a word ten times, and its last cut has 0 there.
+
+| | Before the death | The file | Right in the end |
+|---|---|---|---|
+| A | The command has counted to 5 | 5 | 10 |
+| B | It has counted to 3, and the script has added 2 | 5 | 12 |
+
+No store is a system call, so both leave the same file, cut and log. Both were run, and both end with 10. To raise in B is to raise in A, which is every ordinary recovery of a child that stores.
+Only a record of each of the child's stores would tell them apart, and [nothing can hold those](../childrens-stores.md#options).

@@ -544,6 +544,10 @@ class ChildMaps:
         """For a new fork that has inherited some. It waits for a cut."""
 
     @staticmethod
+    def has_any_of(inodes: list[int]) -> bool:
+        """Whether any descendant has one of these files mapped, with or without a cut."""
+
+    @staticmethod
     def paths(has_retries: bool) -> list[str]:
         """For a cut. Unless the work item `has_retries`, no freeze of its commands will end it."""
 
@@ -667,6 +671,18 @@ class ProtectedMaps:
     @staticmethod
     def note_change(path: str) -> None:
         """Ahead of one to this file. If it is mapped for reading, a cut goes ahead of the next save."""
+
+    @staticmethod
+    def watch_all(is_on: bool) -> None:
+        """While this is on, writable maps are protected though nothing is recording."""
+
+    @staticmethod
+    def call_before_native_forks(prepare: Callable[[], object]) -> None:
+        """Those that inherit a protected map, and can have no cut."""
+
+    @staticmethod
+    def expect_pythons_fork() -> None:
+        """The calling thread's next fork runs Python's hooks."""
 
     @staticmethod
     def fence_fork() -> None:

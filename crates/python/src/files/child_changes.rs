@@ -97,6 +97,11 @@ impl ChildMaps {
     }
 
     #[staticmethod]
+    fn has_any_of(inodes: Vec<u64>) -> bool {
+        maps::has_any_of(&inodes)
+    }
+
+    #[staticmethod]
     fn pass_input() {
         maps::pass_input();
     }

@@ -129,6 +129,21 @@ impl ProtectedMaps {
     }
 
     #[staticmethod]
+    fn watch_all(is_on: bool) {
+        protected::watch_all(is_on)
+    }
+
+    #[staticmethod]
+    fn call_before_native_forks(prepare: Py<PyAny>) {
+        protected::call_before_native_forks(prepare)
+    }
+
+    #[staticmethod]
+    fn expect_pythons_fork() {
+        protected::expect_pythons_fork()
+    }
+
+    #[staticmethod]
     fn fence_fork() {
         protected::fence_fork()
     }

@@ -68,6 +68,10 @@ thread_local! {
     static WRITES_IMAGE: Cell<bool> = const { Cell::new(false) };
 }
 
+pub fn note() {
+    IS_NOTED.store(true, Relaxed);
+}
+
 /// For a call or a kill.
 pub fn note_request() {
     races::note_call();
@@ -317,7 +321,7 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn note() {
-        IS_NOTED.store(true, Relaxed);
+        note();
     }
 
     #[staticmethod]

@@ -478,9 +478,10 @@ class ActorInstance:
 
     def restore(self, checkpoint: Incoming) -> None:
         self.inputs.note_checkpoint(forwarded(checkpoint))
-        with ref_futures.resuming():
-            _, state, rest, self.midway, self.has_finalizers = self.checkpointer.load(checkpoint)
-        self._instance = actor_state.revive(self.cls, state)
+        with maps.noting_all():
+            with ref_futures.resuming():
+                _, state, rest, self.midway, self.has_finalizers = self.checkpointer.load(checkpoint)
+            self._instance = actor_state.revive(self.cls, state)
         if rest:
             self.get_background().restore(rest)
         self.inputs.note_size(0 if self.uses_pickles() else _IMAGE_BYTES)

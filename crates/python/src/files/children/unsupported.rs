@@ -18,6 +18,10 @@ pub mod maps {
         Vec::new()
     }
 
+    pub fn has_any_of(_inodes: &[u64]) -> bool {
+        true
+    }
+
     pub fn go_on(_rebuilt: &[PathBuf]) -> io::Result<()> {
         Ok(())
     }

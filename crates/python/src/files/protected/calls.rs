@@ -228,7 +228,7 @@ pub fn makes_map(call: &Syscall) -> bool {
         return false;
     }
     let is_wanted = |path: PathBuf| {
-        let is_programs = !call.is_claimed
+        let is_programs = (!call.is_claimed || with_state(|state| state.watches_all))
             && native::is_for_input_log(&path)
             && path.is_file()
             && !is_beside_lock(&path, "/proc/thread-self");

@@ -10,6 +10,7 @@ mod calls;
 mod faults;
 mod fence;
 mod lent_views;
+mod native_forks;
 mod preemption;
 mod races;
 mod segments;
@@ -33,6 +34,7 @@ use upwell_snapshot::Declined;
 use self::blocks::{Identity, MappedFile, Originals};
 pub use self::calls::{is_beside_lock, makes_map, note_map};
 pub use self::fence::{await_lease, fence_fork};
+pub use self::native_forks::{call_before_native_forks, expect_pythons_fork};
 pub use self::preemption::handle_wait;
 pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
@@ -51,6 +53,8 @@ const TIMEOUT_RATIO: u32 = 8;
 struct State {
     /// Those whose maps are to be protected.
     watched: BTreeSet<PathBuf>,
+    /// The program's own code is running, though its calls are claimed.
+    watches_all: bool,
     files: BTreeMap<Identity, MappedFile>,
     /// The threads that have stored since the blocks were last closed, or are about to.
     storing: Vec<pthread_t>,
@@ -132,6 +136,7 @@ pub fn prepare() -> bool {
     ONCE.call_once(|| {
         faults::catch();
         spans::lift_in_forks();
+        native_forks::watch();
         upwell_client::ON_INPUT.get_or_init(|| close);
         upwell_snapshot::ON_RESTORE.get_or_init(|| show_views);
         upwell_interpose::set_memory_watcher(Some(calls::go_ahead_of));
@@ -147,6 +152,11 @@ pub fn watch(path: Option<PathBuf>) {
             None => state.watched.clear(),
         });
     }
+}
+
+/// For as long as this is on, each writable map is protected that would be if native code had made it.
+pub fn watch_all(is_on: bool) {
+    with_state(|state| state.watches_all = is_on);
 }
 
 /// Each map's address and size, and the address of a twin mapping that is always the file's and always writable.
@@ -291,13 +301,14 @@ fn save_and_open(wanted: &Range<usize>) {
     }
 }
 
-/// For stores that a recovery would make again, so that it says so.
+/// For stores that a recovery would make again, so that it says so. An actor's next reply has a checkpoint, if it can.
 fn note_unsaved_stores(wanted: &Range<usize>) {
     let unsaved = |state: &mut State| {
         let file = state.file_at(wanted.start).filter(|it| !it.copied_for.contains(&this_thread()))?;
         Some(file.path.clone())
     };
     if let Some(path) = with_state(unsaved).filter(|_| cutting::gate().is_some() && !cutting::is_unrecorded()) {
+        crate::nondeterminism::note();
         repeats::save(&repeats::note_change(&path, repeats::WriteMode::Tolerable));
     }
 }

@@ -14,7 +14,7 @@ static SLOTS: [[AtomicUsize; 4]; MAX_MAPS] = [const { [const { AtomicUsize::new(
 static USED: AtomicUsize = AtomicUsize::new(0);
 static IS_IN_FORK: AtomicBool = AtomicBool::new(false);
 
-fn all() -> impl Iterator<Item = (Range<usize>, usize)> {
+pub fn all() -> impl Iterator<Item = (Range<usize>, usize)> {
     let slots = SLOTS[..USED.load(SeqCst)].iter().map(|slot| slot.each_ref().map(|it| it.load(SeqCst)));
     slots.map(|[start, end, alias, _]| (start..end, alias)).filter(|(span, _)| !span.is_empty())
 }
@@ -68,9 +68,11 @@ pub unsafe fn duplicate(source: usize, length: usize, target: Option<usize>) -> 
     (made != libc::MAP_FAILED).then(|| made.expose_provenance())
 }
 
-/// For a thread that the net has lost, and whose store cannot be seen to. False if that is in no map.
+/// For a thread that the net has lost, or a fork by a bare system call, whose store cannot be seen to. False if that is
+/// in no map.
 pub fn lift_at(address: usize) -> bool {
     let lift = |(span, _): (Range<usize>, _)| {
+        crate::files::children::maps::announce_fork();
         // SAFETY: as in `allow`.
         0 == unsafe { libc::mprotect(ptr::with_exposed_provenance_mut(span.start), span.len(), WRITABLE) }
     };

@@ -4,9 +4,13 @@ use std::{ops::Range, path::PathBuf};
 
 use upwell_client::Site;
 
-pub use self::{close as close_for_copy, close as fence_fork, close as rest, end as catch_up};
+pub use self::{
+    close as close_for_copy, close as expect_pythons_fork, close as fence_fork, close as rest, end as catch_up,
+};
 
 pub fn watch(_: Option<PathBuf>) {}
+pub fn call_before_native_forks(_: pyo3::Py<pyo3::PyAny>) {}
+pub fn watch_all(_: bool) {}
 pub fn release(_: usize) {}
 pub fn carry(_: PathBuf) {}
 pub fn close() {}

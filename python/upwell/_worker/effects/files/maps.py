@@ -13,6 +13,7 @@ says was completed.
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import functools
 import io
@@ -65,6 +66,8 @@ _completed: set[str] = set()
 _private: list[_Region] = []
 _is_incomplete = False
 """The log has yet to be told of this stretch's end, for the sake of a large map."""
+_has_forked = False
+"""In this call, with no cuts."""
 _copies_were_passed: bool | None = None
 """If this stretch has small maps: whether an earlier attempt came to its end."""
 _saved: dict[tuple[str, int], bytearray] = {}
@@ -180,6 +183,19 @@ def note_file(path: str, *, is_afresh: bool = False) -> None:
         put_back.add(path)
 
 
+@contextlib.contextmanager
+def noting_all() -> Iterator[None]:
+    """For the hooks that restore an actor. No shim sees the files that they open."""
+    ProtectedMaps.watch_all(True)
+    try:
+        yield
+    finally:
+        ProtectedMaps.watch_all(False)
+    if protected := {address for address, _, _ in ProtectedMaps.all()}:
+        for region in (it for it in regions_with(b" rw-s ") if it.address in protected):
+            note_file(region.path)
+
+
 def has_any() -> bool:
     """Native code's are not among the paths until a checkpoint has found them."""
     return bool(paths or ProtectedMaps.all())
@@ -267,11 +283,13 @@ def begin_call() -> None:
 def prepare_fork() -> list[str]:
     """Returns the paths of the maps that the child inherits. A replay's child makes its stores again, and so needs a
     view. But one whose file is still open has begun no stretch."""
+    global _has_forked
     regions = _all_mapped()
     is_new = not {it.address for it in _mapped().values()} <= {it.address for it in (_in_stretch if _call else ())}
     if is_new and (_is_in_call() or (not _call and threading.current_thread() is threading.main_thread())):
         begin_call()
     if (regions or _private) and not may_have_cuts() and Recorder.is_recording():
+        _has_forked = True
         _compare_dates()
     return [it.path for it in regions]
 
@@ -293,15 +311,15 @@ def _compare_dates() -> None:
 
 
 def end_call() -> None:
-    global _call, _copies_were_passed, _is_incomplete
+    global _call, _copies_were_passed, _has_forked, _is_incomplete
     if overlapping.is_in_use:
         overlapping.end_call()
     if _call:
         _end_views(is_news=not _call[1])
         ProtectedMaps.end(is_news=not _call[1])
-        _share_again()
+        _complete() if _is_incomplete and not _call[1] and _must_be_private() else _share_again()
         fresh_maps.end_call()
-        _is_incomplete, _copies_were_passed = False, None
+        _is_incomplete, _has_forked, _copies_were_passed = False, False, None
         _saved.clear()
         _completed.clear()
         _call = None
@@ -313,6 +331,14 @@ def end_call() -> None:
         ChildMaps.publish()
         if process.actor is None:
             of_children.clear()
+
+
+def _must_be_private() -> bool:
+    """Whether a replay of the call that is ending needs its large maps so, since no log has what a fork or a thread has
+    stored. A fork that lives on would never have the file again."""
+    if not process.actor or not (_has_forked or process.actor.background) or may_have_cuts():
+        return False
+    return Recorder.is_recording() and not ChildMaps.has_any_of([it.inode for it in _in_stretch])
 
 
 def _end_stretch() -> tuple[int, tuple[Any] | None]:

@@ -18,6 +18,7 @@ _is_workers = _has_maps = _inherits_maps = _is_listening = False
 
 def install() -> None:
     os.register_at_fork(before=_before_fork, after_in_child=_in_child)
+    ProtectedMaps.call_before_native_forks(maps.prepare_fork)
 
 
 def _before_fork() -> None:
@@ -27,6 +28,8 @@ def _before_fork() -> None:
         paths = maps.prepare_fork()
         _is_workers, _has_maps = True, any(map(_may_be_shared, paths))
         _inherits_maps = bool(paths or ProtectedMaps.all())
+        if ProtectedMaps.all():
+            ProtectedMaps.expect_pythons_fork()
 
 
 def _in_child() -> None:

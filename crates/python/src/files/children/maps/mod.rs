@@ -24,7 +24,7 @@ use upwell_snapshot::{Declined, Hold, Options, incarnation};
 
 use self::own_maps::OwnMap;
 pub use self::own_maps::table;
-pub use self::views::{go_ahead_of, go_on, has_views, publish};
+pub use self::views::{go_ahead_of, go_on, has_any_of, has_views, publish};
 use super::changes::is_work_items;
 use crate::files::input_log::InputLog;
 use crate::files::stopwatch::{Stopwatch, threads_of};

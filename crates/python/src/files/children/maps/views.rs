@@ -56,6 +56,11 @@ fn descendants() -> Vec<i32> {
     found.split_off(1)
 }
 
+/// Whether any descendant shares a file that has one of these inodes.
+pub fn has_any_of(inodes: &[u64]) -> bool {
+    upwell_interpose::exempt(|| descendants().into_iter().flat_map(own_maps::inodes_in).any(|it| inodes.contains(&it)))
+}
+
 /// The tree cannot go on without this pause. If none can be had, the work item is recovered again.
 fn insist<T>(mut pause: impl FnMut() -> Result<T, Declined>) -> T {
     let mut outcomes = (0..MAX_PAUSES).map(|_| pause().inspect_err(|_| thread::sleep(LOOK_GAP)));
