@@ -70,3 +70,16 @@ The tests are `listed/thawed_command_stores_over_a_later_value.py` and `listed/t
 
 A task with no retries is not killed, so a thaw may beat its fence. Only a command that a cut holds is fenced. Any other would be started again after a pause of the whole cluster, and repeat its changes (`listed/thawed_command_with_no_snapshot_stores.py`).
 If the kernel was frozen too, the command may run for the moment that the supervisor takes to die. If the clocks stood still, no timer fires: a node that learns that it was given up kills such children first, and logs their files. No test stops the clocks.
+
+## A command of a task with no retries
+
+Given up. A thawed machine cannot know whether it alone was frozen until it hears from the others. If all were, the task must go on, and if not, its command must not store. So the command must be held through the thaw, alive, by something that needs no process to run.
+As it is, `listed/thawed_command_with_no_retries_stores.py` was wrong in two runs of three.
+
+| Tried | Outcome |
+|---|---|
+| Kill it, as other work's (`has_retries=True`) | That program is right three times of three. But a pause of all nodes for 3 s fails the task three times of three (`files/commands_map_outlasts_its_surroundings.py`), and it is right now |
+| Have the dying process's pipes send `SIGSTOP` in place of `SIGKILL`, in a model of three processes | The thaw's `SIGCONT` undoes it. The command ran on in five trials of five |
+| Have the supervisor trace it, since no `SIGCONT` ends a tracer's stop, in the same model | It holds a command with one thread, five times of five. With two, the frozen tracer never passes the stop on, and the other thread stored all through the freeze. And a second tracer is refused, so no cut could be taken |
+
+To kill it and restore it from its cut at no charge was weighed. That runs up to 8 s of the command again, with its requests, which is what `max_retries=0` forbids.

@@ -51,3 +51,10 @@ Two things failed first. A worker's session has no addresses of other nodes, so 
 **A user that has stored waits for its maker's snapshot** for as long as that process lives, and tells the driver after 20 s. It used to go on then.
 
 **Still open.** A user dies if it is lost together with a maker that is not recovered (`commands/user_is_lost_with_a_mortal_maker.py`). A copy in each of its own snapshots would not do: it would lack what others had stored since, and nothing would show that any had.
+
+## A process outside the cluster
+
+Given up. It runs none of the engine's code, so nothing can make it raise. `upwell drain` refuses while it has the segment, and after any other move the driver is told that the segment is new. In one trial it then read 1 while the maker counted 2.
+
+The only hold on such a process is its segment. To truncate that was tried, and the process died of `SIGBUS` at its next read. So would one that only reads what never changes again, such as a model's weights, and is right now.
+To truncate only once the maker has stored needs a message to the old machine, which may be the very one that is cut off.
