@@ -2,6 +2,7 @@
 """Tasks and actors talk to a server after native draws, and their node dies. Right: the server has only the keys that
 they return, and one whose draw was a login's nonce, or was never sent, goes on as if it had drawn nothing."""
 
+import asyncio
 import collections
 import ctypes
 import socket
@@ -41,7 +42,17 @@ class Client:
         return self.connection.recv(100).decode().strip()
 
 
+async def talk_in_a_loop(name, port):
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    for line in f"key {(key := draw())}", "wait -":
+        writer.write(f"{name} {line}\n".encode())
+        await reader.readline()
+    return {key}
+
+
 def talk(name, port):
+    if name == "asyncio":
+        return asyncio.run(talk_in_a_loop(name, port))
     sent = [draw()] if name == "before_connecting" else []
     client = Client(name, port)
     match name:
@@ -86,7 +97,15 @@ def main():
     port, own = server.server_address[1], ray.get_runtime_context().get_node_id()
     victim = next(it["NodeID"] for it in ray.nodes() if it["NodeID"] != own)
     there = {"scheduling_strategy": NodeAffinitySchedulingStrategy(victim, soft=True)}
-    names = ["before_connecting", "in_a_loop", "then_recorded", "nonce_first", "nonce_after_challenge", "never_sent"]
+    names = [
+        "before_connecting",
+        "in_a_loop",
+        "then_recorded",
+        "nonce_first",
+        "nonce_after_challenge",
+        "never_sent",
+        "asyncio",
+    ]
     refs = {name: ray.remote(num_cpus=0, **there)(talk).remote(name, port) for name in names}
     refs["in_a_call"] = Talker.options(**there).remote().talk.remote("in_a_call", port)
     assert until(lambda: len(waiting) == len(refs), 60), waiting

@@ -11,6 +11,7 @@ import _socket
 import collections
 import contextlib
 import copy
+import ctypes
 import errno
 import functools
 import io
@@ -166,11 +167,9 @@ class _Conversation:
                     raise
             self._restores = outside.restores
             repeats.allow(f"a connection to {repeats.name_of(self._address)}")
-            with contextlib.closing(_raw(sock.family, _socket.SOCK_STREAM)) as fresh:
-                os.dup2(fresh.fileno(), _raw.fileno(sock), inheritable=False)
-            if not self._say_again(sock):
+            if not (_disconnect(sock) and self._say_again(sock)):
                 self.give_up(sock)
-                raise ConnectionResetError("a recovery has used answers that the server no longer gives")
+                raise ConnectionResetError("a recovery could not bring the server to where it was")
 
     def _say_again(self, sock: Any) -> bool:
         """Connects, and sends all that it has sent. It stops at the first answer that does not come again."""
@@ -397,6 +396,12 @@ def bytes_of(buffer: Any) -> memoryview:
         return memoryview(buffer).cast("B")
     except (TypeError, ValueError):  # A socket takes more, such as an array of dates, or of no rows.
         return memoryview(b"".join([buffer]))
+
+
+def _disconnect(sock: Any) -> bool:
+    """Only TCP's can be. A new socket in its place would be unknown to the selectors that have this one."""
+    no_address = bytes(16)  # Its family is `AF_UNSPEC`.
+    return not ctypes.CDLL(None).connect(_raw.fileno(sock), no_address, len(no_address))
 
 
 def _comes_again(wire: Any, sock: Any, content: bytes) -> bool:
