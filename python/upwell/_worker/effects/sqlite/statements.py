@@ -62,10 +62,13 @@ _PYTHONS_VERB = re.compile(rf"(?:{_BLANK})*(\w*)" if sys.version_info >= (3, 11)
 _BESIDE_NAMES = re.compile(rf"{_BLANK}|[\ufeff'\"`[\]]", re.DOTALL)
 _LASTING_PRAGMAS = "user_version", "schema_version", "application_id"
 _UNBOUND = re.compile(r"Incorrect number of bindings supplied. The current statement uses (\d+)")
+_UPSERT = re.compile(r"\b(replace|conflict|ignore)\b", re.IGNORECASE)
 _SETTING = re.compile(r";*pragma([\w.]+)[=(]")
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
 """Outcomes that were taken from the log in search of another."""
+_commits_ahead: dict[tuple[Any, ...], collections.deque[int]] = {}
+"""The checksums of those among them that changed rows with no transaction around them."""
 
 
 class Statement(NamedTuple):
@@ -132,6 +135,10 @@ class Outcome(NamedTuple):
 
 
 _Found = tuple[Outcome | Request, int]
+
+
+def _is_plain_insert(text: str) -> bool:
+    return Statement("execute", text).verb == "insert" and not _UPSERT.search(text)
 
 
 class Failure:
@@ -617,6 +624,8 @@ class Session:
         checksum = site_of(outside.describe(sorted(parameters.items()) if type(parameters) is dict else parameters))
         track = site, input_stream and input_stream.step, input_stream and input_stream.id
         if waiting := _ahead.get((*track, checksum)):
+            with contextlib.suppress(KeyError, ValueError):
+                _commits_ahead[track].remove(checksum)
             return waiting.popleft(), checksum
         has_differed = False
         while (request := Request(site)).is_logged:
@@ -636,8 +645,14 @@ class Session:
                 repeats.doubt()
             has_differed = True
             _ahead.setdefault((*track, outcome.checksum), collections.deque()).append(outcome)
-        if has_differed and self._has_written and Nondeterminism.has_drawn() and Recorder.has_changes_ahead():
-            notices.refuse(self.path, f"it came to other rows than those which it had added to {self.path}")
+            if outcome.changes > 0 and not outcome.in_transaction:
+                _commits_ahead.setdefault(track, collections.deque()).append(outcome.checksum)
+        is_second = _commits_ahead.get(track) or (has_differed and self._has_written and Recorder.has_changes_ahead())
+        if is_second and Nondeterminism.has_drawn():
+            notices.refuse(self.path, reason := f"it came to other rows than those which it had added to {self.path}")
+            if _commits_ahead.get(track) and _is_plain_insert(str(what[-1])):
+                notices.diverge(reason)  # Work that goes on from here has the logged statement stand for this one.
+                return _ahead[(*track, _commits_ahead[track].popleft())].popleft(), checksum
         return request, checksum
 
     def _is_void(self, transaction_id: bytes) -> bool:
