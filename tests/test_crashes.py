@@ -246,10 +246,7 @@ def test_code_that_always_crashes_fails_rather_than_make_a_change_twice(tmp_path
 
 
 @pytest.mark.parametrize("kind", ["task", "call"])
-def test_so_does_code_whose_fork_has_appended(request, tmp_path, kind):
-    if "embedded" in request.node.name:
-        pytest.skip("With no cluster a child's changes are not followed")
-
+def test_so_does_code_whose_fork_has_appended(tmp_path, kind):
     def doomed():
         time.time()
         append_in_a_fork(tmp_path / "rows")
@@ -275,6 +272,59 @@ def test_a_change_that_has_followed_a_marker_is_made_again_only_if_that_was_aske
     with contextlib.nullcontext() if on_divergence else pytest.raises(error):
         assert get(work.remote(), timeout=100) == "past it"
     assert count_changes(change, tmp_path / "rows") == (2 if on_divergence else 1)
+
+
+def append_natively(path, line="row\nrow\n"):
+    library = ctypes.CDLL(None)
+    library.fopen.restype = ctypes.c_void_p
+    file = ctypes.c_void_p(library.fopen(bytes(path), b"a"))
+    library.fputs(line.encode(), file)
+    library.fclose(file)
+
+
+@pytest.mark.parametrize("after", ["a clock", "a clock in a call", "a thread", "a marker", "a marker, with a write"])
+def test_crashing_code_raises_ahead_of_a_native_append_that_it_has_made(tmp_path, after):
+    def doomed():
+        time.time()
+        if after == "a thread":
+            threading.Thread(target=time.sleep, args=[100]).start()
+        is_first = "marker" not in after or by_presence(tmp_path / "marker")
+        append_natively(tmp_path / "rows")
+        if "write" in after:
+            (tmp_path / "status").write_text("appended")
+        return os._exit(1) if is_first else "past it"
+
+    with pytest.raises(NondeterminismError, match="an append that it had made"):
+        get(Runner.remote().run.remote(doomed) if "call" in after else remote(doomed).remote(), timeout=100)
+    assert count_changes(append, tmp_path / "rows") == 1
+
+
+def test_a_library_that_appends_its_error_and_exits_is_given_other_inputs(tmp_path):
+    @remote
+    def simulate():
+        if not (tmp_path / "cured").exists():
+            append_natively(tmp_path / "errors")
+            with upwell.unrecorded():
+                (tmp_path / "cured").touch()
+            os._exit(1)
+        append_natively(tmp_path / "rows")
+
+    get(simulate.remote(), timeout=100)
+    assert count_changes(append, tmp_path / "errors") == count_changes(append, tmp_path / "rows") == 1
+
+
+@pytest.mark.parametrize("source", ["note", "table"])
+def test_code_that_resumes_goes_on_with_its_native_appends(tmp_path, source):
+    @remote
+    def resume(progress):
+        for row in range(len(progress.read_text().split()) if progress.exists() else 0, 6):
+            append_natively(tmp_path / "table", f"{row}\n")
+            (tmp_path / "note").write_text("done " * (row + 1))
+            if row == 2:
+                os._exit(1)
+
+    get(resume.remote(tmp_path / source), timeout=100)
+    assert (tmp_path / "table").read_text().split() == list("012345")
 
 
 def test_a_task_that_resumes_from_a_file_of_its_own_loses_no_row(tmp_path):

@@ -1165,6 +1165,12 @@ class Recorder:
         """It would show if it were made twice. So a step that keeps crashing fails rather than forget it."""
 
     @staticmethod
+    def note_first_look(path: str) -> None:
+        """The step may go on from what it has found there, so no native append to that file is taken for a repeat."""
+
+    @staticmethod
+    def has_native_appends() -> bool: ...
+    @staticmethod
     def note_resumable() -> None:
         """The step goes on from a file of its own, so it may forget its lasting changes after all."""
 

@@ -274,6 +274,21 @@ pub enum Op {
     HasChanged(When),
     /// As [`Op::Unfit`], but that node has what the image needs, so the work item is to prefer it from now on.
     UnfitBut(NodeId),
+    /// Native code of the step `within` is about to append to a file. If an attempt that crashed has made that append,
+    /// this is an [`Op::Repeat`].
+    WillAppend(NativeAppend),
+    /// It has done so, or its replay has passed over that.
+    HasAppended(NativeAppend),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NativeAppend {
+    /// A digest of the file's inode and birth.
+    pub file: u64,
+    /// It counts the step's appends to that file from 1.
+    pub number: u64,
+    /// The file's, at this moment.
+    pub size_bytes: u64,
 }
 
 /// Of an [`Op::HasChanged`].
@@ -453,6 +468,8 @@ impl Op {
             | Op::Diverge { .. }
             | Op::Repeat { .. }
             | Op::HasChanged(_)
+            | Op::WillAppend(_)
+            | Op::HasAppended(_)
             | Op::Notify { .. } => {}
         }
     }

@@ -46,7 +46,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         Op::Inputs { .. } | Op::Turns(_) | Op::InputStream(_) | Op::Follow(_) | Op::Unrepeatable => Class::Rider,
         Op::Put { kind: PutKind::Input | PutKind::File, .. } => Class::Rider,
         Op::HasChanged(When::Now) => Class::Rider,
-        Op::HasChanged(_) => Class::Free,
+        Op::HasChanged(_) | Op::WillAppend(_) | Op::HasAppended(_) => Class::Free,
         Op::Wait { .. } if within.is_none() => Class::Follower,
         // The last cut holds all that the process had refs to, so to let go of anything takes another.
         Op::Release(_) | Op::Pin(_) | Op::Consume { .. } | Op::Withdraw | Op::Exit { .. } => Class::Output,

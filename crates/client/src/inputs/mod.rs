@@ -19,7 +19,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use upwell_protocol::session::{InputStream, Op, When};
-use upwell_protocol::{Fingerprint, Map, TaskId, codec};
+use upwell_protocol::{Fingerprint, Map, Set, TaskId, codec};
 use upwell_session::{RecordedInputs, Staged};
 
 pub use self::appends::{Handed, Handover};
@@ -67,6 +67,10 @@ struct StepInputs {
     /// How many outputs it had made at its latest [lasting change](Op::HasChanged).
     changed_at: Option<u64>,
     is_resumable: bool,
+    /// How many appends its native code has made to each file.
+    native_appends: Map<u64, u64>,
+    /// The paths at which it has looked before any lasting change. It may go on from what it finds there.
+    first_looks: Set<u64>,
     /// By all its input streams, since it first read any input.
     all_outputs: u64,
     /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.

@@ -1,13 +1,14 @@
 //! What the host's clocks and other sources of input ask of the session.
 
 use std::cell::{Cell, RefCell};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use upwell_protocol::session::{InputStream, Op, PutKind, When};
+use upwell_protocol::session::{InputStream, NativeAppend, Op, PutKind, When};
 use upwell_protocol::{ObjectId, TaskId, codec};
 use upwell_session::{Confirmation, Context, Made, Urgency};
 use xxhash_rust::xxh3::xxh3_64;
@@ -310,6 +311,31 @@ impl<'a> Recorder<'a> {
         } else if !is_logged && state.session.has_chain() {
             state.speak().queue(Some(step.id), Op::HasChanged(When::Now));
         }
+    }
+
+    pub fn note_first_look(self, path: &Path) {
+        self.with_inputs(|inputs, _| inputs.first_looks.insert(Site::of(&path).0));
+    }
+
+    /// See [`Op::WillAppend`], or [`Op::HasAppended`] if it `is_made`.
+    pub fn note_native_append(self, path: &Path, file: Site, size_bytes: u64, is_made: bool) {
+        let Some(mut state) = self.state() else { return };
+        let Some((step, _)) = state.session.work().reader(self.context()).filter(|(it, _)| !it.finished) else {
+            return;
+        };
+        let inputs = state.session.inputs.open(step.id);
+        let count = inputs.native_appends.entry(file.0).or_default();
+        let append = NativeAppend { file: file.0, number: *count + 1, size_bytes };
+        if is_made {
+            *count += 1;
+            state.speak().tell(Some(step.id), Op::HasAppended(append));
+        } else if !inputs.first_looks.contains(&Site::of(&path).0) {
+            state.speak().queue(Some(step.id), Op::WillAppend(append));
+        }
+    }
+
+    pub fn has_native_appends(self) -> bool {
+        self.with_inputs(|inputs, _| !inputs.native_appends.is_empty()) == Some(true)
     }
 
     /// See [`When::Resumable`].

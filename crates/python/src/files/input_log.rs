@@ -1,5 +1,6 @@
 //! The calling thread's input log, for a thread that stands in a system call.
 
+use std::path::Path;
 use std::ptr;
 
 use pyo3::ffi;
@@ -9,7 +10,7 @@ use upwell_protocol::session::{InputStream, PutKind};
 use upwell_protocol::{CallerId, TaskId};
 
 use super::cutting::InSyscall;
-use super::{cutting, held, reservations, unlogged};
+use super::{cutting, held, reservations, sessions, unlogged};
 
 /// What is larger goes to the object store.
 const INLINE_BYTES: usize = 32 << 10;
@@ -75,6 +76,21 @@ impl InputLog {
             _ = crate::nondeterminism::output_gate::doubt_new_change(Some(&InSyscall));
         }
         self.record(site, entry);
+    }
+
+    /// Ahead of the save for an append, and again once it `is_made` or replayed.
+    pub fn note_append(self, path: &Path, is_made: bool) {
+        let size_bytes = path.metadata().map_or(0, |it| it.len());
+        let file = Site::of(&sessions::place_of(path).file);
+        self.recorder.note_native_append(path, file, size_bytes, is_made);
+        // With no cluster that save does not wait for the node.
+        if !is_made && !self.is_durable() {
+            self.recorder.0.map(|session| session.flush(&InSyscall));
+        }
+    }
+
+    pub fn note_look(self, path: &Path) {
+        self.recorder.note_first_look(path);
     }
 
     /// Returns whether all is saved. If not, this attempt is no longer the step's, and must change nothing.

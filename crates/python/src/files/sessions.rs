@@ -275,10 +275,15 @@ impl Session {
             _ if self.has_diverged => return Step::Answer(FAILED),
             _ => {}
         }
-        match self.replay(call, kind, request) {
-            Some(step) => step,
-            None => self.perform(call, kind, request, is_input_log_large),
-        }
+        let is_log = self.flags & libc::O_APPEND != 0 && !self.is_author();
+        let is_append = is_log && kind == ByDescriptor::Write;
+        (is_log && kind == ByDescriptor::Read).then(|| self.input_log.note_look(&self.path));
+        let step = self.replay(call, kind, request).unwrap_or_else(|| {
+            is_append.then(|| self.input_log.note_append(&self.path, false));
+            self.perform(call, kind, request, is_input_log_large)
+        });
+        (is_append && matches!(step, Step::Answer(1..))).then(|| self.input_log.note_append(&self.path, true));
+        step
     }
 
     /// None if the entries have ended.

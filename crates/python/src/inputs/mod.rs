@@ -192,6 +192,16 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn note_first_look(path: std::path::PathBuf) {
+        recorder().inspect(|it| it.note_first_look(&path));
+    }
+
+    #[staticmethod]
+    fn has_native_appends() -> bool {
+        recorder().is_some_and(|it| it.has_native_appends())
+    }
+
+    #[staticmethod]
     fn note_resumable() {
         recorder().inspect(|it| it.note_resumable());
     }

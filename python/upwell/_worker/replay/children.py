@@ -14,6 +14,8 @@ from upwell._worker.replay.spawning import here
 helpers: weakref.WeakSet[Any] = weakref.WeakSet()
 is_child = False
 """This process is a step's child, and any server on this machine may be its parent or another of those."""
+has_lasting = False
+"""As such a child, it has made a change that would show twice."""
 
 
 @unrecorded()

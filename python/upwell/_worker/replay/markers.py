@@ -20,7 +20,7 @@ from typing import Any
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, recall, record, site_of
 from upwell._native import InputStream, Recorder
-from upwell._worker.replay import notices
+from upwell._worker.replay import children, notices
 
 _MARKER, _LASTING = site_of("marker"), site_of("a lasting change after a marker")
 _MAX_PATHS = 100_000
@@ -155,6 +155,7 @@ def is_shown(path: str | None) -> bool:
 
 def note_lasting(site: int, *, is_logged: bool) -> None:
     """Ahead of the save for a lasting change, or as a replay passes over one."""
+    children.has_lasting = children.is_child
     Recorder.note_lasting_change(is_logged)
     if (input_stream := Recorder.input_stream()) and (step := _steps.get(input_stream.step) or _step()):
         step.is_changing, step.has_lasting = not is_logged, True
@@ -163,7 +164,9 @@ def note_lasting(site: int, *, is_logged: bool) -> None:
 
 def note_replacement(path: str) -> None:
     """A step that changes this after a lasting change, and had looked at it before any, keeps its progress there."""
-    if (step := _step()) and step.has_lasting and step.first_looks & {os.path.normpath(path), _listing_with(path)}:
+    step = _step()
+    has_lasting = step and (step.has_lasting or Recorder.has_native_appends())
+    if step and has_lasting and step.first_looks & {os.path.normpath(path), _listing_with(path)}:
         Recorder.note_resumable()
 
 
@@ -199,6 +202,7 @@ def note_request(path: str, restores: int, *, is_logged: bool, asks: bool, chang
         note_replacement(path)
     elif asks and not step.has_lasting:
         step.first_looks.add(path)
+        Recorder.note_first_look(path)
     if changes and not appends and path in step.changed:
         step.relied_on.add(path)
     for name in {path} | (step.asked & {_listing_with(path)} if changes else set()):

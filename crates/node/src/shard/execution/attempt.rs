@@ -8,7 +8,7 @@ use upwell_scheduler::Spell;
 use upwell_store::tables::{Act, Answer, By, Event, Progress, Slot, Step, StepId, WorkItem};
 
 use super::divergence::{Asks, Question};
-use super::forgetting::Changes;
+use super::forgetting::{Changes, LastAppends};
 use super::lines::Lines;
 use super::matcher::Matcher;
 use crate::shard::log::ShardLog;
@@ -74,6 +74,7 @@ pub(crate) struct Attempt {
     /// If its process ends, that is not for anything in its input log.
     pub keeps_inputs: bool,
     pub changes: Changes,
+    pub last_appends: LastAppends,
     /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
     pub must_end: bool,
     matcher: Matcher,
@@ -148,6 +149,7 @@ impl Attempt {
                 && shard_log.tables().work_item(id.work_item).is_some_and(|it| it.why_inexact().is_some()),
             keeps_inputs: false,
             changes: Changes::default(),
+            last_appends: LastAppends::default(),
             must_end: false,
             matcher: step.map(|step| Matcher::new(&step.history)).unwrap_or_default(),
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use upwell_protocol::session::{DISPATCH_BATCH_LIFETIME, Finish, Reply};
+use upwell_protocol::session::{DISPATCH_BATCH_LIFETIME, Finish, NativeAppend, Reply};
 use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, Set, TaskId, Time, Value, earliest};
 use upwell_scheduler::{Mobility, RunTime, RunTimes};
 use upwell_store::tables::{Crash, During, MoveReason, Progress, Reach, Record, StepId, WorkItem};
@@ -133,6 +133,11 @@ impl Executor {
         let attempt = self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)?;
         let instance = attempt.replaying.then(|| self.instances.get_mut(&attempt.step.work_item)).flatten();
         Some(Replay { attempt, instance })
+    }
+
+    pub fn is_repeat(&mut self, session: SessionId, task: Option<TaskId>, append: NativeAppend) -> bool {
+        let step = self.attempt(session, task).map(|attempt| attempt.step);
+        step.is_some_and(|step| self.earlier_changes.is_repeat(step, append))
     }
 
     /// For the threads that a worker's steps have started: they are declared, or run ahead, if all those steps do.
@@ -799,7 +804,9 @@ impl Executor {
             .as_ref()
             .and_then(|it| if let During::Steps(steps) = &it.during { steps.first() } else { None });
         let culprit = on_worker.values().find(|attempt| first.is_some_and(|(index, _)| attempt.step.index == *index));
-        let actors_changes = culprit.map(|attempt| self.earlier_changes.add(shard_log, attempt)).unwrap_or_default();
+        let is_own_doing = actors_crash.as_ref().is_some_and(|it| it.is_own_doing);
+        let actors_changes =
+            culprit.map(|it| self.earlier_changes.add(shard_log, it, is_own_doing)).unwrap_or_default();
         let blame = Blame::new(on_worker, death);
         let mut ended = Vec::new();
         for task in blame.running() {
@@ -833,7 +840,7 @@ impl Executor {
         for (task, attempt) in ended {
             let is_to_blame = crashed && blame.falls_on(task) && shard_log.tables().work_item(task).is_some();
             if let Some(crash) = death.in_task(&attempt).filter(|_| is_to_blame) {
-                let changes = self.earlier_changes.add(shard_log, &attempt);
+                let changes = self.earlier_changes.add(shard_log, &attempt, crash.is_own_doing);
                 record_crash(cx, shard_log, task, crash, changes);
             }
             if self.worker_pool.has_started(task) {

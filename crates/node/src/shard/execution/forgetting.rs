@@ -1,7 +1,7 @@
 //! A step that keeps ending its own process is about to be run afresh: see `tables/crashes.rs`. It fails instead if it
 //! would then make a change twice. Either way its program is told.
 
-use upwell_protocol::session::{Warning, When};
+use upwell_protocol::session::{NativeAppend, Warning, When};
 use upwell_protocol::{Failure, Map, OnDivergence, TaskId};
 use upwell_store::tables::{Progress, Record, Step, StepId};
 
@@ -29,17 +29,31 @@ impl Changes {
 /// What the crashed attempts at each step have said. A replay does not start a child that had ended, so it cannot say
 /// what that had changed.
 #[derive(Default)]
-pub(super) struct EarlierChanges(Map<(TaskId, u64), Changes>);
+pub(super) struct EarlierChanges(Map<(TaskId, u64), (Changes, LastAppends)>);
+
+/// Native code's last append to each file. Many a library appends its error to a log and exits, and other inputs get it
+/// past that. So such a step is run afresh, and fails only if it comes to the append again.
+pub(crate) type LastAppends = Map<u64, NativeAppend>;
 
 impl EarlierChanges {
     /// Returns all that is known of the step.
-    pub fn add(&mut self, shard_log: &ShardLog, attempt: &Attempt) -> Changes {
+    pub fn add(&mut self, shard_log: &ShardLog, attempt: &Attempt, is_own_doing: bool) -> Changes {
         self.0.retain(|(id, index), _| shard_log.tables().work_item(*id).is_some_and(|it| it.is_open(*index)));
-        let all = self.0.entry((attempt.step.work_item, attempt.step.index)).or_default();
+        let (all, appends) = self.0.entry((attempt.step.work_item, attempt.step.index)).or_default();
+        if is_own_doing {
+            appends.extend(&attempt.last_appends);
+        }
         all.has_any |= attempt.changes.has_any;
         all.outputs = all.outputs.max(attempt.changes.outputs);
         all.is_resumable |= attempt.changes.is_resumable;
         *all
+    }
+
+    /// It is none if the file has been cut back since.
+    pub fn is_repeat(&mut self, step: StepId, append: NativeAppend) -> bool {
+        let Some((all, appends)) = self.0.get_mut(&(step.work_item, step.index)) else { return false };
+        let last = appends.remove(&append.file).filter(|_| !all.is_resumable);
+        last.is_some_and(|last| append.number <= last.number && append.size_bytes >= last.size_bytes)
     }
 }
 

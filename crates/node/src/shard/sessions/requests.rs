@@ -488,12 +488,16 @@ impl RequestHandler<'_> {
                     judge_background(cx, self.shard_log, instance, &reason);
                 }
             }
-            Op::Repeat { reason } => {
-                if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
-                    replay.refuse_repeat(cx, self.shard_log, reason);
-                    if replay.attempt.must_end {
-                        self.end_process(asker);
-                    }
+            Op::Repeat { reason } => self.refuse_repeat(cx, asker, reason),
+            Op::WillAppend(append) => {
+                if self.executor.is_repeat(id.session, reader.task, append) {
+                    let reason = "its native code came to an append that it had made before it crashed";
+                    self.refuse_repeat(cx, asker, reason.into());
+                }
+            }
+            Op::HasAppended(append) => {
+                if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+                    attempt.last_appends.insert(append.file, append);
                 }
             }
             Op::KeepRecording { name } => {
@@ -622,6 +626,15 @@ impl RequestHandler<'_> {
             .work_item(step.work_item)
             .is_some_and(|work_item| work_item.has_call_on_trial() && is_new(work_item))
             && unwinding::fails_trial(cx, self.shard_log, self.executor, step.work_item)
+    }
+
+    fn refuse_repeat(&mut self, cx: &mut Context, asker: Asker, reason: String) {
+        if let Some(mut replay) = self.executor.replay(asker.id.session, asker.reader.task) {
+            replay.refuse_repeat(cx, self.shard_log, reason);
+            if replay.attempt.must_end {
+                self.end_process(asker);
+            }
+        }
     }
 
     /// Not only the attempt goes, since its process may hold what the replay did otherwise.

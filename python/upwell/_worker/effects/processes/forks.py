@@ -30,10 +30,21 @@ from upwell._worker.effects.processes import child_changes, child_maps, cluster_
 from upwell._worker.effects.sqlite import databases
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import children, disks, entropy, input_streams, lost_folders, made, outside, repeats
+from upwell._worker.replay import (
+    children,
+    disks,
+    entropy,
+    input_streams,
+    lost_folders,
+    made,
+    markers,
+    outside,
+    repeats,
+)
 
 _INPUT_LOG = site_of("process")
 _HAS_JOINED_CLUSTER = site_of("process with a session")
+_HAS_LASTING = site_of("process with a lasting change")
 _END = b"end of tape"
 """A child may be killed as it writes that."""
 
@@ -110,6 +121,8 @@ def _adapt_processes(module: Any) -> None:
             return start_for_real(self)
         if input_streams.run_as(input_stream, recall, _HAS_JOINED_CLUSTER):
             repeats.doubt()  # The cut that followed its end may be in reserve.
+        if input_streams.run_as(input_stream, recall, _HAS_LASTING):
+            markers.note_lasting(_HAS_LASTING, is_logged=True)
         past, file = input_streams.run_as(input_stream, _recall), io.FileIO(memory_file("tape"))
         path = None if past else f"/proc/{os.getpid()}/fd/{file.fileno()}"
         self.run = functools.partial(_run, self, past, path, disks.remade())
@@ -145,7 +158,9 @@ def _watch_ends(module: Any) -> None:
             with ended[1] as file:
                 report = file.readall()
             if report.endswith(_END):
-                input_log, may_have_heard, paths, has_joined_cluster = pickle.loads(report)
+                input_log, may_have_heard, paths, has_joined_cluster, has_lasting = pickle.loads(report)
+                if has_lasting:
+                    input_streams.run_as(ended[0], _log_lasting)
                 if has_joined_cluster:
                     input_streams.run_as(ended[0], _log_joining)
                 if has_input_log := input_log is not None and not (may_have_heard and self in _accompanied):
@@ -160,6 +175,14 @@ def _watch_ends(module: Any) -> None:
 def _log_joining() -> None:
     if Recorder.is_recording():
         record(_HAS_JOINED_CLUSTER, None)
+        outside.save()
+
+
+def _log_lasting() -> None:
+    """With no cluster nothing follows a child's system calls, so this is the only word of that."""
+    if Recorder.is_recording() and not Recorder.is_durable():
+        record(_HAS_LASTING, None)
+        markers.note_lasting(_HAS_LASTING, is_logged=False)
         outside.save()
 
 
@@ -179,7 +202,7 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
     if path:
         siblings.begin()
     children.is_child, saves, pid = True, outside.count_saves(), os.getpid()
-    handles.has_left_a_map = False
+    handles.has_left_a_map = children.has_lasting = False
     Recorder.mount(input_log := InputLog(past))
     try:
         child.run()
@@ -196,4 +219,5 @@ def _run(child: Any, past: bytes, path: str | None, remade: dict[str, str]) -> N
                 paths = [it for it in made.by_this_work_item() if it != path]
                 # What it has written to a map is written again, and so must be all that led up to that.
                 entries = None if handles.has_left_a_map or has_joined_cluster else bytes(input_log.take())
-                file.write(pickle.dumps((entries, siblings.may_have_heard(), paths, has_joined_cluster)) + _END)
+                report = entries, siblings.may_have_heard(), paths, has_joined_cluster, children.has_lasting
+                file.write(pickle.dumps(report) + _END)
