@@ -293,7 +293,7 @@ An output that can have no cut [now fails its step](no-wait-gives-up.md), so `te
 
 ## A lost folder's error
 
-`missing_folder_is_missed_after_a_checkpoint.py` and `lost_folder_is_listed_in_part.py` demanded `FileNotFoundError`, which code [takes for an absent file](bugs/F1533-missing-folder-comes-back-empty.md). Each now demands `RuntimeError`, and is otherwise unchanged. Nobody else has read this yet.
+`missing_folder_is_missed_after_a_checkpoint.py` and `lost_folder_is_listed_in_part.py` demanded `FileNotFoundError`, which code [takes for an absent file](bugs/F1533-missing-folder-comes-back-empty.md). Each now demands `RuntimeError`, and is otherwise unchanged.
 
 `test_a_call_that_was_cut_short_adds_to_a_map…` sets up an obstacle, and its replay lasts six seconds. So it excuses "runs for long" by that obstacle's words, as 0.2.0 did by any.
 A second reading found the two programs of F1533 that now demand `RuntimeError` as strict as before.
@@ -301,3 +301,28 @@ A second reading found the two programs of F1533 that now demand `RuntimeError` 
 ## A connection with no key
 
 `kept_connection_shows_a_lost_native_draw.py` took a connection on which nothing was sent for an empty key. A replay now connects, finds that it would send another key, and [turns to its cut](bugs/R3201-send-showed-a-lost-draw.md#a-native-draw-on-a-python-socket). So the program counts only what was sent, and still fails for any second key, or for none.
+
+## A fifth reading, from `5b4d25da` to `5d9658f3`
+
+It took the changes that had had no second reader. The reader wrote none of them, and the verdicts rest on reading.
+
+| Change | As strict? | Why |
+|---|---|---|
+| `on_divergence="warn"` in `tests/released` | Yes | It was the default of each release that begins that work, and no assertion has changed. `inputs.py` keeps the default, so a replay that an upgrade makes differ still fails. No test has an old release's work that differs under the new default |
+| The same for the unseeded rollout of `test_hard_cases.py` | Yes | The seeded one keeps the default |
+| The excused warning in `test_inputs.py`'s test of a map | **No**, and put right | It excused any warning that names that obstacle, such as that of a recovery without it. 0.2.0 excused only "runs for long". It now needs both |
+| The chaos checker's stays | Stricter | Equal notes are no longer excused, and a replay notes its real times |
+| The three noisy tasks of the chaos load | Yes | Their option was the default. But `rollout` has it for its seeded runs too, and no task of that load differs under the new default, so chaos never sees that error |
+| `docs/specification.md` | Yes | No numbered promise has changed. N4 and the generators admit an error where they admitted a repeat |
+| `docs/guarantees.md` | Yes | Two limits have become bugs. Each new admission has a bug's ID, or is the user's choice. What it says of `"every_output"` was false for files ([R4300](bugs/R4300-every-output-missed-files.md)) |
+
+It also tried the last mends of each area with new programs.
+
+| Mend | Outcome |
+|---|---|
+| A savepoint for the first prints after a native draw; a private node's prints | Right through 20 kills |
+| Native files of an actor that ends itself | Right beside OpenSSL, BLAS, PyTorch and DuckDB. Beside a thread the file was unreadable, as F2704 said |
+| What a job writes unrecorded, through a link, or to ignore; a crashing task's fork | The programs that had found them are right, or raise with one line written |
+| A threaded actor's writes are compared | Right under a lock. With none, appends to one descriptor were doubled and lost, as in 0.2.0 (F4304) |
+| The node keeps a file open for deferred appends | A script that had just been appended to could not be run, 13 times of 100 (F4305) |
+| A restored child's doubted bytes, cuts past a waiting client, early finalizers, runs of Tune, and F2709 | Only read. Nothing was found |

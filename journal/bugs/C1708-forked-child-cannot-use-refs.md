@@ -51,3 +51,6 @@ A command that runs Python was left alone. One that has ended is not run again, 
 **Not covered:** a fork within `unrecorded()`, or by native code. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.
 
 Before the bare forks were added, a second reading found the argument sound for children that run side by side, and noted that no fix for a lone child has been built.
+
+A second reading of the bare forks, at `5d9658f3`, tried 14 shapes with and without a kill: forks in a loop, a terminal's, a daemon's, a thread's, retries, and cuts between two calls. No call was made twice.
+One raised with no failure: two bare forks of a `multiprocessing` child each started a process, and those had one name.

@@ -7,3 +7,5 @@
 **Fix.** Such a task counts as having read something unrecorded from its start.
 
 **Test.** `listed/every_output_misses_files.py`.
+
+**That reading** killed such a task three times in each of 17 runs. Calls, tasks, `put`, SQLite, commands, threads and a generator's items were right before the fix too.

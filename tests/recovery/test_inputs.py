@@ -983,4 +983,5 @@ def test_a_call_that_was_cut_short_adds_to_a_map_once_and_keeps_what_others_wrot
     upwell.get(tally.add.remote())
     assert np.fromfile(path, np.int64).tolist() == [22, 10, 7]
     # The replay waits for seconds, and its map is an obstacle to a snapshot meanwhile.
-    assert [it for it in testbed.warnings() if f"({path}) is open for both reading and writing" not in it] == []
+    excused = "runs for long, and can have no snapshot", f"({path}) is open for both reading and writing"
+    assert [it for it in testbed.warnings() if not all(words in it for words in excused)] == []
