@@ -193,6 +193,8 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1512](bugs/F1512-subclassed-connection.md): a SQLite connection of the user's own class committed twice.
 - [F1513](bugs/F1513-commit-in-doubt.md): a commit in doubt was dropped if another had added a row. **Still open, in whole or in part.**
 - [F4301](bugs/F4301-rebuilt-index-revives-a-commit.md): a commit to a WAL that was found not made came back, and was made again.
+- [F4302](bugs/F4302-commit-beside-a-blob.md): a transaction that had used a blob was committed twice.
+- [F4303](bugs/F4303-blob-write-hangs.md): a task that wrote to a blob hung.
 - [F1514](bugs/F1514-replay-with-other-keys.md): a replay with other native keys took the logged commits for its own.
 - [F1515](bugs/F1515-open-transaction-gets-new-times.md): an open transaction was run again with the time of the recovery.
 - [F1521](bugs/F1521-refused-by-its-predecessor.md): a task was refused a lock by its own earlier attempt.
@@ -524,6 +526,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1533](bugs/F1533-missing-folder-comes-back-empty.md): a working folder that a recovery lacks comes back empty. **Still open, in whole or in part.**
 - [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay. **Still open, in whole or in part.**
 - [R4300](bugs/R4300-every-output-missed-files.md): `checkpoint="every_output"` did not cover changes to files.
+- [O4306](bugs/O4306-edit-left-out-in-silence.md): `upwell replay` left an edit out in silence.
 - [R1115](bugs/R1115-stand-ins-differ.md): two stand-ins differed from their originals.
 - [K1407](bugs/K1407-ids-change-in-a-pickle.md): the `id`s that an actor with pickles had given out found nothing.
 - [K1408](bugs/K1408-no-pickle-and-no-snapshot.md): an actor that asked for pickles, and could have none, died of a native draw.

@@ -58,3 +58,6 @@ A hard link would keep a removed WAL, but not its index, and complete frames may
 **A second reading** of the frames, at `5d9658f3`, killed a worker at each write, sync and attribute of a commit. It tried 17 shapes of transaction, alone and with an equal commit by a driver or a worker: 456 kills. Sixteen shapes were never lost or doubled, where 0.2.0 got 6 of 26 wrong for the plainest.
 The one with a blob was doubled, as in 0.2.0 (F4302), and so was a commit after two deaths ([F4301](F4301-rebuilt-index-revives-a-commit.md)). A file's only writer got the error at 3 of 10 places if it connected for each call, where 0.2.0 was right.
 Beside another writer, so did a few kills in a commit by `RELEASE`, or with FTS5 or `auto_vacuum`.
+
+A second reading killed a worker at each system call of such a commit. A sole writer that connects for each call raised at 3 points of 10, since the index of a new WAL lacks its salt. That now comes from the WAL's own header, and all 10 are right.
+It also found [F4301](F4301-rebuilt-index-revives-a-commit.md) and [F4302](F4302-commit-beside-a-blob.md).

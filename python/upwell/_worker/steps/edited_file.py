@@ -77,6 +77,8 @@ class EditedFile:
                 self._run(changed := _changed(old_class.body, new_class.body), _globals_of(cls) or variables, scope)
                 for attribute in _names_in(changed) & scope.keys():
                     setattr(cls, attribute, scope[attribute])
+                if stale and new_class.decorator_list and _variables_in(changed):  # as a dataclass's defaults
+                    self._leave_out(path, "its decorator has used the former values")
 
     def _run(self, statements: list[ast.stmt], variables: _Namespace, scope: _Namespace) -> None:
         exec(compile(ast.Module(statements, []), self._file, "exec", dont_inherit=True), variables, scope)
@@ -90,6 +92,42 @@ class EditedFile:
 
     def _leave_out(self, what: str, why: str) -> None:
         _say(f"the edit of {self._file} is left out of {what}, whose lines may be shown wrongly: {why}")
+
+
+def report_derived(versions: dict[str, tuple[bytes, bytes]]) -> None:
+    """Takes each file's source before and now. A statement that is the same is not run again, since it may have made
+    state, so what it has computed or imported from an edited variable stays as it was."""
+    bodies = {file: [_variables_in(ast.parse(it).body) for it in both] for file, both in _that_parse(versions)}
+    edited = set[str]()
+    for file, (old, new) in bodies.items():
+        edited |= (names := _names_in(_changed(old, new)))
+        for name in sorted(_names_in(_changed(new, old)) - names):
+            _say(f"the edit of {file} may be left out of {name}, which a statement that is gone had set")
+    for file, (old, new) in bodies.items():
+        changed = _changed(old, new)
+        for statement in (it for it in new if it not in changed and edited & _names_read_in(it)):
+            _say(f"an edit may be left out of what line {statement.lineno} of {file} had made of the former value")
+
+
+def _that_parse(versions: dict[str, tuple[bytes, bytes]]) -> Iterator[tuple[str, tuple[bytes, bytes]]]:
+    for file, both in versions.items():
+        with contextlib.suppress(SyntaxError, ValueError):
+            for source in both:
+                ast.parse(source)
+            yield file, both
+
+
+def _variables_in(body: list[ast.stmt]) -> list[ast.stmt]:
+    """Those of classes too, but no definitions."""
+    inner = [it for node in body if isinstance(node, ast.ClassDef) for it in _variables_in(node.body)]
+    return inner + [it for it in body if not isinstance(it, _DEFINITIONS)]
+
+
+def _names_read_in(statement: ast.stmt) -> set[str]:
+    nodes = list(ast.walk(statement))
+    loaded = {it.id for it in nodes if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Load)}
+    attributes = {it.attr for it in nodes if isinstance(it, ast.Attribute)}
+    return loaded | attributes | {name.name for it in nodes if isinstance(it, ast.ImportFrom) for name in it.names}
 
 
 def _say(text: str) -> None:

@@ -18,7 +18,7 @@ from upwell._core.process import attached
 from upwell._core.recording import unrecorded
 from upwell._core.sources import importer, layers, ownership
 from upwell._worker.replay import own_modules
-from upwell._worker.steps.edited_file import EditedFile
+from upwell._worker.steps.edited_file import EditedFile, report_derived
 
 
 @unrecorded()
@@ -69,6 +69,7 @@ def _apply(
             before, source = copies.get(file) or (recorded.get(file), importer.read(file))
             if source is not None and source != before:
                 EditedFile(file, before, source).apply(functions, classes, is_loaded=is_restored)
+    report_derived({file: (before, importer.read(file) or before) for file, before in recorded.items()} | copies)
 
 
 def _is_edited_script(file: str) -> bool:

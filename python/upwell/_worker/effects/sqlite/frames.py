@@ -22,7 +22,7 @@ Mark = Sequence[Any]
 """The number of the last frame that was written ahead of the commit, and its header in hex."""
 
 _INDEX_HEADER_BYTES, _LAST_COMMITTED, _INDEX_SALT = 48, slice(16, 20), slice(32, 40)
-_WAL_HEADER_BYTES, _PAGE_SIZE = 32, slice(8, 12)
+_WAL_HEADER_BYTES, _PAGE_SIZE, _WAL_SALT = 32, slice(8, 12), slice(16, 24)
 _FRAME_HEADER_BYTES, _PAGE, _COMMIT, _SALT = 24, slice(0, 4), slice(4, 8), slice(8, 16)
 _FIRST_PAGE = (1).to_bytes(4, "big")
 
@@ -55,6 +55,8 @@ def mark(connection: Any, address: int, path: str) -> Mark | None:
     """For a transaction that has just written all its pages, and had written none before."""
     with contextlib.suppress(OSError, TypeError, IndexError, _sqlite3.Error):
         committed, salt = _index(path)
+        if not committed:  # The index learns a new WAL's salt only from its first commit.
+            salt = _read(f"{path}-wal", _WAL_HEADER_BYTES)[_WAL_SALT]
         others = [text_of(name) for _, name, _ in query(connection, "pragma database_list")[1:]]
         count = sqlite_functions.pages_written(address)  # To any of its files.
         if count and _has_index(connection) and all(sqlite_functions.is_writing(address, it) is False for it in others):

@@ -71,12 +71,18 @@ def run(database: int, text: str) -> bool:
 
 
 def has_open_blob(database: int) -> bool:
-    """SQLite lists one as a statement that has no text."""
-    statement = None
-    while statement := _ask("next_stmt", c_void_p, c_void_p(database), c_void_p(statement)):
-        if not _ask("sql", c_void_p, c_void_p(statement)):
-            return True
-    return False
+    """SQLite lists one as a statement that has no text. A thread that has the connection's mutex may be writing to
+    one, and waiting for the very cut that asks."""
+    mutex, statement = c_void_p(_ask("db_mutex", c_void_p, c_void_p(database))), None
+    if _ask("mutex_try", c_int, mutex):
+        return True
+    try:
+        while statement := _ask("next_stmt", c_void_p, c_void_p(database), c_void_p(statement)):
+            if not _ask("sql", c_void_p, c_void_p(statement)):
+                return True
+        return False
+    finally:
+        _ask("mutex_leave", None, mutex)
 
 
 def _ask(name: str, returns: Any, *args: Any) -> Any:

@@ -511,12 +511,13 @@ class Session:
 
     def _settle(self, connection: Any, intent: Intent | int | None, *, is_lone: bool) -> Outcome | None:
         """The outcome of a commit that an earlier attempt began, unless it is to be made."""
-        if not (is_lone or self.held) or self._is_gone or owned.is_rebuilt(self.path) or disks.is_remade(self.path):
+        is_known = isinstance(intent, Intent)  # Formats 35 and 36 have no witness.
+        is_live = not (is_lone or self.held)  # Something has needed the transaction to be run again already.
+        if (is_live and not is_known) or self._is_gone or owned.is_rebuilt(self.path) or disks.is_remade(self.path):
             return None
-        with unrecorded():  # Formats 35 and 36 have no witness.
-            is_known = isinstance(intent, Intent)
+        with unrecorded():
             is_done, witness = commits.verdict(connection, self.files()[0], intent) if is_known else (None, None)  # type: ignore[arg-type]
-        held, what = self.held, f"a commit to {self.path}"
+        held, what = self.held or self.transaction.statements, f"a commit to {self.path}"
         try:
             if is_done is None:
                 raise OutcomeUnknownError(
@@ -532,6 +533,8 @@ class Session:
         if not is_done:
             return None
         commits.sync(self.files())
+        if is_live and (self._has_conflict or self._void_ids or (self._private.has_any and not held)):
+            notices.refuse(self.path, f"it had made {what}, whose transaction cannot be followed again as it was")
         self.held = []
         with unrecorded():
             self._make_private_state(connection, held)
