@@ -18,20 +18,18 @@ One value was seen early: a forked child's own UUID, on a connection that it kee
 `effects/network/drawn_sends.py` has the fix. Its tests are `promises/kept_connection_shows_a_lost_native_draw.py`, which was wrong three times of three, and `promises/conversations_after_native_draws.py`.
 
 - **Drawn before connecting:** a savepoint is taken, with the socket still unconnected. The recovery has the same key, whatever the server answers.
-- **Drawn later:** the next send waits for a cut, which is in reserve, and 64 sends log their checksums. A replay that has heard the same and comes to say something else turns to that cut, or raises if there is none.
-  The restored process connects again and sends what it had sent. It gets `ConnectionResetError` if the answers differ, or with TLS, a Unix socket, over 1 MB sent, or a connection of an earlier call.
-  What preceded the differing send so goes out three times. A replay that has started a thread may have replaced the reserve with a cut of its own, and then raises.
+- **Drawn before the server's first answer,** on plain TCP: up to 16 sends log their checksums, and each waits for a cut, which is in reserve. A replay that comes to say something else turns to that cut, if it has one.
+  The restored process connects again and sends what it had sent. Once an answer is in the log nothing is compared.
 
 | Option | Why not |
 |---|---|
 | Record `getrandom` (on paper) | A pool's seed would come again in another worker, whose later tasks would then repeat the first one's keys |
-| Always go on from the cut | A login by a native nonce is reset. See the first row below |
 | No savepoint, and every later send compared | One draw made each plain send cost 6 ms for 0.07, for the work item's life |
-| A new socket in the reset one's place | An event loop waited for the old one for good. So that is disconnected, and connected again |
-| A cut only after each draw | A recorded UUID that was sent after that cut was drawn afresh. So each such send has a cut too |
+| A cut only after each draw | A recorded UUID that was sent after that cut was drawn afresh |
+| A new socket in the reset one's place | It lost its options, and an event loop waited for the old one for good |
+| Compare after answers too, and raise if there is no cut ([the patch](../patches/compare-answered-sends.diff)) | Keys were then right wherever the answers came again. But a second reading found five programs that it broke: logins by a native nonce (an actor's, one over TLS, one with a GPU, one that is challenged), and an address sent over TLS. A loop that read the clock took 27 ms a send for 2.2 |
 
-**Cost.** Nothing without a draw, and one savepoint for a draw before connecting. A send that follows a draw on an open connection, or an input after one, takes a cut: 3 to 20 ms on a crowded machine, where a save took 1 to 3.
-A client that opens with a native nonce, is challenged, and has a later cut now meets `ConnectionResetError`, where it logged in again. Its calls are those of one that sends a key and is answered differently the second time.
+**Cost.** Nothing without a draw, and one savepoint for a draw before connecting. A draw between connecting and the first answer begins cuts: 150 sends of the time of day by a task of 160 MB then took 11 ms each, for about 2.5.
 
 ## Given up
 
@@ -39,8 +37,8 @@ A client that opens with a native nonce, is challenged, and has a later cut now 
 
 | Clause | Attempt | What broke |
 |---|---|---|
-| A native draw on a socket that is not followed (native code's, an async actor's, one that threads share), or after an answer that differs in the replay | Go on from the cut ahead of the send | A task that logs in by a nonce raised `ConnectionResetError`, where it logs in again. A nonce and a key make the same calls, but one needs a new connection and the other the old draw. Native TLS always has such a nonce |
-| One that is first sent over 64 sends later | Compare them all | 90 times as slow, as above |
+| A native draw on a Python socket after an answer (`promises/answered_connection_shows_a_lost_native_draw.py`), over TLS, or after 16 sends | The last option above | As it says. A nonce and a key make the same calls, but one needs a new connection and the other the old draw |
+| One on a socket that is not followed: native code's, an async actor's, or one that threads share | Go on from the cut ahead of the send | A task that logs in by a nonce raised `ConnectionResetError`, where it logs in again. Native TLS always has such a nonce |
 | A native draw on standard error, or in a print that precedes a crash | A cut ahead of the write | The key was right. But each process that goes on from that cut crashes again. Of 30 tasks that abort on half of their draws, 14 failed for 5 with one retry, and 4 for 1 with three. A line after a draw took 14 ms for 0.15 |
 | A child's own clock or native draw (`promises/childs_send_shows_a_lost_time.py`) | A cut ahead of each of its sends | A child that only asks a server was restored with its connection reset, and ended with status 1. Today it starts again, and is right |
 | Memory shared with a child, which sends what it finds | Each of its sends waits for its parent's inputs | The key was right. But nothing tells which sends rest on a store: beside a parent that polls, each took 1.1 ms for 0.055 |

@@ -893,10 +893,6 @@ class Nondeterminism:
         """Whether native code has drawn entropy since the last logged change."""
 
     @staticmethod
-    def count_unsaved_draws() -> int:
-        """It grows with each native draw, but is 0 while a snapshot is sure to have them all."""
-
-    @staticmethod
     def cover_send() -> None:
         """Waits for a cut, if the work item can have one."""
 

@@ -22,7 +22,8 @@ class Handler(socketserver.StreamRequestHandler):
             name, verb, word = line.decode().split()
             if verb == "key":
                 keys[name].add(word)
-            elif verb == "wait":
+                continue
+            if verb == "wait":
                 waiting.add(name)
                 is_over.wait()
             self.wfile.write(f"{uuid.uuid4().hex if verb == 'challenge' else 'ok'}\n".encode())
@@ -37,16 +38,18 @@ class Client:
     def __init__(self, name, port):
         self.name, self.connection = name, socket.create_connection(("127.0.0.1", port))
 
-    def ask(self, verb, word="-"):
+    def tell(self, verb, word="-"):
         self.connection.sendall(f"{self.name} {verb} {word}\n".encode())
+
+    def ask(self, verb, word="-"):
+        self.tell(verb, word)
         return self.connection.recv(100).decode().strip()
 
 
 async def talk_in_a_loop(name, port):
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
-    for line in f"key {(key := draw())}", "wait -":
-        writer.write(f"{name} {line}\n".encode())
-        await reader.readline()
+    writer.write(f"{name} key {(key := draw())}\n{name} wait -\n".encode())
+    await reader.readline()
     return {key}
 
 
@@ -59,19 +62,15 @@ def talk(name, port):
         case "before_connecting":
             for _ in range(100):
                 client.ask("challenge")
-            client.ask("key", sent[0])
-        case "in_a_loop" | "in_a_call":
-            for _ in range(3):
-                sent.append(draw())
-                client.ask("hello")
-                client.ask("key", sent[-1])
-        case "then_recorded":
+            client.tell("key", sent[0])
+        case "after_connecting" | "in_a_call":
             for key in draw, draw, lambda: uuid.uuid4().hex, lambda: uuid.uuid4().hex:
                 sent.append(key())
-                client.ask("key", sent[-1])
+                client.tell("key", sent[-1])
         case "nonce_first":
-            client.ask("login", draw())
-            client.ask("hello")
+            client.ask("login", client.ask("challenge", draw()))
+            sent.append(uuid.uuid4().hex)
+            client.tell("key", sent[0])
         case "nonce_after_challenge":
             client.ask("login", client.ask("challenge") + draw())
             client.ask("challenge")
@@ -97,15 +96,7 @@ def main():
     port, own = server.server_address[1], ray.get_runtime_context().get_node_id()
     victim = next(it["NodeID"] for it in ray.nodes() if it["NodeID"] != own)
     there = {"scheduling_strategy": NodeAffinitySchedulingStrategy(victim, soft=True)}
-    names = [
-        "before_connecting",
-        "in_a_loop",
-        "then_recorded",
-        "nonce_first",
-        "nonce_after_challenge",
-        "never_sent",
-        "asyncio",
-    ]
+    names = ["before_connecting", "after_connecting", "nonce_first", "nonce_after_challenge", "never_sent", "asyncio"]
     refs = {name: ray.remote(num_cpus=0, **there)(talk).remote(name, port) for name in names}
     refs["in_a_call"] = Talker.options(**there).remote().talk.remote("in_a_call", port)
     assert until(lambda: len(waiting) == len(refs), 60), waiting

@@ -361,11 +361,6 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
-    fn count_unsaved_draws() -> u64 {
-        output_gate::count_unsaved_draws()
-    }
-
-    #[staticmethod]
     fn cover_send() {
         crate::files::cover_send();
     }

@@ -6,7 +6,7 @@
 //! A call that is somebody else's to record still waits for all that the process has been told.
 
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use upwell_client::{Error, Gate, Host, Recorder, Session, TaskContext, Worker};
 use upwell_interpose::{Excuse, Output, Showing, Syscall};
@@ -23,12 +23,10 @@ static IS_DRAW_NEW: AtomicBool = AtomicBool::new(false);
 static IS_DRAW_UNSENT: AtomicBool = AtomicBool::new(false);
 /// Nor has a print.
 static IS_DRAW_UNPRINTED: AtomicBool = AtomicBool::new(false);
-static DRAWS: AtomicU64 = AtomicU64::new(0);
 static PASSED_FORKS: AtomicU32 = AtomicU32::new(0);
 
 pub fn note_draw() {
     [&HAS_DRAWN, &IS_DRAW_NEW, &IS_DRAW_UNSENT, &IS_DRAW_UNPRINTED].iter().for_each(|flag| flag.store(true, SeqCst));
-    DRAWS.fetch_add(1, SeqCst);
     cutting::note_draw();
 }
 
@@ -42,10 +40,6 @@ pub fn look_for_draws() {
 pub fn has_drawn() -> bool {
     look_for_draws();
     HAS_DRAWN.load(SeqCst)
-}
-
-pub fn count_unsaved_draws() -> u64 {
-    if has_drawn() { DRAWS.load(SeqCst) } else { 0 }
 }
 
 /// If so, even a change that could be made twice needs a save.

@@ -11,7 +11,6 @@ import _socket
 import collections
 import contextlib
 import copy
-import ctypes
 import errno
 import functools
 import io
@@ -39,7 +38,6 @@ _ANSWER_BYTES = 100
 """What it takes to keep an empty one."""
 _HANDSHAKE = b"\x16\x03"
 """Of TLS that is not `ssl.SSLSocket`'s, and so is seen only encrypted, by keys that native code has drawn."""
-_MAX_RESENT_BYTES = 1 << 20
 _WAS_SILENT, _IS_VOID = 1, 2
 _TIMEOUT_S, _TICK_S = 5.0, 0.001
 _UNFOLLOWED = "fileno", "detach", "recvfrom", "recvfrom_into", "recvmsg", "recvmsg_into", "sendto"
@@ -90,18 +88,15 @@ class _Conversation:
     """What sends and receives for it."""
 
     site: int | None = None
+    opening: drawn_sends.Opening | None = None
 
-    def __init__(self, log: Callable[[Any], None], site: int | None = None, address: Any = None) -> None:
-        self.thread, self.site, self._address = threading.get_ident(), site, address
+    def __init__(self, log: Callable[[Any], None], site: int | None = None) -> None:
+        self.thread, self.site = threading.get_ident(), site
         self.inner: list[Any] = []
         """The entries of the connections that its client has made beside it. None is one that cannot be replayed."""
         self._log, self._input_stream = log, Recorder.input_stream()
         self._answers: list[_Answer] = []
-        self._sent_bytes = self._checksum = self._size_bytes = self._heard_checksum = 0
-        self._sent, self._how = bytearray(), -1
-        """The first bytes that it has sent, and how it has been shut down."""
-        self._restores: int | None = None
-        """How many there had been, once it may have shown a native draw."""
+        self._sent_bytes = self._checksum = self._size_bytes = 0
         self._heard_at = time.monotonic()
         self._facts: dict[Any, Any] = {}
         self._group: set[_Conversation] = set()
@@ -113,8 +108,14 @@ class _Conversation:
 
     def give_up(self, sock: Any) -> None:
         _open.pop(id(sock), None)  # Another thread may have done so.
+        self._end_opening()
         if Recorder.is_recording() or self.thread != threading.get_ident():
             _unfollowed.add(sock)
+
+    def _end_opening(self) -> None:
+        if self.opening:
+            self.opening.end()
+        self.opening = None
 
     def note_unrecorded_use(self) -> None:
         """If it is the first, that is a request which is logged by itself, or one that is meant to be repeated."""
@@ -125,11 +126,9 @@ class _Conversation:
             Recorder.set_paused(was_paused)
 
     def send(self, sock: Any, name: str, data: Any, *args: Any) -> Any:
-        if self.site is not None and drawn_sends.count_draws():
-            self._restores = outside.restores if self._restores is None else self._restores
-            drawn_sends.compare((self.site, self._sent_bytes, self._checksum, self._heard_checksum), bytes_of(data))
+        really = functools.partial(getattr(self.wire, name), sock, data, *args)
         try:
-            count = self._across_restore(sock, name, data, *args)
+            count = self.opening.send(sock, bytes_of(data), really) if self.opening else really()
         except BlockingIOError:
             raise
         except BaseException:
@@ -137,60 +136,24 @@ class _Conversation:
             raise
         sent = bytes_of(data)[:count]
         self._sent_bytes, self._checksum = self._sent_bytes + len(sent), zlib.crc32(sent, self._checksum)
-        self._sent += sent[: _MAX_RESENT_BYTES - len(self._sent)]
         self._heard_at = time.monotonic()
         if sent[:2] == _HANDSHAKE or self._sent_bytes > responses.MAX_BODY_BYTES:
             self.give_up(sock)
         return count
 
     def receive(self, sock: Any, size_bytes: int, flags: int) -> bytes:
+        really = functools.partial(self.wire.recv, sock, size_bytes, flags)
         try:
-            data: bytes = self._across_restore(sock, "recv", size_bytes, flags)
+            data: bytes = self.opening.across_restore(sock, really) if self.opening else really()
         except BlockingIOError:
             raise
         except OSError as error:
             self._note(type(error)(*error.args))
             raise
-        self._heard_checksum = zlib.crc32(data, self._heard_checksum)
+        self._end_opening()
         self._note(data)
         self._grow(sock, len(data))
         return data
-
-    def _across_restore(self, sock: Any, name: str, *args: Any) -> Any:
-        """The cut that has its draw finds it reset. It is then held again, as the replay would have done."""
-        while True:
-            try:
-                return getattr(self.wire, name)(sock, *args)
-            except ConnectionError:
-                is_all_kept = self.wire is _raw and len(self._sent) == self._sent_bytes and not self.inner
-                if self._restores in (None, outside.restores) or not (is_all_kept and self._is_of_this_step()):
-                    raise
-            self._restores = outside.restores
-            repeats.allow(f"a connection to {repeats.name_of(self._address)}")
-            if not (_disconnect(sock) and self._say_again(sock)):
-                self.give_up(sock)
-                raise ConnectionResetError("a recovery could not bring the server to where it was")
-
-    def _say_again(self, sock: Any) -> bool:
-        """Connects, and sends all that it has sent. It stops at the first answer that does not come again."""
-        timeout, position, wire = sock.gettimeout(), 0, _raw
-        sock.settimeout(timeout or _TIMEOUT_S)
-        try:
-            _raw.connect(sock, self._address)
-            for answer in self._answers:
-                wire.sendall(sock, self._sent[position : answer.sent_bytes])
-                position = answer.sent_bytes
-                if isinstance(answer.content, _Handshake):
-                    self.wire.shake_hands()
-                    wire = self.wire
-                elif isinstance(answer.content, bytes) and not _comes_again(wire, sock, answer.content):
-                    return False
-            wire.sendall(sock, self._sent[position:])
-            if self._how >= 0:
-                _raw.shutdown(sock, self._how)
-            return True
-        finally:
-            sock.settimeout(timeout)
 
     def _note(self, content: bytes | Exception | _Wait | _Handshake | None) -> None:
         before, self._heard_at = self._heard_at, time.monotonic()
@@ -222,6 +185,7 @@ class _Conversation:
 
     def shake_hands(self, sock: Any, wire: Any) -> None:
         """All that follows is seen above the encryption."""
+        self._end_opening()
         try:
             wire.shake_hands()
         except BaseException:
@@ -236,23 +200,23 @@ class _Conversation:
         return fact
 
     def shut_down(self, sock: Any, how: int) -> None:
+        self._end_opening()
         _raw.shutdown(sock, how)
-        self._how = how
 
     def close(self, sock: Any) -> None:
         del _open[id(sock)]
+        input_stream = Recorder.input_stream()
         self._is_whole = all(self.inner) and self._is_all_seen()
         self._note(None)
         group, self._group = self._group or {self}, set()
         for member in group.intersection(list(_open.values())) if len(group) > 1 else ():
             member._size_bytes += self._size_bytes
-        if all(it._is_whole and it._is_of_this_step() for it in group):
+        if all(
+            it._is_whole and (it._input_stream and it._input_stream.step) == (input_stream and input_stream.step)
+            for it in group
+        ):
             for it in group:
                 input_streams.run_as(it._input_stream, it._log, (it._answers, it._facts, it.inner))
-
-    def _is_of_this_step(self) -> bool:
-        input_stream = Recorder.input_stream()
-        return (self._input_stream and self._input_stream.step) == (input_stream and input_stream.step)
 
     def _is_all_seen(self) -> bool:
         if not self.is_number_shown:
@@ -282,10 +246,25 @@ class _Replay(_Conversation):
             repeats.refuse_second_version()
         repeats.turn_to_reserve()
         del _open[id(sock)]
-        if not self._say_again(sock):
-            self._begin_again()
-            outside.report_change("what it received on a socket")
-            raise ConnectionResetError("a replay has used answers that the server no longer gives")
+        timeout, position, wire = sock.gettimeout(), 0, _raw
+        sock.settimeout(timeout or _TIMEOUT_S)
+        try:
+            _raw.connect(sock, self._address)
+            for answer in self._answers:
+                wire.sendall(sock, self._sent[position : answer.sent_bytes])
+                position = answer.sent_bytes
+                if isinstance(answer.content, _Handshake):
+                    self.wire.shake_hands()
+                    wire = self.wire
+                elif isinstance(answer.content, bytes) and not _comes_again(wire, sock, answer.content):
+                    self._begin_again()
+                    outside.report_change("what it received on a socket")
+                    raise ConnectionResetError("a replay has used answers that the server no longer gives")
+            wire.sendall(sock, self._sent[position:])
+            if self._how >= 0:
+                _raw.shutdown(sock, self._how)
+        finally:
+            sock.settimeout(timeout)
 
     def note_unrecorded_use(self) -> None:
         pass
@@ -398,12 +377,6 @@ def bytes_of(buffer: Any) -> memoryview:
         return memoryview(b"".join([buffer]))
 
 
-def _disconnect(sock: Any) -> bool:
-    """Only TCP's can be. A new socket in its place would be unknown to the selectors that have this one."""
-    no_address = bytes(16)  # Its family is `AF_UNSPEC`.
-    return not ctypes.CDLL(None).connect(_raw.fileno(sock), no_address, len(no_address))
-
-
 def _comes_again(wire: Any, sock: Any, content: bytes) -> bool:
     while content and (data := wire.recv(sock, len(content))) and content.startswith(data):
         content = content[len(data) :]
@@ -419,10 +392,10 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     if outer := _held_by_client(frame, sock):
         return _connect_inner(of(outer), sock, address)
     if not _open and not _unfollowed:
-        drawn_sends.save_before_connecting(_raw.fileno(sock))
+        drawn_sends.save_before_connecting(sock)
     past = recall(place := sites.at(frame, "connect", outside.describe(address)))
     site = past[0] if past else record(place, _new_site())
-    request = Request(site)
+    request, opening = Request(site), drawn_sends.Opening(sock, site, address)
     while request.is_logged and recall(site ^ _IS_VOID):
         request = Request(site)
     if request.is_logged:
@@ -434,7 +407,8 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     if past and not recall(site ^ _WAS_SILENT):
         repeats.allow(f"a connection to {repeats.name_of(address)}")
     outside.save_news(only_reads=True)
-    _open[id(sock)] = _Conversation(functools.partial(_log, request, site), site, address)
+    _open[id(sock)] = conversation = _Conversation(functools.partial(_log, request, site), site)
+    conversation.opening = opening
     try:
         return excused(_raw.connect)(sock, address)
     except BlockingIOError:
