@@ -142,6 +142,7 @@ STARTERS = {
     "system": lambda words: os.system(shlex.join(words)),
     "asyncio": lambda words: asyncio.run(by_asyncio(words)),
     "fork and exec": lambda words: os.spawnv(os.P_WAIT, words[0], words),
+    "posix_spawn": lambda words: os.waitpid(os.posix_spawn(words[0], words, os.environ), 0),
     "a child's": lambda words: in_a_spawned_child(subprocess.run, words),
 }
 
@@ -156,7 +157,7 @@ def commander(folder, starter, manner):
     STARTERS[starter]([*words, manner])
 
 
-RAISING = [(it, "call") for it in STARTERS] + [(it, "after a cut") for it in ("run", "Popen", "system")]
+RAISING = [(it, manner) for it in STARTERS for manner in ("call", "after a cut")]
 GOING_ON = [("run", it) for it in ("own actor", "another cluster", "after one that has ended")]
 
 

@@ -8,7 +8,7 @@ from __future__ import annotations
 import os
 import sys
 import threading
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from upwell._core.process import attached, process
 from upwell._core.recording import site_of
@@ -45,7 +45,11 @@ class Place(NamedTuple):
     """That made it, if it is a bare fork. Its parent knows it by no PID, so its refusal is noted under this."""
 
     def as_variable(self) -> str:
-        return f"{self.driver} {self.token}"
+        return f"{self.driver} {self.token} {self.step}"
+
+    def refuse(self) -> NoReturn:
+        self._replace(token=self.step or self.token).notes(REFUSED, "", b"")
+        raise NondeterminismError(f"This process's parent was recovered after a failure, and {REASON}.")
 
     def notes(self, kind: str = "", name: str = "", nonce: bytes | None = None) -> dict[str, bytes]:
         """Leaves one if there is a nonce. Returns all that begin alike, by the rest of their keys."""
@@ -72,8 +76,8 @@ def pass_to_commands() -> None:
 
 def note_session(*, is_parents_cluster: bool) -> None:
     global command
-    driver, _, token = os.environ.get(VARIABLE, "").partition(" ")
-    command = Place(driver, token, 0) if token and is_parents_cluster else None
+    driver, token, step, *_ = *os.environ.get(VARIABLE, "").split(" "), "", ""
+    command = Place(driver, token, 0, step) if token and is_parents_cluster else None
     own_actors.clear()
 
 
@@ -87,8 +91,7 @@ def note_call(actor: bytes) -> bool:
         # A command may start many drivers. Only their arguments tell one that a restored command starts again.
         name = f"{site_of(sys.orig_argv):x}."
         if command.notes(STALE, name):
-            command.notes(REFUSED, "", b"")
-            raise _refusal()
+            command.refuse()
         command.notes(CALLS, name + attached().session.caller_id, b"")
     return True
 
@@ -104,13 +107,8 @@ def leave(kind: str) -> None:
         place = Place(*current._config[KEY])
         name = f"{current._identity[place.depth :]}{nonce.decode() if current is _forked_as else ''}."
     if place.notes(kind, name, nonce).get(kind + name, nonce) != nonce and kind == CALLS:
-        place._replace(token=place.step or place.token).notes(REFUSED, "", b"")
-        raise _refusal()
+        place.refuse()
     _left.add(kind)
-
-
-def _refusal() -> NondeterminismError:
-    return NondeterminismError(f"This process's parent was recovered after a failure, and {REASON}.")
 
 
 def _current() -> Any:

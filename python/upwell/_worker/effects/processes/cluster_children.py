@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import ctypes
 import functools
@@ -22,12 +23,13 @@ from upwell._core.recording import excused, recall, record, site_of, unrecorded
 from upwell._native import ObjectRef, Recorder
 from upwell._worker.effects import terminals
 from upwell._worker.patching import sites
-from upwell._worker.replay import disks, entropy, notices, outside, repeats
+from upwell._worker.replay import children, disks, entropy, notices, outside, repeats
 from upwell.exceptions import OutcomeUnknownError
 
 _PLACE = site_of("a child's place")
 _OTHER_FORKERS = "multiprocessing.popen_fork", "subprocess"
 _WAITS = "wait", "waitpid", "waitid", "wait3", "wait4"
+_MAX_CHILDREN = 256
 
 Started = tuple[Place | None, int, list[ObjectRef[Any]]]
 """With the count of restores at its start, and the refs that are held for it."""
@@ -35,6 +37,8 @@ Started = tuple[Place | None, int, list[ObjectRef[Any]]]
 _running: weakref.WeakKeyDictionary[Any, Started] = weakref.WeakKeyDictionary()
 """By each one's `Popen`."""
 _commands: weakref.WeakSet[Command] = weakref.WeakSet()
+_of_step: dict[bytes | None, collections.deque[Place]] = {}
+"""The latest children, other than commands, of the last step to start one."""
 _starting = threading.local()
 """Its `place` is that of the command which this thread is starting."""
 
@@ -42,7 +46,22 @@ _starting = threading.local()
 def begin_worker() -> None:
     """After `nondeterminism.begin`, so that a fork's wait for the log saves its token."""
     os.environ.pop(child_notes.VARIABLE, None)  # A command may have started this node.
+    _watch_waits()
     os.register_at_fork(before=_prepare_fork, after_in_parent=lambda: vars(child_notes.forking).clear())
+
+
+def spawning(real: Any) -> Any:
+    """`posix_spawn` is a bare fork that goes straight on to a command."""
+
+    def spawn(path: Any, words: Any, variables: Any, /, **options: Any) -> Any:
+        if getattr(_starting, "place", None) or not (process.is_worker and (asker := outside.asker())):
+            return real(path, words, variables, **options)
+        _place_fork(sites.at(asker[0], "a fork's place"))
+        if place := vars(child_notes.forking).pop("place", None):
+            outside.save()
+        return real(path, words, _with_place(variables, place), **options)
+
+    return spawn
 
 
 def _prepare_fork() -> None:
@@ -56,7 +75,6 @@ def _place_fork(site: int) -> None:
     try:
         if (place := _place_at(site, 0)) and (input_stream := Recorder.input_stream()):
             child_notes.forking.place = place._replace(step=input_stream.step.hex())
-            _watch_waits()
     except OutcomeUnknownError:  # A fork goes on whatever its hooks raise.
         notices.refuse("a child's tasks", "its child process had submitted tasks, and would submit them again")
 
@@ -73,6 +91,9 @@ def _place_at(site: int, depth: int) -> Place | None:
         return None
     if kinds:
         repeats.allow("a child process that submits tasks")
+    if (step := _step()) not in _of_step:
+        _of_step.clear()
+    _of_step.setdefault(step, collections.deque(maxlen=_MAX_CHILDREN)).append(place)
     return place
 
 
@@ -82,9 +103,8 @@ def _driver() -> str | None:
     return process.actor.driver if process.actor else process.task[1] if process.task else None
 
 
-@functools.cache
 def _watch_waits() -> None:
-    """From the first bare fork on, so that no other work pays for it."""
+    """From the start, since code may have one of these in hand by the time that it forks."""
     for name in _WAITS:
         wait = _checking(getattr(os, name))
         for module in os, posix:
@@ -95,7 +115,7 @@ def _checking(real: Any) -> Any:
     @functools.wraps(real)
     def wait(*args: Any, **keywords: Any) -> Any:
         ending = real(*args, **keywords)
-        if outside.restores and process.is_worker and ending and ending[0]:
+        if outside.restores and _of_step and process.is_worker and ending and ending[0]:
             _check_forks()
         return ending
 
@@ -169,8 +189,13 @@ def _step() -> bytes | None:
 
 
 def environment_for(given: Any) -> Any:
-    """Of the command that this thread is starting. One that is given none of the engine's variables gets none."""
-    if not (place := getattr(_starting, "place", None)):
+    """Of the command that this thread is starting."""
+    return _with_place(given, getattr(_starting, "place", None))
+
+
+def _with_place(given: Any, place: Place | None) -> Any:
+    """One that is given none of the engine's variables gets none."""
+    if not place:
         return given
     variables = _native_environment() if given is None else {os.fsencode(name): it for name, it in given.items()}
     if given is not None and not any(name.startswith(b"UPWELL_") for name in variables):
@@ -198,7 +223,8 @@ def note_restore() -> None:
 
     One that an actor has kept from an earlier call is a server, which may well have to announce itself again.
     """
-    for it in list(_commands):
-        if it._place and thread.run and thread.run.id == it._step:
-            for key in it._place.notes(child_notes.CALLS):
-                it._place.notes(child_notes.STALE, key.removeprefix(child_notes.CALLS), b"")
+    if thread.run and children.has_children():
+        step = thread.run.id
+        for place in *_of_step.get(step, ()), *(it._place for it in _commands if it._place and it._step == step):
+            for key in place.notes(child_notes.CALLS):
+                place.notes(child_notes.STALE, key.removeprefix(child_notes.CALLS), b"")

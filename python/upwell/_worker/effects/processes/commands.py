@@ -73,6 +73,8 @@ def install() -> None:
     real = os.system
     system = functools.wraps(real)(lambda command: real(cluster_children.for_shell(command)))
     sites.replace(os, "system", _once(system, lambda command: {"args": command}))
+    for name in "posix_spawn", "posix_spawnp":
+        sites.replace(os, name, cluster_children.spawning(getattr(os, name)))
     when_imported("subprocess", _adapt)
     when_imported("asyncio.base_subprocess", _adapt_transports)
 
