@@ -114,6 +114,26 @@ def test_a_parent_that_dies_beside_a_bare_fork(manner, shared_cluster, tmp_path)
     signal.signal(signal.SIGUSR1, earlier)
 
 
+def add_one():
+    upwell.get(upwell.get_actor("counter").add.remote(1))
+
+
+def fork_twice():
+    for _ in range(2):
+        in_a_fork(in_a_spawned_child, add_one)
+
+
+def test_the_children_of_a_childs_two_forks_both_call(shared_cluster):
+    def task():
+        (child := multiprocessing.get_context("fork").Process(target=fork_twice)).start()
+        child.join()
+
+    with upwell.init(shared_cluster.address):
+        counter = Counter.options(name="counter").remote()
+        upwell.get(upwell.remote(task).remote())
+        assert upwell.get(counter.add.remote(0)) == 2
+
+
 PROGRAM = """
 import os, pathlib, signal, sys, time, upwell
 

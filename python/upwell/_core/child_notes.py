@@ -19,12 +19,12 @@ CALLS, TASKS, REFUSED, STALE = "calls", "tasks", "refused", "stale"
 REASON = "its child process had made calls to actors, and would make them again"
 KEY = "upwell-place"
 """Among the settings that `multiprocessing` gives a child and all its descendants."""
+_NAMELESS = "upwell-nameless"
+"""Among those of such a child's bare fork, whose descendants have the identities that its siblings' have."""
 VARIABLE = "UPWELL_CHILD_PLACE"
-"""The same for a command, and for all that it starts."""
+"""Holds the place of a command, and of all that it starts."""
 
 _left: set[str] = set()
-_forked_as: object = None
-"""It is still the current process in a bare fork."""
 _bare: tuple[Place, int] | None = None
 """In a worker's bare fork and in the forks of that, its place and how many forks lie between."""
 forking = threading.local()
@@ -105,7 +105,7 @@ def leave(kind: str) -> None:
         place, name = _bare[0], f"{nonce.decode() if _bare[1] else ''}."
     else:
         place = Place(*current._config[KEY])
-        name = f"{current._identity[place.depth :]}{nonce.decode() if current is _forked_as else ''}."
+        name = f"{current._identity[place.depth :]}{nonce.decode() if _NAMELESS in current._config else ''}."
     if place.notes(kind, name, nonce).get(kind + name, nonce) != nonce and kind == CALLS:
         place.refuse()
     _left.add(kind)
@@ -117,10 +117,11 @@ def _current() -> Any:
 
 
 def _note_fork() -> None:
-    global _forked_as, _bare
+    global _bare
     place = vars(forking).pop("place", None)
     _bare = (place, 0) if place else _bare and (_bare[0], _bare[1] + 1)
-    _forked_as = _current()
+    if KEY in (settings := getattr(_current(), "_config", {})):  # A `Process` goes on to replace these with its own.
+        settings[_NAMELESS] = True
     _left.clear()
     if place:
         os.environ[VARIABLE] = place.as_variable()
