@@ -46,11 +46,45 @@ A child that had only submitted tasks is run again with a warning, as a command 
 A bare `os.fork` had no token, nor had the child of a step's other thread. A hook now logs one ahead of the fork, and the fork's descendants inherit it. A shim for `os.fork` was not used, since the other hooks go by their caller's frame.
 A fork that comes back from a snapshot raises, but its parent may ignore its status. So it notes its refusal under the step, and `os.wait` and its kin look there after a restore. Without that, the case "after a cut" returned success.
 
-A command that runs Python was left alone. One that has ended is not run again, and one under way is with a warning, or raises if its step has no retries. A token would have to go in the environment of every command.
-
-**Not covered:** a fork within `unrecorded()`, or by native code. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.
-
 Before the bare forks were added, a second reading found the argument sound for children that run side by side, and noted that no fix for a lone child has been built.
 
 A second reading of the bare forks, at `5d9658f3`, tried 14 shapes with and without a kill: forks in a loop, a terminal's, a daemon's, a thread's, retries, and cuts between two calls. No call was made twice.
 One raised with no failure: two bare forks of a `multiprocessing` child each started a process, and those had one name.
+
+## Commands
+
+A command under way was run again with only a warning, and one that `posix_spawn` or a fork's `exec` had started with none. Each now has a token, in `UPWELL_CHILD_PLACE`, and its step raises as a fork's does.
+
+| Choice | Why |
+|---|---|
+| Calls to the command's own actors leave no note, unless they are detached | They end with it. A script that launches a whole training program is right when that runs again |
+| A command may start many drivers, so none refuses by itself. A restored parent marks the arguments of those that had called, before its children go on | A shell that comes back from a snapshot starts a new process, which has nothing else in common with the lost one |
+| Only an open step's commands are marked | A server that an actor keeps may have to announce itself again |
+| The waits are watched from a worker's start | `os.waitpid(os.posix_spawn(...), 0)` had the plain function in hand, and returned as if all were well |
+
+The price is that of the forks: a command that had only read from another's actor raises too, where it was right.
+
+Two bare forks of a `multiprocessing` child gave their own children one identity, so the second's call raised with no failure. A second reading found that, and it is mended.
+
+## Native forks
+
+| A fork by C, and then a call to an actor | One kill |
+|---|---|
+| With `PyOS_BeforeFork` and its kin, as Python's manual asks | The task raises, and the call is made once |
+| With none of them | The child's call raises `SessionLost` |
+| With only `PyOS_AfterFork_Child`; or C's `system`, of a Python program | The call is made twice |
+
+**The last is still open,** with no sound attempt. A trial that set the variable as each step began hung at its first look at the notes, and would be on every call's path. The net could set it as the child starts, which is not built.
+
+## An answered call's child
+
+**Given up.** The attempt gave the child its place in that replay too, so that its first call raised. An actor with a GPU, and so no snapshots, kept a child that answered its questions, and was killed once:
+
+| The child | Now | With the attempt |
+|---|---|---|
+| Only reads from another actor | The right answer, 14 | `BrokenPipeError` for good |
+| First adds to a counter | 14, and a count of 2, with a warning | `BrokenPipeError`, and a count of 1 |
+
+Nothing tells a call that reads from one that writes.
+
+**Not covered:** a child within `unrecorded()`, and a command that is given none of the engine's variables. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.

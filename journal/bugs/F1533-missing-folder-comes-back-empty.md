@@ -19,6 +19,13 @@ A child with no input log passed by the guard. A fork now keeps it, and a spawne
 
 **Tests.** `moves/missing_folder_comes_back_empty.py` and `moves/missing_folder_is_missed_after_a_checkpoint.py`.
 
+## Native code
+
+Native code may take any error for absence, so the step itself fails (`files/lost.rs`). The net is given the lost names. A listing of the folder, or a look for one of them that no input log answers, ends the open step with `NondeterminismError`, and its actor lives.
+An opening of the folder itself is let through, since that is how a save is synced. The price is that native code which lists the folder only for its own files raises too, as `os.listdir` does.
+
+**Test.** `moves/native_code_finds_a_lost_folder_empty.py`.
+
 ## Cloned volumes
 
 **Cause.** A volume was known by its UUID alone, so that it could move between machines. Its clones have that too, and the same inodes.
@@ -41,10 +48,9 @@ To part them only at an overwrite made all three right, but would still split a 
 
 ## Left
 
-Those names. Native code. An `open` that may create the file, as an append does. Code that catches every exception. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
+Those names. A child's native code, since the net does not pass to children. An `open` that may create the file, as an append does. Code that catches every exception. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
 
 **Dangling links** under the lost names were tried, so that any listing would show those and any use would fail by name. The command's program was then right.
 But `cp` refuses to write through such a link and `mkdir -p` fails on one, so the user could not put the files back, and other programs would meet them. That was not kept.
 
 **A folder without permissions** was tried for native code, with `opendir` and `open` on a bare folder. As root, with modes 0300 and 0, the listing succeeded and the `open` gave `ENOENT`, so that guards nothing.
-The net sees native calls by path (`files/native.rs`), so it could answer those with another error. That is **not built**. Native code may take any error for absence, so the step itself would have to fail, and a replay with it.

@@ -24,3 +24,15 @@ A file that another program puts there after the submission is left out by desig
 **Limits.** A database that the script has only opened counts as its own. Another computed folder is read at `init`. What the script itself opens is on the disk: to run it in the copy, as Ray does, would leave its results under `/tmp`.
 
 **Cost.** A script that computes its `working_dir` is submitted with up to two folders that it may not use. The walk stops at the limit of size.
+
+## Edits after a fork or a task
+
+**Given up.** The attempt left out the comparison of versions, so that only what the script and its children were seen to change counted.
+
+| The job makes a file in | Now | With the attempt |
+|---|---|---|
+| A fork or a pool, with or without a crash | Right | Right |
+| A task, with or without a crash | Right | The file is missing |
+| A fork's task | Right | The file is missing |
+
+A task's write and its submitter's equal edit leave the script the same disk and the same log, and the first must count while the second must not. To raise at any such difference would fail those three jobs as well.
