@@ -327,3 +327,4 @@ It also tried the last mends of each area with new programs.
 | The node keeps a file open for deferred appends | A script that had just been appended to could not be run, 13 times of 100 (F4305) |
 | A restored child's doubted bytes, cuts past a waiting client, early finalizers, runs of Tune, and F2709 | Only read. Nothing was found |
 `conversations_after_native_draws.py` first had keys that follow answers. That fix was withdrawn, so those are now in the open `answered_connection_shows_a_lost_native_draw.py`.
+`test_so_does_code_whose_fork_has_appended` is no longer skipped with no cluster, and is otherwise unchanged.

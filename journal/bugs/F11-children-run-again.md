@@ -42,4 +42,24 @@ What a command leaves on a local disk is kept in the store unless cuts have it, 
 
 The bytes are gone, so the right answer is given up. The command's trace has a checksum of what it left, and a second run that makes other bytes fails the task, the call or the actor, naming the file.
 
-**Cost.** One reading of those files, only in work with no snapshots. A pool's piece is not compared.
+**Cost.** One reading of those files, only in work with no snapshots.
+
+## A pool's piece
+
+It ran again if its files were lost, and nothing compared them (`listed/pools_piece_makes_another_file.py`). In work with no snapshots, what a piece has written whole on a local disk is now kept, and put back with its first result.
+That would lose a file that its native code had written unseen, so it is done only if the kernel's count of its written bytes is no more than those files hold. Otherwise, or if they are too large, it runs again, and a file with another checksum fails the work.
+A file that it has only appended to or updated, or that another piece has written too, is not compared.
+
+## Given up: a command that was under way, and an answered call
+
+Both need work with no usable snapshot. `echo tick >> out; wait` and `[ -s out ] || echo tick >> out; wait; echo tick >> out` leave the same log and disk if they die while they wait. Started again, each appends `tick`, which only the first must not.
+So no rule by system calls is exact. To [raise ahead of any change that may show twice](../patches/refuse-every-repeat.diff) was tried, which for an answered call is its actor's death. One run each, through a node's death:
+
+| The child | In a command under way | With the patch | In an answered call | With the patch |
+|---|---|---|---|---|
+| Appends a line | Twice, with a warning | Raises | Twice, with a warning | The actor dies |
+| Writes a file and renames it | Right | Raises | Right | The actor dies |
+| Removes a folder and fills it anew | Right | Raises | Right | The actor dies |
+| Resumes from its own output | Right | Raises | | |
+
+Two wrong answers became errors, and so did all five right ones. A command's repeat stays an error that `max_retries=0` asks for.

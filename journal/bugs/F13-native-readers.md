@@ -45,3 +45,6 @@ An actor that had the file open in its pickle still repeats its last call's upda
 ## With no snapshot
 
 A task or a call in progress now [raises](../raising-on-divergence.md) ahead of a native change that it had made before, with a GPU too, and for a log's line or a store as well (`tests/net/test_uncut_changes.py`).
+
+**An answered call's repeat is given up.** With a GPU no snapshot can be had. A library's thread may have died just before its append, or just after, beside another process's equal line: both leave the same log and disk, so to leave it out would lose lines.
+To end the actor instead [was tried](F11-children-run-again.md#given-up-a-command-that-was-under-way-and-an-answered-call) at the door that these changes share with children's.

@@ -27,4 +27,27 @@ Code that keeps its progress in a file is let go on, since forgetting is how it 
 
 **Tests.** `listed/crashing_task_with_a_clock_writes_again.py`, and two in `tests/test_crashes.py`.
 
-**What is left.** A file that is read and written whole with one more looks just like a count of attempts, which is a marker (`listed/crashing_task_increments_again.py`). Code that keeps its progress repeats what followed its last note of it, as it would anywhere. A native append after a marker is not counted. A fork's is, where children are followed: no replay starts a fork that had ended, so the node remembers what the first attempt said.
+A fork's append counts where children are followed: no replay starts a fork that had ended, so the node remembers what the first attempt said.
+
+## Native appends, and forks with no cluster
+
+A native append was on the input log, but counted for nothing, so each retry that forgot made it again.
+
+| Option | Outcome |
+|---|---|
+| Count it as lasting, as Python's is | Weighed on paper. A library that appends its error to a log and exits, as MuJoCo does, would never be given other inputs, and it is rightly given them today |
+| Fail only when the append comes again | Chosen. The worker numbers a step's appends to each file (`Op::HasAppended`), and the node keeps the last of each attempt that crashed. One that is announced with no higher a number (`Op::WillAppend`) raises, whether a marker, a waypoint or forgetting led there |
+
+It is no repeat if the file has been cut back or replaced, if the step has looked at it first, or if the step keeps its progress in a file. With no cluster each native append now waits for one answer from the node.
+
+With no cluster nothing follows a child, so a `multiprocessing` child that is joined says itself whether it has made a lasting change.
+
+**Tests.** `test_crashing_code_raises_ahead_of_a_native_append_that_it_has_made` and the two after it, and `test_so_does_code_whose_fork_has_appended`, which is no longer skipped with no cluster.
+
+## Given up
+
+**A file's increment** (`listed/crashing_task_increments_again.py`). Take `write(n := read() + 1)`, followed in one task by `if n < 3: crash()`, and in the other by `crash()`. Up to the second attempt's write, the two leave the same log, disk and system calls.
+The first counts its attempts, and needs that write. The second keeps a total, and must not make it. To [raise ahead of it](../patches/refuse-every-repeat.diff) was tried: the total stayed at 1, and the task that had returned with 3 raised too. That is how most tests of retries are written.
+
+**What followed the last note of progress.** Two tasks write a row's number to a note, append `tick`, and crash after the second. One resumes at the noted row, and the other after it. Both leave the same log and disk, and each retry then appends `tick`.
+For the first that is a repeat, and it ends with five of four. For the second it is the next row, and it ends with four. Only the note's meaning tells them apart. To fail all such code was the first form of the second fix, above.

@@ -80,3 +80,9 @@ A replay that differs then warns, or its actor dies.
 ## With no usable snapshot
 
 A task or a call in progress now [raises](../raising-on-divergence.md) where it was warned that rows might be added twice.
+
+That missed a statement which commits by itself, since nothing had been written ahead of it. A task or an answered call added each such row again, with no warning (`listed/answered_call_adds_another_row.py`).
+Now a task or an open call raises. An actor that had answered dies ahead of a plain `INSERT`, as for any other difference. With a GPU or `on_divergence="warn"` the logged statement stands for it, so the row is there once.
+
+An answered call's `UPDATE` or upsert is still made again, with a warning. One that sets a drawn value brings the table back into line with the actor, and one that adds it counts twice. Either changes one row by the same log entry, and to leave it out or to end the actor would spoil the first.
+Inside a transaction the logged commit has always stood for the replay's, so no row came twice.

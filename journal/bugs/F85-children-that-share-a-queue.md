@@ -33,3 +33,5 @@ Those that are still running [go on from a cut](../child-changes.md) (`running_c
 ## With no snapshot
 
 A task or a call in progress now [raises](../raising-on-divergence.md) when a child that it has started again comes to a change that would show twice. The child waits two seconds for that verdict, since the worker's interpreter may be held by a thread that waits for the child.
+
+An answered call's repeat, and that of a command which was under way, are [given up](F11-children-run-again.md#given-up-a-command-that-was-under-way-and-an-answered-call).

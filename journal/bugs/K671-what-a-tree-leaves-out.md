@@ -25,3 +25,5 @@ Descriptors could be passed over a socket instead. Under Yama a daemon cannot be
 
 To hold a child's writable map as its parent's are held was weighed, and not built. Nothing sees a child's stores, so it would come back with memory that is older than its file. A database survives a restart, but not that.
 Any other map is now [held with a twin](../childrens-stores.md) (`listed/child_with_a_map_appends_twice.py`).
+
+An answered call's repeat, and that of a command which was under way, are [given up](F11-children-run-again.md#given-up-a-command-that-was-under-way-and-an-answered-call).
