@@ -51,3 +51,6 @@ The first counts its attempts, and needs that write. The second keeps a total, a
 
 **What followed the last note of progress.** Two tasks write a row's number to a note, append `tick`, and crash after the second. One resumes at the noted row, and the other after it. Both leave the same log and disk, and each retry then appends `tick`.
 For the first that is a repeat, and it ends with five of four. For the second it is the next row, and it ends with four. Only the note's meaning tells them apart. To fail all such code was the first form of the second fix, above.
+
+**With no cluster, a bare fork's append, or an unjoined child's.** Such a child is started again by every replay. To [follow every fork there too](../patches/follow-forks-with-no-cluster.diff) was tried, and both then raised with one line in the file, where there had been four.
+But with no cluster there is no snapshot to go on from. So after one kill a task whose fork had refilled a folder raised too, which is right today. And a fork's 50,000 small writes took 0.72 to 0.76 s, against 0.04 to 0.07, with no failure at all.
