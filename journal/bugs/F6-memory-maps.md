@@ -118,7 +118,7 @@ Threads that race in native code may store elsewhere than the lost attempt's did
 ## A fork by native code
 
 It ran none of Python's hooks, so no cut held it, and five ways of forking all counted 2 for 1 (`files/native_fork_stores_once.py`). Handlers of `pthread_atfork` now do what those hooks do (`files/protected/native_forks.rs`).
-A bare system call runs no handlers either. But its child's maps are still closed, so it announces itself at its first fault. With no cuts, a fork by one of Python's threads has its file's date logged, and one by a library's thread counts as an unsaved store. A replay raises for either.
+Its fence is the supervisor's: one of its own needs a thread, which made the fork's `unshare` fail. A bare system call runs no handlers either. But its child's maps are still closed, so it announces itself at its first fault. With no cuts, a fork by one of Python's threads has its file's date logged, and one by a library's thread counts as an unsaved store. A replay raises for either.
 
 ## Answered calls with no snapshots
 

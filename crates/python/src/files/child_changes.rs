@@ -88,7 +88,7 @@ pub struct ChildMaps;
 impl ChildMaps {
     #[staticmethod]
     fn announce_fork() {
-        maps::announce_fork();
+        maps::announce_fork(false);
     }
 
     #[staticmethod]

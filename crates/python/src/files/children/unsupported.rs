@@ -12,11 +12,13 @@ pub mod maps {
 
     use upwell_snapshot::Options;
 
-    pub use super::{end_task as announce_fork, end_task as pass_input, end_task as pass_result, end_task as publish};
+    pub use super::{end_task as pass_input, end_task as pass_result, end_task as publish};
 
     pub fn paths(_has_retries: bool) -> Vec<OsString> {
         Vec::new()
     }
+
+    pub fn announce_fork(_is_native: bool) {}
 
     pub fn has_any_of(_inodes: &[u64]) -> bool {
         true

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use pyo3::prelude::*;
 
-use super::{fence, spans, this_thread};
+use super::{spans, this_thread};
 use crate::files::{children, cutting, loans};
 
 /// Lets a replay of work with no cuts give the fork a view, or find that it cannot.
@@ -48,8 +48,7 @@ extern "C" fn in_parent() {
 
 extern "C" fn in_child() {
     if !take_is_pythons() && HAS_MAPS.load(SeqCst) {
-        children::maps::announce_fork();
-        fence::fence_fork();
+        children::maps::announce_fork(true);
     }
 }
 

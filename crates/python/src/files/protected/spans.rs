@@ -72,7 +72,7 @@ pub unsafe fn duplicate(source: usize, length: usize, target: Option<usize>) -> 
 /// in no map.
 pub fn lift_at(address: usize) -> bool {
     let lift = |(span, _): (Range<usize>, _)| {
-        crate::files::children::maps::announce_fork();
+        crate::files::children::maps::announce_fork(true);
         // SAFETY: as in `allow`.
         0 == unsafe { libc::mprotect(ptr::with_exposed_provenance_mut(span.start), span.len(), WRITABLE) }
     };

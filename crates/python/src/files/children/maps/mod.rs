@@ -132,11 +132,12 @@ impl Subject {
     }
 }
 
-/// For a fork that has inherited writable maps. The call is held until a cut has them, and then fails.
-pub fn announce_fork() {
+/// For a fork that has inherited writable maps. The call is held until a cut has them, and then fails. One that
+/// `is_native` asks for the supervisor's fence, since the thread of a fence of its own would make its `unshare` fail.
+pub fn announce_fork(is_native: bool) {
     let token = ptr::without_provenance_mut(std::process::id() as usize);
     // SAFETY: no map can have that length.
-    unsafe { libc::mmap(token, 0, libc::PROT_WRITE, libc::MAP_SHARED, -1, 0) };
+    unsafe { libc::mmap(token, 0, libc::PROT_WRITE, libc::MAP_SHARED, -1, (PAGE_BYTES * usize::from(is_native)) as _) };
 }
 
 /// The answer to a call that has had its cut. Without one, it needs another.
@@ -149,7 +150,8 @@ pub fn permitted(call: &HeldCall) -> Option<Answer> {
         }
         // A fork that runs Python has a fence of its own.
         let is_fence = |it: PathBuf| fs::read(it.join("comm")).is_ok_and(|it| it == b"upwell-maps\n");
-        if let Some(file) = file.filter(|_| call.arguments[1] > 0 && !threads_of(call.thread).any(is_fence)) {
+        let [_, length, .., offset] = call.arguments;
+        if let Some(file) = file.filter(|_| (length > 0 || offset > 0) && !threads_of(call.thread).any(is_fence)) {
             super::signals::number_in(format!("/proc/{}/status", call.thread), "Tgid:").inspect(|it| file.fence(*it));
         }
         Some(permit.address.map_or(Answer::Pass, |it| Answer::Return(it as i64)))
