@@ -161,6 +161,8 @@ pub enum Output {
     /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
     Favour(SessionId),
     Append(Box<AppendJob>),
+    /// No step may defer appends to the file now, so it need not be open for writing.
+    EndRun(AppendTarget),
 
     /// Keep this, and the bytes of its blobs, for a debugger. No input follows.
     Keep(Box<Recording>),

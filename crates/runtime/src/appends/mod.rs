@@ -86,6 +86,14 @@ impl Appends {
         thread.chores.add(move || mailbox.tell(Input::Appended(job.target, files.carry_out(&job, terms))));
     }
 
+    /// At once, unless that would wait for a write.
+    pub fn end_run(&self, target: AppendTarget) {
+        let Some(open) = self.files.get(target) else { return };
+        if open.appender.try_lock().map(|mut it| it.take()).is_err() {
+            self.writer.chores.add(move || _ = open.appender.lock().unwrap().take());
+        }
+    }
+
     /// Closes the files of shards that have gone to other nodes.
     pub fn handle_view(&mut self, view: &View) {
         if std::mem::replace(&mut self.view_version, view.version) != view.version {

@@ -54,6 +54,7 @@ struct File {
     placings: VecDeque<(Lsn, u64)>,
     /// The workers whose steps may defer appends to it. It stays open for them.
     runners: Vec<SessionId>,
+    is_open_for_runners: bool,
     last_record: Lsn,
     /// Nothing is done to it until this is saved, which shows that the primary has not been replaced.
     proof: Lsn,
@@ -259,6 +260,10 @@ impl Appender {
         for (id, file) in &mut self.files {
             let limit = firsts.iter().find(|(_, other)| other != id).map_or(Lsn(u64::MAX), |(lsn, _)| *lsn);
             let target = AppendTarget { shard: shard_log.shard, epoch: self.epoch, file: *id };
+            if file.is_open_for_runners && file.runners.is_empty() {
+                file.is_open_for_runners = false;
+                cx.outbox.push(Output::EndRun(target));
+            }
             for work in [file.poll_work(cx, shard_log, *id, limit), file.poll_sync(cx.now, listed(shard_log, *id))] {
                 let AppendedFile { path, name, .. } = listed(shard_log, *id);
                 let job = work.map(|work| AppendJob { target, path: path.clone(), name: *name, work });
@@ -408,6 +413,7 @@ impl File {
             let logged_before = self.placings.front().map_or(listed.unplaced[0].number, |(_, first)| *first);
             let are_owed = self.unwritten.range(..due).any(|it| it.holds.is_some() || it.asker.is_none());
             let (appends, stays_open) = (unplaced.take(due).collect(), !self.runners.is_empty());
+            self.is_open_for_runners = stays_open;
             AppendWork::Write(Writes { appends, logged_before, are_owed, stays_open })
         } else {
             (is_idle && copied.saved >= self.last_record).then_some(AppendWork::Close)?

@@ -24,7 +24,7 @@ from os import close, dup2, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
 
-from upwell._core.process import process, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
 from upwell._native import CoveredChanges, Nondeterminism, Recorder, birth_ns, memory_file
 from upwell._worker.effects.files import (
@@ -38,7 +38,7 @@ from upwell._worker.effects.files import (
     node_appends,
     rewrites,
 )
-from upwell._worker.replay import appends, disks, logs, markers, outside, owned, rebuilding
+from upwell._worker.replay import appends, disks, logs, markers, outside, owned, rebuilding, repeats
 from upwell._worker.replay.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -578,7 +578,8 @@ class Handle:
         request, has_news = None, self.is_trace and Recorder.has_news_for_append()
         is_append = bool(self._flags & os.O_APPEND)
         is_line = is_append and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
-        while self._logged_bytes <= self._total_bytes:
+        is_own_entry = False
+        while not is_own_entry and self._logged_bytes <= self._total_bytes:
             request = self._next_write(data, is_line=is_line)
             if not request.is_logged:
                 break
@@ -586,18 +587,26 @@ class Handle:
             self._is_estimated, self._doubted_from, self._run = type(past) is tuple, None, None
             if self._is_estimated:
                 past = self._written(past[0], self.tell() + past[0])._replace(disk=past[1], inode=past[2])  # type: ignore[arg-type]
-            is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
-            self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
+            # Threads' writes overlap and end in any order, so their totals say nothing. Their bytes have been compared.
+            if not (is_own_entry := past.size_bytes == len(data) and outside.has_raced()):
+                is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
+                self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
             self._last, self._may_have_tail = (_writer(), past), not self.is_lost
             self._is_redone = self._is_missing(past)
             if is_append and self.path and not disks.is_guarded:
                 append_marks.unmark_logged(self.path, _writer(), past.position)
             if is_append and (not self._is_redone or owned.is_log(self._flags)):
-                lseek(self.descriptor, max(past.position - (self._logged_bytes - self._total_bytes), 0), os.SEEK_SET)
-        if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
+                ahead_bytes = len(data) if is_own_entry else self._logged_bytes - self._total_bytes
+                lseek(self.descriptor, max(past.position - ahead_bytes, 0), os.SEEK_SET)
+        if is_own_entry:
+            count = self._write_again(data)
+            self._logged_bytes = self._total_bytes + count
+        elif (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
             count = self._write_again(data[:count])
         else:
             assert request is not None
+            if self.has_object and not request.was_begun and _are_turns_ahead():
+                repeats.doubt()  # Threads share its buffer, so another's write may have had these bytes.
             self._go_live(may_create=True)
             self._is_estimated, self._replayed_line = False, b""
             if self._was_given_back_in_vain(request, data):
@@ -1028,6 +1037,8 @@ class Handle:
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
             self._unmark()
+            if self._receipt and Recorder.is_recording() and self.sync():
+                attached().session.flush()  # Until then the node has it open for writing, so it could not be run.
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
                 self.sync()
@@ -1146,6 +1157,12 @@ def _mark_name(token: int) -> str:
 
 def _writer() -> int:
     return site_of((input_stream := Recorder.input_stream()) and (input_stream.step, input_stream.id))
+
+
+def _are_turns_ahead() -> bool:
+    """Whether an actor's threads are being replayed, and the first attempt had gone on from here."""
+    background = process.actor and process.actor.background
+    return bool(background and (background.turns.script.turns or (thread.run and thread.run.finished)))
 
 
 def _may_have_later_call() -> bool:
