@@ -19,7 +19,9 @@ An actor that ends itself runs those handlers before it tells its node. If it ha
 ## A task's archive
 
 The next task may go on writing to it, so it can be closed only as the worker ends. A worker in which a task has left one says so, once. Its node then dismisses it as it does an actor's, where it would have killed it: after `max_calls`, when idle, with its script's private node, in a drain, and at `upwell down`.
-A task that is run again for its result does not ask for that, since the file is the first run's.
+
+A second reading found that this close wrote over what others had written since: a ZIP file that the driver had made anew, and a shelf's new keys. So the worker notes its files' sizes and dates as each task ends, and compares them before the next and at its end (`effects/files/left_open.py`).
+One that has changed is not finished, nor is one that a task has opened as it was run again for its result. If that is a shelf's or native code's, none of those is. A write by another during a later task of that worker is not noticed.
 
 **Given up** is a worker that is killed, or whose node is (`extras/killed_workers_archive_is_broken.py`). The archive's ending is only in that process, and its tasks have finished, so nothing replays them. The file would have to be whole after each task. Two ways were run, with 30 tasks that write to one global:
 
@@ -32,7 +34,8 @@ A task that is run again for its result does not ask for that, since the file is
 ## A command that reads a pipe
 
 In plain Python its input ends at the exit, and it outlives that. A worker's commands end with it. So one with an open `stdin` now counts as an unfinished file: the worker closes that, and waits (`replay/consumers.py`).
-To release the command would leave for good each simulator that ignores the end of its input, and to wait for all alike would hold a core for them. So the wait lasts while the command has a file open for writing, or computes and has no pipe to answer by, and 2 s more.
+To release the command would leave for good each simulator that ignores the end of its input, and to wait for all alike would hold a core for them. So the wait lasts while the command computes, and 1 s more, or 5 s if it has had a file open for writing. With no such file, computing does not count for one that answers by a pipe.
+At first an open file alone counted, and an idle simulator with a log held its core for 25 s.
 It is 25 s at most. A command that is then ended is named on standard error.
 
-**Tests.** In `tests/bugs/extras`: `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py`, `nested_archives_stay_broken.py`, `exiting_concurrent_actors_archive_is_broken.py`, `tasks_global_archive_is_broken.py`, `tasks_archives_end_with_their_workers.py` and `ended_actors_command_is_cut_short.py`.
+**Tests.** In `tests/bugs/extras`: `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py`, `nested_archives_stay_broken.py`, `exiting_concurrent_actors_archive_is_broken.py`, `tasks_global_archive_is_broken.py`, `tasks_archives_end_with_their_workers.py`, `workers_end_spares_a_later_version.py` and `ended_actors_command_is_cut_short.py`.

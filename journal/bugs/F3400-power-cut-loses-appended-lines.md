@@ -12,6 +12,7 @@
 
 Its step had been told that it was made, and could read the file back or return while it was missing. The log now keeps whose it is (`Duty::Late`). That work item's outputs, and whatever else waits for its deferred appends, wait until it is written, with a warning.
 One whose later append has raised the error goes on, since it may be about to make room. To fail the step in place of the wait would have a replay leave out a call that has changed its actor.
+A second reading lost no line. It found that such a task ends only by `cancel(force=True)`, and waits on if its file is removed.
 
 Native code's deferred appends were dropped, and only a later append had the error. They are now tried each second until they are written or one has, and that process defers no more.
 

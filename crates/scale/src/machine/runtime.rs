@@ -279,6 +279,7 @@ impl Runtime {
             Output::RemoveBlob(blob) => _ = self.blobs.remove(&blob),
             Output::StartWorker(_) => self.sessions.fork(now, cx),
             Output::Append(_)
+            | Output::EndRun(_)
             | Output::Favour(_)
             | Output::SpareSetApart(_)
             | Output::Keep(_)

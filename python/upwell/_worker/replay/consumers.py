@@ -19,8 +19,8 @@ from upwell._worker.replay import children
 
 _MAX_WAIT_S = 25.0
 """The node waits a little longer."""
-_MAX_IDLE_S = 2.0
-"""One that shows no sign of work for so long is taken for a server."""
+_MAX_IDLE_S, _MAX_IDLE_WRITER_S = 1.0, 5.0
+"""One that has not computed for so long is taken for a server."""
 _TICK_S = 0.01
 
 
@@ -36,12 +36,17 @@ def finish(commands: list[Any]) -> None:
         with contextlib.suppress(OSError):
             command.stdin.close()
     began_s = worked_s = time.monotonic()
+    has_written = False
     while commands := [it for it in commands if it.poll() is None]:
         time.sleep(_TICK_S)
         now_s = time.monotonic()
-        if any(_is_at_work(pid, is_asked=bool(it.stdout)) for it in commands for pid in _tree(it.pid)):
+        pids = [pid for it in commands for pid in _tree(it.pid)]
+        is_writing = any(map(_is_writing, pids))
+        # One that answers by a pipe, and has no file, may just be spinning on the end of its input.
+        if (is_writing or not all(it.stdout for it in commands)) and any(map(_is_running, pids)):
             worked_s = now_s
-        if now_s > min(began_s + _MAX_WAIT_S, worked_s + _MAX_IDLE_S):
+        has_written |= is_writing
+        if now_s > min(began_s + _MAX_WAIT_S, worked_s + (_MAX_IDLE_WRITER_S if has_written else _MAX_IDLE_S)):
             for command in commands:
                 print(f"{command.args} has outlasted its input, and is ended with its worker.", file=sys.stderr)
             return
@@ -55,11 +60,15 @@ def _tree(pid: int) -> Iterator[int]:
                 yield from _tree(int(child))
 
 
-def _is_at_work(pid: int, *, is_asked: bool) -> bool:
-    """It has a file open for writing, or is computing. But one that `is_asked` may just be spinning on its input."""
+def _is_running(pid: int) -> bool:
     with contextlib.suppress(OSError):
-        if not is_asked and read_without_yielding(f"/proc/{pid}/stat").rpartition(b")")[2].split()[0] in b"RD":
-            return True
+        return read_without_yielding(f"/proc/{pid}/stat").rpartition(b")")[2].split()[0] in b"RD"
+    return False
+
+
+def _is_writing(pid: int) -> bool:
+    """It has a file open for that."""
+    with contextlib.suppress(OSError):
         links = (f"/proc/{pid}/fd/{number}" for number in os.listdir(f"/proc/{pid}/fd"))
         return any(os.lstat(it).st_mode & stat.S_IWUSR and _is_named_file(os.stat(it)) for it in links)
     return False

@@ -56,6 +56,10 @@ def note(path: Any, *, step: bytes | None = None) -> None:
                     del noted[oldest]
 
 
+def list_latest() -> list[str]:
+    return [path for paths in list(_latest.values()) for path in list(paths)]
+
+
 def has_any() -> bool:
     return bool(_latest)
 

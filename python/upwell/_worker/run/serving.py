@@ -43,6 +43,7 @@ from upwell._worker.checkpoint.pickle import actor_state
 from upwell._worker.checkpoint.policy import CheckpointPolicy
 from upwell._worker.effects import gpus, nondeterminism, randomness, variables
 from upwell._worker.effects.files import buffers, maps
+from upwell._worker.effects.files.left_open import LeftOpen
 from upwell._worker.effects.processes import leftovers
 from upwell._worker.replay import appends, consumers, importing, owned, queues, races, unwinding
 from upwell._worker.run import cached_results, inheritance, inherited_settings, interruptions
@@ -61,7 +62,7 @@ if TYPE_CHECKING:
 
 
 _take_nondeterminism, _take_races, _set_excuse = Nondeterminism.take_at_reply, Races.take, Nondeterminism.set_excuse
-_written = Nondeterminism.written
+_written, _open_files = Nondeterminism.written, buffers.files.data  # type: ignore[attr-defined]
 _EXIT_HANDLERS_S = 30.0
 
 
@@ -79,8 +80,8 @@ class Worker:
         self._output = Output(self._session)
         self._task_context = TaskContext(self._session)
         self._is_new = True
-        self._expects_farewell = False
-        """A task has left a file unfinished. The next may go on with it, so it is closed only as the worker ends."""
+        self._left_open: LeftOpen | None = None
+        """Once a task has left a file unfinished."""
         self._minds_inheritance = False
         """It has run a task, and may have cuts."""
         self._past_turns: list[PastTurns] = []
@@ -123,6 +124,8 @@ class Worker:
             actor = process.actor
             if type(order) is Run:
                 if actor is None:
+                    if self._left_open:
+                        self._left_open.look_for_changes()
                     if self._is_new:
                         self._run_first(order)
                     else:
@@ -153,7 +156,8 @@ class Worker:
                 actor.overlap.release_reply(actor.save)
             else:
                 self._clean_up()
-                exit_as_c_does() if buffers.has_native_files() else os._exit(0)
+                is_stale = self._left_open and self._left_open.has_stale_path
+                exit_as_c_does() if buffers.has_native_files() and not is_stale else os._exit(0)
             if process.actor is not None and process.actor.background is not None:
                 process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.
@@ -201,8 +205,8 @@ class Worker:
     def _clean_up(self) -> None:
         if process.actor:
             process.actor.clean_up()
-        elif self._expects_farewell:
-            buffers.finish(consumers.find())
+        elif self._left_open:
+            self._left_open.finish()
         Leftovers.release_set_apart()
         self._output.finish_lines()
 
@@ -346,7 +350,7 @@ class Worker:
             actor.note_open_files()
             checkpoint = self.policy.with_reply(actor, run, checkpoint)
         else:
-            if buffers.files.data or leftovers.has_started or _written() or "shelve" in sys.modules:  # type: ignore[attr-defined]
+            if self._left_open or _open_files or leftovers.has_started or _written() or "shelve" in sys.modules:
                 self._note_open_files(run)
             self.snapshots.cuts.end_task()
             randomness.end_task()
@@ -373,10 +377,11 @@ class Worker:
 
     def _note_open_files(self, run: Run) -> None:
         buffers.flush_all()
-        # The files of a task that is run again for its result are the first run's.
-        if not (self._expects_farewell or run.is_rerun) and buffers.is_any_unfinished(None):
+        if not self._left_open and buffers.is_any_unfinished(None):
             self._task_context.expect_farewell()
-            self._expects_farewell = True
+            self._left_open = LeftOpen()
+        if self._left_open:
+            self._left_open.end_task(is_rerun=run.is_rerun)
 
     def _await_reply(self, actor: ActorInstance) -> None:
         """Or else a crash in the next call would be counted against this one."""

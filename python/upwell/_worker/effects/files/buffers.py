@@ -8,7 +8,7 @@ import os
 import sys
 import traceback
 import weakref
-from collections.abc import MutableMapping
+from collections.abc import Container, MutableMapping
 from typing import IO, Any
 
 from upwell._core.recording import unrecorded
@@ -38,7 +38,7 @@ def open_files() -> list[IO[Any]]:
 def is_any_unfinished(instance: object) -> bool:
     """Whether to kill this worker may damage a file. A library may have that open natively, as HDF5 does, or write a
     part only as it is finalised, as a shelf does."""
-    if (files and open_files()) or _has_written_natively() or (_helpers and consumers.find()):
+    if (files and open_files()) or written_natively() or (_helpers and consumers.find()):
         return True
     attributes = list(getattr(instance, "__dict__", {}).values())
     return made.has_any() and ("shelve" in sys.modules or any(map(_is_shelf, attributes)))
@@ -51,12 +51,18 @@ def has_native_files() -> bool:
         return any(it.number > 2 and not handles.find(it.number) for it in writable)
 
 
-def _has_written_natively() -> bool:
+def open_paths(without_flags: int = 0) -> set[str]:
+    """For writing."""
+    return {it.path for it in open_descriptors() if it.flags & os.O_ACCMODE and not it.flags & without_flags}
+
+
+def written_natively(without_flags: int = 0) -> set[str]:
+    """Those that are still open."""
     if not (written := Nondeterminism.written()):
-        return False
+        return set()
     with unrecorded():
         places = {os.path.realpath(path) for path, _ in written}
-    return any(it.flags & os.O_ACCMODE and it.path in places for it in open_descriptors())
+    return places & open_paths(without_flags)
 
 
 def _is_shelf(thing: object) -> bool:
@@ -67,22 +73,22 @@ def _is_closed_at_exit(thing: object) -> bool:
     return hasattr(type(thing), "__del__") and hasattr(type(thing), "close")
 
 
-def finish(commands: list[Any]) -> None:
+def finish(commands: list[Any], *, stale: Container[Any] = (), closes_shelves: bool = True) -> None:
     """As the worker ends. The `commands` read from its pipes."""
-    _close_archives([it.stdin for it in commands])
+    _close_archives([it for it in open_files() if it not in stale] + [it.stdin for it in commands], closes_shelves)
     flush_all()
     consumers.finish(commands)
 
 
-def _close_archives(pipes: list[Any]) -> None:
+def _close_archives(inner: list[Any], closes_shelves: bool) -> None:
     """A shelf, or what wraps a file as a `GzipFile` or a `ZipFile` does, writes its last bytes, wherever it is kept."""
     others = list(filter(_is_closed_at_exit, gc.get_objects()))
     shelves = [it for it in others if _is_shelf(it) and not any(_wraps(each, [it]) for each in others)]
-    layers: list[list[Any]] = [open_files() + pipes]
+    layers: list[list[Any]] = [inner]
     while outer := [it for it in others if _wraps(it, layers[-1])]:
         others = [it for it in others if not any(it is each for each in outer)]
         layers.append(outer)
-    for archive in (it for layer in [*layers, shelves][:0:-1] for it in layer):
+    for archive in (it for layer in [*layers, shelves if closes_shelves else []][:0:-1] for it in layer):
         try:
             archive.close()
         except Exception:
