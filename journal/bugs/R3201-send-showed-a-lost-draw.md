@@ -33,7 +33,7 @@ One value was seen early: a forked child's own UUID, on a connection that it kee
 
 ## Given up
 
-[A patch](../patches/hold-every-channel.diff) has each attempt behind a variable, and the program that ran them. Each figure is of one run, on a crowded machine.
+[A patch](../patches/hold-every-channel.diff), for `b17c3e88`, has each attempt behind a variable, and the program that ran them. Each figure is of one run, on a crowded machine.
 
 | Clause | Attempt | What broke |
 |---|---|---|
