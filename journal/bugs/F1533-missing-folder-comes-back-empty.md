@@ -24,6 +24,8 @@ A child with no input log passed by the guard. A fork now keeps it, and a spawne
 Native code may take any error for absence, so the step itself fails (`files/lost.rs`). The net is given the lost names. A listing of the folder, or a look for one of them that no input log answers, ends the open step with `NondeterminismError`, and its actor lives.
 An opening of the folder itself is let through, since that is how a save is synced. The price is that native code which lists the folder only for its own files raises too, as `os.listdir` does.
 
+A second reading found `chdir` and `readlink` silent, and that a folder of over 256 names kept HDF5 from creating a file. Both are mended: beyond those names only a read or a question counts.
+
 **Test.** `moves/native_code_finds_a_lost_folder_empty.py`.
 
 ## Cloned volumes

@@ -36,12 +36,14 @@ pub fn set(all: Folders) {
     *folders() = Some(all.into());
 }
 
-/// The folder whose loss would show at this place.
-fn find(place: &Path) -> Option<PathBuf> {
+/// The folder whose loss would show at this place. A name that `may_be_new` counts only if it is known.
+fn find(place: &Path, may_be_new: bool) -> Option<PathBuf> {
     let all = folders().clone()?;
     let is_back = |path: PathBuf| path.symlink_metadata().is_ok() && !super::is_own(&path) && !is_substitute(&path);
     let mut lost = all.iter().filter(|(folder, names)| {
-        let had = |rest: &Path| rest.as_os_str().is_empty() || names.iter().any(|name| rest.starts_with(name));
+        let counts = |name: &&PathBuf| !(may_be_new && name.as_os_str().is_empty());
+        let had =
+            |rest: &Path| rest.as_os_str().is_empty() || names.iter().filter(counts).any(|it| rest.starts_with(it));
         place.strip_prefix(folder).is_ok_and(had)
             && !names.iter().any(|name| !name.as_os_str().is_empty() && is_back(folder.join(name)))
     });
@@ -71,23 +73,30 @@ mod guard {
             ByPath::Open { flags } if flags & libc::O_CREAT != 0 => {
                 flags & (libc::O_TRUNC | libc::O_EXCL) == 0 && flags & libc::O_ACCMODE != libc::O_WRONLY
             }
-            ByPath::Open { .. } | ByPath::Ask { .. } | ByPath::Move => true,
-            _ => false,
+            ByPath::Open { .. } | ByPath::Ask { .. } | ByPath::Move | ByPath::Other => true,
+            ByPath::Remove | ByPath::Make => false,
+        };
+        // HDF5 opens a file for writing before it creates that, and `realpath` asks whether a new name is a link.
+        let may_be_new = match kind {
+            ByPath::Open { flags } => flags & (libc::O_ACCMODE | libc::O_CREAT) != 0,
+            _ => kind == ByPath::Other,
         };
         if super::has_any() && seeks_contents && path.symlink_metadata().is_err() {
-            place_of(path).filter(|place| displaced::find(place.clone()).is_none()).map(|place| require(&place));
+            place_of(path)
+                .filter(|place| displaced::find(place.clone()).is_none())
+                .map(|place| require(&place, may_be_new));
         }
     }
 
     pub fn require_for_listing(call: &Syscall) {
         if super::has_any() && [libc::SYS_getdents, libc::SYS_getdents64].contains(&call.number) {
-            _ = std::fs::read_link(opened::link_to(call.arguments[0] as i32)).map(|folder| require(&folder));
+            _ = std::fs::read_link(opened::link_to(call.arguments[0] as i32)).map(|folder| require(&folder, false));
         }
     }
 
     /// A library's thread may be working for any step.
-    fn require(place: &Path) -> Option<()> {
-        let folder = super::find(place)?;
+    fn require(place: &Path, may_be_new: bool) -> Option<()> {
+        let folder = super::find(place, may_be_new)?;
         let mut within = place.ancestors().take_while(|it| *it != folder);
         (!within.any(|it| it.is_dir() && is_own(it) && !super::is_substitute(it))).then_some(())?;
         let reason = format!(
