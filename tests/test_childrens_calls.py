@@ -143,6 +143,9 @@ if manner == "after a cut":
 upwell.init("local" if manner == "another cluster" else (folder / "address").read_text())
 if manner in ("own actor", "another cluster"):
     upwell.get(upwell.remote(num_cpus=0)(type("Own", (), dict(call=lambda _: 0))).remote().call.remote())
+elif manner == "by its own actor":
+    relay = upwell.remote(num_cpus=0)(type("Own", (), dict(call=lambda _, it: upwell.get(it.add.remote(1)))))
+    upwell.get(relay.remote().call.remote(upwell.get_actor("counter", namespace="commands")))
 else:
     upwell.get(upwell.get_actor("counter", namespace="commands").add.remote(1))
 if manner != "ends":
@@ -156,9 +159,11 @@ async def by_asyncio(words):
     await (await asyncio.create_subprocess_exec(*words)).wait()
 
 
+FEW_VARIABLES = "PATH", "UPWELL_HOME"
 STARTERS = {
     "run": subprocess.run,
     "Popen": lambda words: subprocess.Popen(words, env=os.environ | {"OTHER": "1"}).wait(),
+    "few variables": lambda words: subprocess.run(words, env={it: os.environ[it] for it in FEW_VARIABLES}),
     "system": lambda words: os.system(shlex.join(words)),
     "asyncio": lambda words: asyncio.run(by_asyncio(words)),
     "fork and exec": lambda words: os.spawnv(os.P_WAIT, words[0], words),
@@ -177,7 +182,7 @@ def commander(folder, starter, manner):
     STARTERS[starter]([*words, manner])
 
 
-RAISING = [(it, manner) for it in STARTERS for manner in ("call", "after a cut")]
+RAISING = [(it, manner) for it in STARTERS for manner in ("call", "after a cut")] + [("run", "by its own actor")]
 GOING_ON = [("run", it) for it in ("own actor", "another cluster", "after one that has ended")]
 
 

@@ -64,6 +64,8 @@ A command under way was run again with only a warning, and one that `posix_spawn
 
 The price is that of the forks: a command that had only read from another's actor raises too, where it was right.
 
+A second reading found two more repeats, which are mended: a command that was given only `PATH` and `HOME`, and one that handed another's actor to its own. It also showed that the token makes two runs of `env` differ, and that a command on a pool's thread is restored about ten times before its task raises. Those stay.
+
 Two bare forks of a `multiprocessing` child gave their own children one identity, so the second's call raised with no failure. A second reading found that, and it is mended.
 
 ## Native forks
@@ -87,4 +89,4 @@ Two bare forks of a `multiprocessing` child gave their own children one identity
 
 Nothing tells a call that reads from one that writes.
 
-**Not covered:** a child within `unrecorded()`, and a command that is given none of the engine's variables. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.
+**Not covered:** a child within `unrecorded()`, a command that is given neither `PATH` nor a variable of the engine's, and a command's own actor that looks up another by itself. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.

@@ -201,6 +201,8 @@ class ActorHandle(Generic[_Instance]):
     # These names are unlike any that a user's method might have.
     def __init__(self, actor: ObjectRef[Any] | WeakRef, interface: bytes, deterministic: bool) -> None:
         self._upwell_actor = actor
+        if child_notes.command:
+            child_notes.note_handle(actor._id)
         self._upwell_interface = decode(interface)
         self._upwell_deterministic = deterministic
         limit = self._upwell_interface.options.get("max_pending_calls", -1)

@@ -33,6 +33,8 @@ command: Place | None = None
 """If this driver is part of a command that a worker of its cluster has started."""
 own_actors: set[bytes] = set()
 """Those that end with such a driver, so that no call to them outlasts it."""
+_knows_others = False
+"""It has a handle to some other actor, and so may its own."""
 
 
 class Place(NamedTuple):
@@ -45,7 +47,7 @@ class Place(NamedTuple):
     """That made it, if it is a bare fork. Its parent knows it by no PID, so its refusal is noted under this."""
 
     def as_variable(self) -> str:
-        return f"{self.driver} {self.token} {self.step}"
+        return f"{self.driver} {self.token} {self.step} {nodes_socket()}"
 
     def refuse(self) -> NoReturn:
         self._replace(token=self.step or self.token).notes(REFUSED, "", b"")
@@ -56,6 +58,11 @@ class Place(NamedTuple):
         prefix = f"<a child's>{self.token}:"
         found = attached().session.offer_source(self.driver, prefix + kind + name, nonce)
         return {} if isinstance(found, Failure) else {key.removeprefix(prefix): it for key, it in found}
+
+
+def nodes_socket() -> str:
+    """A command may have been given none of the engine's other variables."""
+    return os.environ.get("UPWELL_SOCKET") or os.environ.get(VARIABLE, "").split(" ", 3)[-1]
 
 
 def is_workers_child() -> bool:
@@ -81,11 +88,16 @@ def note_session(*, is_parents_cluster: bool) -> None:
     own_actors.clear()
 
 
+def note_handle(actor: bytes) -> None:
+    global _knows_others
+    _knows_others |= actor not in own_actors
+
+
 def note_call(actor: bytes) -> bool:
     """Returns whether no later call needs a note."""
     if is_workers_child() or not command:
         leave(CALLS)
-    elif actor in own_actors:
+    elif actor in own_actors and not _knows_others:
         return False
     else:
         # A command may start many drivers. Only their arguments tell one that a restored command starts again.

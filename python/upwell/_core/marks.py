@@ -27,7 +27,7 @@ _CHILD = "<child>"
 def nodes_of_job(address: str) -> set[_Node] | None:
     """Those of the job's cluster, or `None` if that is where the address leads. Call it before connecting, since a
     process has one session at a time."""
-    if address == (own_node := f"unix:{os.environ.get('UPWELL_SOCKET')}"):
+    if address == (own_node := f"unix:{child_notes.nodes_socket()}"):
         return None
     if os.environ.get(JOB_VARIABLE) or os.environ.get(child_notes.VARIABLE):
         with contextlib.suppress(ConnectionError, SessionLost), contextlib.closing(Session.driver(own_node)) as session:

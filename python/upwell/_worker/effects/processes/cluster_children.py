@@ -194,11 +194,11 @@ def environment_for(given: Any) -> Any:
 
 
 def _with_place(given: Any, place: Place | None) -> Any:
-    """One that is given none of the engine's variables gets none."""
+    """One that is given a bare environment keeps it."""
     if not place:
         return given
     variables = _native_environment() if given is None else {os.fsencode(name): it for name, it in given.items()}
-    if given is not None and not any(name.startswith(b"UPWELL_") for name in variables):
+    if given is not None and not any(it == b"PATH" or it.startswith(b"UPWELL_") for it in variables):
         return given
     return variables | {child_notes.VARIABLE.encode(): place.as_variable()}
 
