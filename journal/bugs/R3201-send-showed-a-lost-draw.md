@@ -17,9 +17,11 @@ One value was seen early: a forked child's own UUID, on a connection that it kee
 
 `effects/network/drawn_sends.py` has the fix. Its tests are `promises/kept_connection_shows_a_lost_native_draw.py`, which was wrong three times of three, and `promises/conversations_after_native_draws.py`.
 
-- **Drawn before connecting:** a savepoint is taken, with the socket still unconnected. The recovery has the same key, whatever the server answers.
+- **Drawn before connecting:** a savepoint is taken, with the socket still unconnected. The recovery has the same key, whatever the server answers. That is left out while another connection is open.
 - **Drawn before the server's first answer,** on plain TCP: up to 16 sends log their checksums, and each waits for a cut, which is in reserve. A replay that comes to say something else turns to that cut, if it has one.
   The restored process connects again and sends what it had sent. Once an answer is in the log nothing is compared.
+
+A socket that has been bound gets neither: a second reading saw its recovery stand still, as it does after a cut that has it bound.
 
 | Option | Why not |
 |---|---|
@@ -37,7 +39,7 @@ One value was seen early: a forked child's own UUID, on a connection that it kee
 
 | Clause | Attempt | What broke |
 |---|---|---|
-| A native draw on a Python socket after an answer (`promises/answered_connection_shows_a_lost_native_draw.py`), over TLS, or after 16 sends | The last option above | As it says. A nonce and a key make the same calls, but one needs a new connection and the other the old draw |
+| A native draw on a Python socket after an answer (`promises/answered_connection_shows_a_lost_native_draw.py`), over TLS, after 16 sends, or on one that is bound | The last option above | As it says. A nonce and a key make the same calls, but one needs a new connection and the other the old draw |
 | One on a socket that is not followed: native code's, an async actor's, or one that threads share | Go on from the cut ahead of the send | A task that logs in by a nonce raised `ConnectionResetError`, where it logs in again. Native TLS always has such a nonce |
 | A native draw on standard error, or in a print that precedes a crash | A cut ahead of the write | The key was right. But each process that goes on from that cut crashes again. Of 30 tasks that abort on half of their draws, 14 failed for 5 with one retry, and 4 for 1 with three. A line after a draw took 14 ms for 0.15 |
 | A child's own clock or native draw (`promises/childs_send_shows_a_lost_time.py`) | A cut ahead of each of its sends | A child that only asks a server was restored with its connection reset, and ended with status 1. Today it starts again, and is right |

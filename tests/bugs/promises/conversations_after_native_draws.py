@@ -36,7 +36,8 @@ def draw():
 
 class Client:
     def __init__(self, name, port):
-        self.name, self.connection = name, socket.create_connection(("127.0.0.1", port))
+        source = ("127.0.0.1", 0) if name == "bound" else None
+        self.name, self.connection = name, socket.create_connection(("127.0.0.1", port), source_address=source)
 
     def tell(self, verb, word="-"):
         self.connection.sendall(f"{self.name} {verb} {word}\n".encode())
@@ -56,7 +57,7 @@ async def talk_in_a_loop(name, port):
 def talk(name, port):
     if name == "asyncio":
         return asyncio.run(talk_in_a_loop(name, port))
-    sent = [draw()] if name == "before_connecting" else []
+    sent = [draw()] if name in ("before_connecting", "bound") else []
     client = Client(name, port)
     match name:
         case "before_connecting":
@@ -74,6 +75,8 @@ def talk(name, port):
         case "nonce_after_challenge":
             client.ask("login", client.ask("challenge") + draw())
             client.ask("challenge")
+        case "bound":
+            client.ask("login", sent.pop())
         case "never_sent":
             draw()
             for _ in range(3):
@@ -96,7 +99,8 @@ def main():
     port, own = server.server_address[1], ray.get_runtime_context().get_node_id()
     victim = next(it["NodeID"] for it in ray.nodes() if it["NodeID"] != own)
     there = {"scheduling_strategy": NodeAffinitySchedulingStrategy(victim, soft=True)}
-    names = ["before_connecting", "after_connecting", "nonce_first", "nonce_after_challenge", "never_sent", "asyncio"]
+    names = ["before_connecting", "after_connecting", "nonce_first", "nonce_after_challenge", "never_sent"]
+    names += ["asyncio", "bound"]
     refs = {name: ray.remote(num_cpus=0, **there)(talk).remote(name, port) for name in names}
     refs["in_a_call"] = Talker.options(**there).remote().talk.remote("in_a_call", port)
     assert until(lambda: len(waiting) == len(refs), 60), waiting

@@ -31,9 +31,14 @@ def _has_drawn() -> bool:
     return Nondeterminism.has_drawn() and Recorder.is_durable() and not children.is_child
 
 
+def _is_bound(sock: Any) -> bool:
+    name = excused(_raw.getsockname)(sock)
+    return bool(name[1] if isinstance(name, tuple) else name)
+
+
 def save_before_connecting(sock: Any) -> None:
-    """Call it only while no connection is open."""
-    if _has_drawn():
+    """Call it only while no connection is open. A restore would wait for the address of a socket that is bound."""
+    if _has_drawn() and not _is_bound(sock):
         unconnected.append(inode := excused(os.fstat)(_raw.fileno(sock)).st_ino)
         try:
             Nondeterminism.save_ahead()
@@ -47,8 +52,8 @@ class Opening:
     def __init__(self, sock: Any, site: int, address: Any) -> None:
         self._site, self._address, self._run = site_of("opening", site), address, thread.run
         self._sent, self._compared, self._restores = bytearray(), 0, outside.restores
-        is_tcp = sock.family in (_socket.AF_INET, _socket.AF_INET6)
-        self._is_over = bool(recall(self._site)) or not is_tcp or not self._run or self._run.finished
+        can_connect_again = sock.family in (_socket.AF_INET, _socket.AF_INET6) and not _is_bound(sock)
+        self._is_over = bool(recall(self._site)) or not can_connect_again or not self._run or self._run.finished
 
     def end(self) -> None:
         """Any later cut has this entry with it, and no replay that finds it compares."""
