@@ -31,6 +31,7 @@ nav:
       - docs/watching.md
   - Running a cluster:
       - docs/operating.md
+      - docs/jobs.md
       - docs/slurm.md
       - docs/kubernetes.md
   - Recovery in detail:

@@ -49,7 +49,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 
 **What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [what was under way at a death](unknown-outcomes.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md), and [why they raise](raising-on-divergence.md) ·
-[a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) ·
+[a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) · [jobs' names, output and metrics](jobs.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md) · [replay under a debugger](replay-under-a-debugger.md)
 
 **Running it.** [Keys and addresses](cluster-keys-and-addresses.md) · [`upwell up`](local-cluster.md) ·
@@ -716,4 +716,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [O3502](bugs/O3502-first-parts-memory.md): every node of a heterogeneous job took the first part's memory.
 - [O3504](bugs/O3504-pod-cannot-hold-a-child.md): the shipped pod could not snapshot a child process.
 - [O1715](bugs/O1715-taken-id-is-silent.md): a node whose ID was taken waited in silence.
+- [O4350](bugs/O4350-ended-job-keeps-its-cores.md): a job whose script had ended kept its cores for good.
+- [O4351](bugs/O4351-ended-jobs-id-is-refused.md): a failed job was listed with an ID that `upwell wait` refused.
+- [O4352](bugs/O4352-old-kernel-runs-no-task.md): a node on a kernel without `pidfd_open` ran nothing.
 - [S2205](bugs/S2205-power-cut-as-the-first-nodes-join.md): a power cut just as the first nodes join needs `upwell resume`. **Still open, in whole or in part.**

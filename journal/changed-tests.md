@@ -328,3 +328,7 @@ It also tried the last mends of each area with new programs.
 | A restored child's doubted bytes, cuts past a waiting client, early finalizers, runs of Tune, and F2709 | Only read. Nothing was found |
 `conversations_after_native_draws.py` first had keys that follow answers. That fix was withdrawn, so those are now in the open `answered_connection_shows_a_lost_native_draw.py`.
 `test_so_does_code_whose_fork_has_appended` is no longer skipped with no cluster, and is otherwise unchanged.
+
+## Jobs stay listed
+
+`test_stopping_a_job_ends_its_script_its_tasks_and_its_actors` demanded that a stopped job's ID be gone from `upwell list jobs`. [Jobs now stay listed](jobs.md), so it demands that the job be `past` and `stopped`, on no node. Nobody else has read this yet.

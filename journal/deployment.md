@@ -22,3 +22,6 @@ offering the machine's 126 GiB in a job of 1,500 MiB: a bare `srun` does not set
 **A wheel for each Python.** Values are lent to Python through the buffer protocol, which is in the stable ABI only from
 3.11, so one wheel could not serve 3.10. We did not measure what that ABI would cost the hot path, and so did not adopt it. Four
 wheels of 5 MB took 3.4 minutes to build and try, on twelve busy cores. Zig links them, for glibc 2.28, which needs no container.
+
+`make test-deployment` runs these commands, a preemption and a kill under Debian's Slurm 22.05, with five hosts in network
+namespaces. It has not been tried with NFS, GPUs, Slurm's cgroup plugins or the loss of a whole machine.

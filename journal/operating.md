@@ -53,3 +53,19 @@ every task pay for a dashboard that is mostly closed.
 
 "1.7 of 1 CPUs busy" was true, since nothing confines workers to the CPUs that their node offers. A node is now at most fully busy, and the
 excess is shown beside it.
+
+## Thresholds
+
+What [the manual](../docs/operating.md) gives in outline.
+
+A save waits for every copy. So a machine that keeps holding up saves is marked *slow* after 3 to 30 s, and others take its copies, if any can. `upwell status` and the metric `upwell_slow_nodes` report it. If it is ten times slower than the rest, it is given new work only when they are full. It keeps what it has, so drain it if that matters. It gets its copies back when it is quick again, after a minute at the soonest. At most two machines, or one in 32, are marked at a time.
+
+If a machine stops answering, its shards usually go on with one copy fewer within 0.25 s, but never with under two.
+
+**Memory.** The object store may take 30% of the memory (`--store-bytes`), and spills to disk beyond that. Queues, histories and values of up to 32 kB may take a quarter, and then go to a swap file in the node's folder. A folder in `tmpfs` can have none, and counts as full once the memory is. Let `ulimit -v` allow a mapping of 2 TB, which `top` shows as virtual memory. A worker takes about 5 MB before your libraries, and a queued task about 500 bytes. When memory runs out, workers are killed before the node. A task or actor that is killed beside large actors uses no retry or restart while it has other machines to try, or while a machine is down or drained, and not forgotten. It pauses, for up to five minutes or until a node joins, and moves on.
+
+**Disk.** Use a local SSD, since its sync latency sets the pace of calls. Leave room for three times your live values and checkpoints. An actor's snapshot takes 18 MB or more on each of three disks, unless it shares one with others of its class on its node. Everything is written three times, so a stream of images can mean terabytes of wear a day. Up to 1 GB is reserved for the log and checkpoints, and values of up to 32 kB can use only half of a disk. Disks may differ in size: copies go where they fit, and a shard does with two if no third disk has room. `upwell status` says which disks are full. When a disk is full, small calls still succeed for a while, so that a program can tell its actors to drop refs.
+
+**Network.** Checkpoints use at most about a fifth of a link, so on a narrow one they are rarer and recovery is slower.
+
+Workers run at nice 10, but Linux may honour that only within one session. A driver that computes on every core, started from another terminal, can be slowed a hundredfold by busy workers. Do such work in a task or an actor that reserves its cores.

@@ -60,3 +60,7 @@ large cost. Each cell has the median and the range.
 | Thousands of empty tasks a second on a private node of four cores (one `get` of 300,000, after 20,000 to warm up) | 96 (85 to 145) | 98 (81 to 122) |
 
 How long a node's loop pauses to copy a recording at the limit of 100,000 entries has not been measured.
+
+## Limits
+
+A recording is limited to 512 MB of values, 100,000 calls and 16 MB of inputs. Long work starts from its last snapshot, which needs the node's libraries and ignores `--step`. After eight failures in a row at one line, a worker records only one a minute. A crash keeps only the inputs read before its last call. Actors with `recovery="restart"` are not recorded.

@@ -31,3 +31,30 @@ simulators that the fault spared was 20 ms. So the page says what it measures, a
 
 With 50,000 tasks queued, being watched cost each of three nodes 2 to 5 ms of processor time a second, and the watcher
 10 ms (`python -m benchmarks.watching`, one run on a busy machine, at about `4487148b`). The counting that goes on unwatched has not been measured.
+
+## Reference
+
+The dashboard's figures, and the lines of a node's log, which [the manual](../docs/watching.md) gives in outline.
+
+| Figure | What it is |
+|---|---|
+| Busy | The CPU time of workers, including pickling and replays, but not their child processes |
+| GPUs | How many are reserved, not how busy they are |
+| Overhead | The time from handing work to a free worker until its result, less the time that it ran. It leaves out queueing and saves, so it is lower than [the benchmarks' overhead](../docs/performance.md) |
+| Save | The time until every copy has a batch of the log |
+| Restores from, To replay, Kept | An actor's kind of [checkpoint](../docs/checkpoints.md), its work since then, and the size of the history kept for that |
+
+| To learn | Look for |
+|---|---|
+| Who led the voters | `there is a new leader`, `no leader is known` |
+| Who was suspected, and who died | `a neighbour is reported`, `a node has died` |
+| Whether a death was false, and why | `a suspect has answered too late`, `the node woke late`, `heartbeats are slow` |
+| Which copies were dropped | `a copy has stalled`, `a backup does not answer`, `a node is slow` |
+| What became of a shard | `a shard has stopped saving`, `this node leads a shard`, `a shard has no living copy` |
+| What became of an actor | `an actor is restored`, `cannot be restored from its snapshot` |
+
+"The network is the limit" means that large values are filling a node's link. The metric `upwell_blob_sent_bytes_total` says whether they are awaited values, repairs or checkpoints.
+
+A function that is "held back" has had calls queued for over a second, so `remote()` is slowed to the pace at which they finish. Bursts are allowed until a gigabyte is queued. If neither memory nor disk has room, `remote()` waits, and raises `OutOfDiskError` after half a minute without progress.
+
+The dashboard: It keeps ten minutes of charts, and polls at most 64 nodes a second.

@@ -62,8 +62,36 @@ class LocalCluster:
         own = here()
         return next(node for node in self.nodes() if node["id"] != own)
 
+    def listed(self, things):
+        return json.loads(self.command("list", things, "--json", "--limit", 2000))
+
+    def job(self, name):
+        return next(row for row in self.listed("jobs") if row.get("name") == name)
+
+    def run(self, verb, *flags, **options):
+        """For a command that may fail."""
+        return run_upwell(verb, "--dir", self.directory, *flags, **options)
+
+    def kill(self, *node_ids):
+        """As a power cut would."""
+        pids = [node["pid"] for node in self.nodes() if node["id"] in node_ids]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        until(lambda: not any(map(is_running, pids)))
+
+    def node_of(self, actor_class):
+        return until(lambda: [row for row in self.listed("actors") if row["label"] == actor_class])[0]["node"]
+
     def down(self):
         self.command("down")
+
+
+def write_files(folder, files):
+    for name, text in files.items():
+        path = folder / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(textwrap.dedent(text))
+    return folder
 
 
 def run_upwell(*arguments, **options):

@@ -78,7 +78,8 @@ def test_stopping_a_job_ends_its_script_its_tasks_and_its_actors(shared_cluster,
     shared_cluster.command("stop", job)
     until(lambda: not lingering())
     assert subprocess.run(shared_cluster.command_line("wait", job), capture_output=True).returncode == 1
-    assert job not in shared_cluster.command("list", "jobs")
+    [row] = [row for row in ask(shared_cluster, "list", "jobs") if row["id"] == job]
+    assert (row["kind"], row["state"], row["node"]) == ("past", "stopped", None)
 
 
 def test_the_story_of_an_actor_tells_of_its_machine_s_death(own_cluster):

@@ -64,6 +64,35 @@ def locate(id: bytes, address: str, key_file: str | None) -> tuple[str, str, boo
 def allow_tracing_by(pid: int) -> None:
     """PR_SET_PTRACER, which also lets in that process's descendants."""
 
+@final
+class JobNotes:
+    """Tells the shard that lists a driver's job of it. IDs of steps and results are `_id`s. None of these waits."""
+
+    def __new__(cls, session: Session) -> JobNotes: ...
+    def submitted(
+        self, driver: str, name: str | None, script: str, owner: str, command: str, linger_ms: int | None
+    ) -> None: ...
+    def runs(self, driver: str, result: bytes) -> None:
+        """The job is listed from now on, and ends with this result."""
+
+    def joined(self) -> None:
+        """What this worker writes to its descriptors is to be kept."""
+
+    def wrote(self, driver: str, place: tuple[bytes, int, int], data: bytes, needs_cut: bool, /) -> None:
+        """`place` is the script's step, its descriptor, and an offset in that stream."""
+
+    def printed(self, driver: str, origin: tuple[int, int, str], text: str, needs_cut: bool, /) -> None:
+        """As `Session.print`. `origin` is a key that a replay repeats, or 0, then a descriptor and a source."""
+
+    def measured(
+        self,
+        driver: str,
+        step: tuple[bytes, int] | None,
+        changes: list[tuple[tuple[str, str, str, tuple[tuple[str, str], ...]], str, float, float]],
+        needs_cut: bool | None,
+    ) -> None:
+        """For the node's own shard: see `upwell_protocol::metrics::Measures`. `needs_cut` is None for a driver."""
+
 class Leftovers:
     """A worker has a mark, which all that it starts inherits. A process whose mark is no living worker's is killed."""
 

@@ -1,11 +1,18 @@
-//! What recovery needs of a kernel or a sandbox. A node that lacks any of it starts all the same, and says so.
+//! What a node needs of a kernel or a sandbox. If only recovery needs it, the node starts all the same, and says so.
 
 use std::{ffi::c_void, os::fd::AsRawFd, ptr};
 
 use rustix::process::{self, Pid, PidfdFlags, PidfdGetfdFlags, Signal, WaitOptions};
 
+use crate::error::Error;
+
 /// `PTRACE_GET_RSEQ_CONFIGURATION`, the newest request that a snapshot makes.
 const GET_RSEQ: libc::c_uint = 0x420f;
+
+/// A node has no other safe way to watch and signal its workers.
+pub fn require_pidfds() -> Result<(), Error> {
+    process::pidfd_open(process::getpid(), PidfdFlags::empty()).map(drop).map_err(|it| Error::NoPidfds(it.into()))
+}
 
 pub fn warn_of_lacks() {
     if let Some(obstacle) = upwell_interpose::obstacle() {

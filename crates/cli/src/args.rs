@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ffi::OsString, net::SocketAddr, path::PathBuf};
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 use upwell_link::Address;
-use upwell_protocol::{NodeId, ObjectId};
+use upwell_protocol::{CallerId, NodeId, ObjectId};
 
 use crate::error::{At, Error};
 use crate::{machine, slurm::Slurm, target::Target};
@@ -33,6 +33,9 @@ pub enum Verb {
     /// If no cluster is named or running, it gets a private node.
     Run(Run),
     /// Run a script as a job of the cluster, which outlives this machine, and print its ID
+    #[command(
+        after_help = "Example:\n  upwell submit --name ppo-3 --working-dir . --env MUJOCO_GL=egl -m lab.train lr=3e-4"
+    )]
     Submit(Submit),
     /// Wait for a job to end, print its output and exit with its status
     Wait(Wait),
@@ -154,15 +157,33 @@ pub struct Submit {
     /// Then do as `wait` does. The ID goes to standard error, and the job goes on if this command is interrupted
     #[arg(long)]
     pub wait: bool,
-    /// A Python file, and its arguments. Only its text is sent, so what it imports must be on every machine
-    #[arg(required = true, trailing_var_arg = true, value_name = "SCRIPT")]
+    /// For `logs`, `wait`, `stop` and `explain`. No other job that is listed may have it
+    #[arg(long, value_parser = job_name)]
+    pub name: Option<String>,
+    /// A folder to send, less what its .gitignore and .rayignore files name. The job runs in a copy of it on each node
+    #[arg(long, value_name = "FOLDER")]
+    pub working_dir: Option<PathBuf>,
+    /// More to leave out of that folder, as a line of a .gitignore. It may be repeated
+    #[arg(long, value_name = "PATTERN", requires = "working_dir")]
+    pub exclude: Vec<String>,
+    /// A variable for all of the job's processes. A NAME alone has this shell's value. It may be repeated
+    #[arg(long, value_name = "NAME[=VALUE]", value_parser = variable)]
+    pub env: Vec<(String, String)>,
+    /// How long the job's actors may stay busy once its script has ended, or `inf`
+    #[arg(long, value_name = "SECONDS", default_value_t = 10.0, value_parser = linger_s)]
+    pub linger_s: f64,
+    /// Run a module, as `python -m` does. All that follows is its arguments
+    #[arg(short, value_name = "MODULE", num_args = 1.., allow_hyphen_values = true, conflicts_with = "script")]
+    pub module: Vec<OsString>,
+    /// A Python file, and its arguments. It is sent with those of your own modules that it imports
+    #[arg(required_unless_present = "module", trailing_var_arg = true, value_name = "SCRIPT")]
     pub script: Vec<OsString>,
 }
 
 #[derive(Args)]
 pub struct Wait {
-    /// As `submit` printed it
-    pub job: ObjectId,
+    /// Its name, or an ID as `submit` or `list jobs` printed it
+    pub job: String,
     #[command(flatten)]
     pub target: Target,
 }
@@ -367,6 +388,35 @@ fn amounts(text: &str) -> Result<Amounts, String> {
         return Err("give CPUs and GPUs with --cpus and --gpus".to_owned());
     }
     amounts.into_iter().map(|(name, amount)| Ok((name, checked(amount)?))).collect()
+}
+
+const MAX_NAME_BYTES: usize = 100;
+
+fn job_name(text: &str) -> Result<String, String> {
+    let is_plain = text.chars().all(|it| it.is_alphanumeric() || "-_.=+,@:/".contains(it));
+    if text.parse::<ObjectId>().is_ok() || text.parse::<CallerId>().is_ok() {
+        Err("it would be taken for an ID".into())
+    } else if is_plain && text.starts_with(char::is_alphanumeric) && text.len() <= MAX_NAME_BYTES {
+        Ok(text.into())
+    } else {
+        Err(format!(
+            "expected a letter or a digit, and then more of those or of -_.=+,@:/ up to {MAX_NAME_BYTES} in all"
+        ))
+    }
+}
+
+fn variable(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=') {
+        _ if text.is_empty() || text.starts_with('=') => Err("expected NAME=VALUE, or a NAME".into()),
+        Some((name, value)) => Ok((name.into(), value.into())),
+        None => {
+            std::env::var(text).map(|value| (text.into(), value)).map_err(|_| "this shell has no such variable".into())
+        }
+    }
+}
+
+fn linger_s(text: &str) -> Result<f64, String> {
+    text.parse().ok().filter(|seconds| *seconds >= 0.0).ok_or_else(|| "expected 0 or more seconds, or inf".into())
 }
 
 fn labels(text: &str) -> Result<Labels, String> {

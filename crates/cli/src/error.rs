@@ -22,6 +22,10 @@ pub enum Error {
     ClusterConfigWhenJoining,
     #[error("the cluster runs Python {theirs}, and this is Python {ours}; every machine needs the same minor version")]
     OtherPython { theirs: String, ours: String },
+    #[error(
+        "no worker could run here, since `pidfd_open` fails: {0}. It needs Linux 5.3, and a sandbox that allows it"
+    )]
+    NoPidfds(io::Error),
     #[error("this machine has too few free ports for {0} more nodes")]
     NoPorts(usize),
     #[error("node {number} exited while starting. The end of its log:\n{log}")]
@@ -83,6 +87,19 @@ pub enum Error {
          the rest has been stopped. Run this again then"
     )]
     StopMissedShard(NodeId),
+    #[error("no submitted job has the name or ID {0:?}; `upwell list jobs` shows those that there are")]
+    NoSuchJob(String),
+    #[error(
+        "{0} is a program that was not submitted, so its output and its status have gone to its own terminal. \
+         `upwell explain {0}` says how its work stands"
+    )]
+    NotSubmitted(String),
+    #[error("the name {name} is taken. {job} Choose another name, or free this one with {cure}")]
+    NameTaken { name: String, job: String, cure: String },
+    #[error("that job is still running; `upwell stop {0}` ends it")]
+    StillRunning(String),
+    #[error("the shard of node {0} does not answer, or no longer lists the job; `upwell status` shows what is down")]
+    NoOutput(NodeId),
     #[error("there is no recording of {id}: {why}")]
     NoRecording { id: String, why: String },
     #[error("it has no worker to look into. {0}")]

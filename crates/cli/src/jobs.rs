@@ -1,18 +1,25 @@
 //! `upwell run`, `submit` and `wait`. All are drivers, so this process becomes the Python module that has them.
 
-use std::os::unix::process::CommandExt;
+use std::io::{self, Write};
+use std::os::unix::{ffi::OsStrExt, process::CommandExt};
 use std::process::{self, Command, Stdio};
-use std::{fs, io::Write, path::PathBuf, thread, time::Duration};
+use std::{fs, path::PathBuf, thread, time::Duration};
 
+use serde_json::json;
 use upwell_client::Viewing;
 use upwell_link::{KEY_FILE_VARIABLE, boot, tls::Tls};
+use upwell_protocol::jobs::{Entry, JobReport, Origin, Stream};
 use upwell_protocol::{CallerId, ObjectId};
+use upwell_watch::{Line, jobs as listed};
 
 use crate::args::{Mode, Run, Submit, Wait};
 use crate::error::{At, Error};
 use crate::python::Python;
 use crate::target::{ADDRESS_VARIABLE, Target};
+use crate::watch;
 
+/// `_commands/projects.py` reads it.
+const OPTIONS_VARIABLE: &str = "UPWELL_SUBMIT_OPTIONS";
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(args: &Run, python: &Python) -> Result<(), Error> {
@@ -53,13 +60,64 @@ fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Python)
     Err(command.arg("--").args(script).exec()).at(&python.executable)
 }
 
-pub fn submit(Submit { target, mode, wait, script }: &Submit, python: &Python) -> Result<(), Error> {
-    let verb = if *wait { "run" } else { "submit" };
-    Err(driver(python, verb, target)?.envs(environment_of(mode)).args(script).exec()).at(&python.executable)
+pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
+    let Submit { target, mode, wait, name, working_dir, exclude, env, linger_s, module, script } = args;
+    if let Some(name) = name {
+        refuse_if_taken(name, target)?;
+    }
+    let working_dir = working_dir.as_ref().map(|folder| folder.as_os_str().as_bytes());
+    let linger_ms = linger_s.is_finite().then_some((linger_s * 1e3) as u64);
+    let options = json!({
+        "name": name, "working_dir": working_dir, "excludes": exclude, "variables": env, "linger_ms": linger_ms,
+        "is_module": !module.is_empty(),
+    });
+    // Not as an argument, which every user could read.
+    let mut command = driver(python, if *wait { "run" } else { "submit" }, target)?;
+    command.env(OPTIONS_VARIABLE, options.to_string()).envs(environment_of(mode));
+    Err(command.args(module).args(script).exec()).at(&python.executable)
 }
 
-pub fn wait(Wait { job, target }: &Wait, python: &Python) -> Result<(), Error> {
-    Err(driver(python, "wait", target)?.arg(job.to_string()).exec()).at(&python.executable)
+/// Of two jobs that are submitted at once, the second is refused by the cluster's registry of names.
+fn refuse_if_taken(name: &str, target: &Target) -> Result<(), Error> {
+    // If no node answers, the driver will say so.
+    let (jobs, _) = watch::line(target).ok().and_then(|mut line| listed::list(&mut line).ok()).unwrap_or_default();
+    let Some(job) = jobs.iter().find(|job| job.description.name.as_deref() == Some(name)) else { return Ok(()) };
+    let first = if job.ending.is_none() { format!("`upwell stop {name}` and ") } else { String::new() };
+    let cure = format!("{first}`upwell delete {name}`, which drops that job's output");
+    Err(Error::NameTaken { name: name.into(), job: listed::summary(job), cure })
+}
+
+pub fn wait(Wait { job: text, target }: &Wait, python: &Python) -> Result<(), Error> {
+    let mut line = watch::line(target)?;
+    let id = match (listed::find(&mut line, text), text.parse::<ObjectId>()) {
+        (Ok(Some(job)), _) if job.is_readable => job.id,
+        (Ok(Some(job)), _) => return wait_by_output(&mut line, &job),
+        // One of an earlier release is not listed, and a driver has more ways to reach a cluster.
+        (_, Ok(id)) => id,
+        (Ok(None), _) if text.parse::<CallerId>().is_ok() => return Err(Error::NotSubmitted(text.clone())),
+        (Ok(None), _) => return Err(Error::NoSuchJob(text.clone())),
+        (Err(error), _) => return Err(error.into()),
+    };
+    Err(driver(python, "wait", target)?.arg(id.to_string()).exec()).at(&python.executable)
+}
+
+/// For a job whose result has expired.
+fn wait_by_output(line: &mut Line, job: &JobReport) -> Result<(), Error> {
+    let job = watch::logs::read(line, job, true, |batch| {
+        for Entry { stream, origin, bytes, .. } in batch.entries {
+            _ = match (origin, stream) {
+                (Origin::Script, Stream::Stdout) => io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush()),
+                (Origin::Script, Stream::Stderr) => io::stderr().write_all(&bytes),
+                (Origin::Engine, _) => io::stderr().write_all(&[b"upwell: ", &bytes[..]].concat()),
+                (Origin::Worker { .. }, _) => Ok(()),
+            };
+        }
+        true
+    })?;
+    if let Some(mishap) = listed::mishap(&job) {
+        eprintln!("upwell: {mishap}");
+    }
+    process::exit(listed::exit_status(&job).unwrap_or(1).into())
 }
 
 /// `work` has the kind and ID of each call, task or actor. A running script's call is a `script:NODE:PID:DRIVER`.

@@ -22,6 +22,7 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 const FOUNDING_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 pub fn node(args: Node, python: &Python) -> Result<(), Error> {
+    crate::abilities::require_pidfds()?;
     if args.embedded { embedded(&args, python) } else { standalone(&args, python) }
 }
 

@@ -27,6 +27,7 @@ const POLL_PERIOD_PER_NODE: Duration = Duration::from_millis(5);
 
 pub fn up(args: &Up, python: &Python) -> Result<(), Error> {
     let dir = args.folder.path()?;
+    crate::abilities::require_pidfds()?;
     crate::abilities::warn_of_lacks();
     let _lock = FolderLock::take(&dir)?;
     let (cluster, answers) = match Cluster::load(&dir)? {

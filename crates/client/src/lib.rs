@@ -22,7 +22,9 @@ pub use inputs::{Clock, Handed, Handover, InputFormats, OwnInputLog, Recorder, S
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::context::is_checkpointing;
 pub use threads::host::{Host, Plain};
-pub use transport::status::{Report, Viewing, command, inquire, local_status, observe, observe_local, status, survey};
+pub use transport::status::{
+    Report, Viewing, command, inquire, inquire_local, local_status, observe, observe_local, status, survey,
+};
 pub use upwell_session::{CaptureStage, Delivery, Order};
 pub use values::digest::{digest, op as pickle_opcodes, stand_in};
 pub use values::lease::Ref;

@@ -127,6 +127,7 @@ impl Context<'_> {
     }
 
     pub fn notify(&mut self, driver: CallerId, notice: Notice) {
+        let Some(notice) = notice.shown() else { return };
         self.event_buffer.note_notice(self.now, &notice);
         if let Some(primary) = self.view.primary(driver.shard) {
             self.outbox.route(primary, Relayable::Notice { driver, notice });

@@ -142,7 +142,7 @@ impl EventBuffer {
         let (source, text) = match notice {
             Notice::Stdout { source, text } | Notice::Stderr { source, text } => (source.as_str(), text),
             Notice::Warning(text) | Notice::Saved(Warning { text, .. }) => ("upwell", text),
-            Notice::Event { .. } => return,
+            Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) => return,
         };
         push(&mut self.prints, PRINTS, Print { at_us: now.0, source: source.into(), text: tail(text, PRINT_BYTES) });
     }
@@ -150,6 +150,7 @@ impl EventBuffer {
     pub fn note_remark(&mut self, now: Time, from: CallerId, remark: Remark) {
         match remark {
             Remark::Raised { function, cause, traceback } => self.note_error(now, function, cause, &traceback),
+            Remark::OfJob => {}
             Remark::Name(name) => self.programs.note_name(now, from, &name),
         }
     }

@@ -200,6 +200,8 @@ pub struct LastResult {
     pub finish: Finish,
     /// Otherwise it has crashed, and this counts only if the step is not to be tried again.
     pub has_exited: bool,
+    /// For its job's entry, if it counts.
+    pub notes: Vec<upwell_protocol::jobs::JobNote>,
 }
 
 #[derive(Clone, Debug)]

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use upwell_coordinator::{self as coordinator, Coordinator};
+use upwell_protocol::jobs::{JobNews, JobNote, JobQuery};
+use upwell_protocol::session::Notice;
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
     BlobId, BlobMessage, Command, Counts, DiskImage, Durability, Duty, Message, MessageBatch, NodeId, Peer,
@@ -165,6 +167,14 @@ impl Node {
 
             Input::Command(Command::Forget(node)) => self.coordinator.forget(now, node),
             Input::Command(Command::Resume) => self.coordinator.resume(now),
+            Input::Command(Command::MarkStopped { job, at_ms }) => {
+                let notice = Notice::Job(JobNote { at_ms, news: JobNews::Stopped }.into());
+                self.with_shard(now, job.shard, |shard, cx| shard.notify_once_saved(cx, job, notice))
+            }
+            Input::Command(Command::DeleteJob(job)) => {
+                let notice = Notice::of_job(JobNews::Deleted);
+                self.with_shard(now, job.shard, |shard, cx| shard.notify_once_saved(cx, job, notice))
+            }
             Input::Command(Command::Stop(driver)) => {
                 self.shards.each(now, &mut self.commons, |shard, cx| shard.stop_program(cx, driver))
             }
@@ -181,7 +191,7 @@ impl Node {
             }
             Input::Request { session, request } => self.shards.handle_request(now, &mut self.commons, session, request),
             Input::Notice { driver, notice } if self.shards.get(self.id().shard()).is_some() => {
-                self.with_shard(now, self.id().shard(), |shard, _| shard.notify_once_saved(driver, notice))
+                self.with_shard(now, self.id().shard(), |shard, cx| shard.notify_once_saved(cx, driver, notice))
             }
             Input::Notice { driver, notice } => {
                 if let Some(mut cx) = self.commons.lend(now) {
@@ -286,6 +296,11 @@ impl Node {
         account.transfers = self.commons.blobs.report(now);
         self.shards.inspect(now, &self.commons, query, &mut account);
         account
+    }
+
+    /// The answer, encoded.
+    pub fn tell_of_jobs(&self, query: &JobQuery) -> Vec<u8> {
+        crate::shard::job_queries::answer(self.shards.iter(), query)
     }
 
     fn id(&self) -> NodeId {

@@ -396,6 +396,10 @@ pub enum Command {
     Resume,
     /// Have this node's shards start no more of this program, but for detached actors and their own.
     Stop(crate::CallerId),
+    /// Have the shard that lists this job note that it is being stopped, at this Unix time.
+    MarkStopped { job: crate::CallerId, at_ms: u64 },
+    /// Have it forget a job that has ended, with its output.
+    DeleteJob(crate::CallerId),
 }
 
 /// One node's account of the cluster.

@@ -11,13 +11,24 @@ pub const MAX_PROFILE_S: u32 = 600;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
     /// A piece of the latest recording of a failed step that has this name or this ID.
-    Recording { name: String, offset: u64 },
+    Recording {
+        name: String,
+        offset: u64,
+    },
     /// Where each thread of one of the node's workers is, as text.
-    Stack { pid: u32, with_locals: bool },
+    Stack {
+        pid: u32,
+        with_locals: bool,
+    },
     /// A flame graph of one of the node's workers, as SVG.
-    Profile { pid: u32, seconds: u32, with_native: bool },
+    Profile {
+        pid: u32,
+        seconds: u32,
+        with_native: bool,
+    },
     /// The processes outside the node that have attached shared memory which its work has made, as text.
     SharedSegments,
+    Jobs(crate::jobs::JobQuery),
 }
 
 /// The bytes that were asked for, or why there are none.

@@ -5,6 +5,8 @@ pub mod codec;
 pub mod coordination;
 pub mod debug;
 pub mod events;
+pub mod jobs;
+pub mod metrics;
 pub mod replication;
 pub mod session;
 pub mod watch;

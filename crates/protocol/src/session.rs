@@ -6,6 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::appends::{Append, Appended, Receipt};
+use crate::jobs::{JobNews, JobNote, Stream};
+use crate::metrics::Measures;
 use crate::watch::Remark;
 use crate::{
     BlobId, CallerId, Cancel, Digest, Duration, Failure, NodeId, NodeInfo, ObjectId, Peer, Resources, ShardId, Spec,
@@ -737,11 +739,32 @@ pub enum Notice {
         topic: String,
         text: String,
     },
+    /// It is logged, for the shard that lists the driver's job. No client is sent one.
+    Job(Box<JobNote>),
+    /// It is logged, and stays in that shard. No client is sent one either.
+    Measured(Box<Measures>),
 }
 
 impl Notice {
     pub fn is_output(&self) -> bool {
         matches!(self, Notice::Stdout { .. } | Notice::Stderr { .. })
+    }
+
+    pub fn of_job(news: JobNews) -> Notice {
+        Notice::Job(JobNote { at_ms: 0, news }.into())
+    }
+
+    /// What a driver is to be sent of it.
+    pub fn shown(self) -> Option<Notice> {
+        match self {
+            Notice::Job(note) => match note.news {
+                JobNews::Printed { stream: Stream::Stdout, source, text, .. } => Some(Notice::Stdout { source, text }),
+                JobNews::Printed { stream: Stream::Stderr, source, text, .. } => Some(Notice::Stderr { source, text }),
+                _ => None,
+            },
+            Notice::Measured(_) => None,
+            notice => Some(notice),
+        }
     }
 
     /// What it takes to keep it.
@@ -751,6 +774,8 @@ impl Notice {
             Notice::Stdout { source, text }
             | Notice::Stderr { source, text }
             | Notice::Event { topic: source, text } => source.len() + text.len(),
+            Notice::Job(note) => note.news.size_bytes(),
+            Notice::Measured(measures) => size_of_val(&measures.changes[..]),
         };
         size_of::<Notice>() + text_bytes
     }
@@ -762,7 +787,7 @@ impl Notice {
                 text.lines().count() as u64
             }
             Notice::Saved(warning) => warning.text.lines().count() as u64,
-            Notice::Event { .. } => 0,
+            Notice::Event { .. } | Notice::Job(_) | Notice::Measured(_) => 0,
         }
     }
 

@@ -1,6 +1,7 @@
 //! What must hold of a request whatever state its shard is in. One that fails is never logged.
 
-use crate::session::{Op, Request};
+use crate::jobs::JobNews;
+use crate::session::{Notice, Op, Request};
 use crate::{CallerId, Kind, ObjectId, Resources, Spec, TaskId, Value};
 
 /// Each result takes a place in its shard's tables as soon as it is submitted.
@@ -48,6 +49,9 @@ impl Request {
                 Invalid::Other("an append is empty, or too large"),
             )?,
             Op::Hold(objects) => holdable(objects)?,
+            Op::Notify { notice: Notice::Job(note), .. } if let JobNews::Runs(result) = note.news => {
+                readable(&[result])?
+            }
             Op::Cut(cut) => holdable(&cut.holds)?,
             Op::Pin(object) => holdable(&[*object])?,
             Op::Get(objects) | Op::Wait { objects, .. } => readable(objects)?,

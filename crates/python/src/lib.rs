@@ -12,6 +12,7 @@ mod heap;
 mod host;
 mod images;
 mod inputs;
+mod jobs;
 mod leftovers;
 mod nondeterminism;
 mod order;
@@ -73,6 +74,7 @@ mod _native {
             ClockReader, GeneratorGuard, InputLog, LastingIds, Recorder, Shim, StepInputStream, Variables,
             continue_cpu_clocks, hash_none_by_constant, number_plain_objects, watch_cache_fills,
         },
+        jobs::JobNotes,
         leftovers::Leftovers,
         nondeterminism::{Nondeterminism, races::Races},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},

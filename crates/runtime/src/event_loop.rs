@@ -13,6 +13,8 @@ use upwell_link::Spinner;
 use upwell_link::boot::{monotonic_ns, this_boot};
 use upwell_link::memory;
 use upwell_node::{Config, Input, Limits, Node, Output};
+use upwell_protocol::debug::Inquiry;
+use upwell_protocol::jobs::JobQuery;
 use upwell_protocol::watch::{Account, Observation, Query, Usage};
 use upwell_protocol::wire::NodeFrame;
 use upwell_protocol::{
@@ -55,6 +57,10 @@ pub trait Core {
     fn status(&self) -> Status;
     fn account(&self, now: Time, query: &Query) -> Account;
 
+    fn tell_of_jobs(&self, _: &JobQuery) -> Vec<u8> {
+        Vec::new()
+    }
+
     fn heard_at(&self) -> Option<Time> {
         None
     }
@@ -91,6 +97,10 @@ impl Core for Node {
 
     fn account(&self, now: Time, query: &Query) -> Account {
         Node::account(self, now, query)
+    }
+
+    fn tell_of_jobs(&self, query: &JobQuery) -> Vec<u8> {
+        Node::tell_of_jobs(self, query)
     }
 
     fn heard_at(&self) -> Option<Time> {
@@ -454,6 +464,10 @@ impl<C: Core> EventLoop<C> {
                 }
                 let frame = NodeFrame::Status { status, socket: self.socket.clone() };
                 self.sessions.send(session, frame, &self.blobs);
+                self.sessions.close(session);
+            }
+            News::Inquired { session, ref inquiry } if let Inquiry::Jobs(query) = &**inquiry => {
+                self.sessions.send(session, NodeFrame::Finding(Ok(self.core.tell_of_jobs(query).into())), &self.blobs);
                 self.sessions.close(session);
             }
             News::Inquired { session, inquiry } => {

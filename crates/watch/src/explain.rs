@@ -1,17 +1,18 @@
 //! Why a task or an actor is waiting, followed to its root, and what has happened to it.
 
 use serde::Serialize;
+use upwell_protocol::jobs::JobReport;
 use upwell_protocol::watch::{Outcome, Query, State, WorkItemReport};
-use upwell_protocol::{ActorId, NodeId, ObjectId, View};
+use upwell_protocol::{ActorId, CallerId, NodeId, ObjectId, View};
 
 use crate::line::{Error, Line, Sighting, unix_s};
-use crate::{congestion, words};
+use crate::{congestion, jobs, words};
 
 /// Each link costs a question to every node.
 const MAX_LINKS: usize = 8;
 const MAX_STORY_PER_NODE: u32 = 32;
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Explanation {
     /// The subject, then what it waits for, then what that waits for.
     pub chain: Vec<Link>,
@@ -42,11 +43,53 @@ pub struct Moment {
     pub text: String,
 }
 
-/// The ID itself, or that of the one living actor with this name in any namespace.
+/// The ID itself, or that of a job's script, or of the one living actor with this name in any namespace.
 pub fn resolve(line: &mut Line, id_or_name: &str) -> Result<ObjectId, Error> {
     if let Ok(id) = id_or_name.parse() {
         return Ok(id);
     }
+    match find_job(line, id_or_name)? {
+        Some(job) => Ok(job.result),
+        None => actor_named(line, id_or_name),
+    }
+}
+
+/// A shard that is down must not keep an actor from being found.
+fn find_job(line: &mut Line, text: &str) -> Result<Option<JobReport>, Error> {
+    let is_name = text.parse::<ObjectId>().is_err() && text.parse::<CallerId>().is_err();
+    if is_name && !jobs::list(line)?.1.is_empty() && actor_named(line, text).is_ok() {
+        return Ok(None);
+    }
+    jobs::find(line, text)
+}
+
+/// Whatever a listing has printed this for.
+pub fn explain_any(line: &mut Line, text: &str) -> Result<Explanation, Error> {
+    let (id, link) = match (find_job(line, text)?, text.parse::<CallerId>()) {
+        (Some(job), _) => {
+            let link = Link { id: job.id.to_string(), state: jobs::state(&job), text: jobs::summary(&job) };
+            (job.ending.is_none().then_some(job.result), link)
+        }
+        (None, Ok(driver)) => {
+            let query = Query { driver: Some(driver), tasks: 1, ..Query::default() };
+            let first = line.ask_all(&query)?.into_iter().find_map(|it| Some(it.seen.account.work_items.first()?.id));
+            let (state, text) = match first {
+                Some(_) => ("running", "This driver's program has unfinished work, such as this."),
+                None => ("idle", "No node has unfinished work of this driver's program."),
+            };
+            (first, Link { id: driver.to_string(), state, text: text.into() })
+        }
+        (None, Err(_)) => {
+            let id = text.parse().or_else(|_| actor_named(line, text))?;
+            return explain(line, id);
+        }
+    };
+    let mut explanation = id.map(|id| explain(line, id)).transpose()?.unwrap_or_default();
+    explanation.chain.insert(0, link);
+    Ok(explanation)
+}
+
+fn actor_named(line: &mut Line, id_or_name: &str) -> Result<ObjectId, Error> {
     let sightings = line.ask_all(&Query { actors: u32::MAX, ..Query::default() })?;
     let name_of =
         |work_item: &WorkItemReport| Some(words::actor_name(work_item.vitals.as_ref()?.name.as_ref()?).to_owned());
@@ -86,14 +129,7 @@ pub fn locate(line: &mut Line, id: ObjectId) -> Result<Whereabouts, Error> {
 }
 
 pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error> {
-    let mut explanation = Explanation {
-        chain: Vec::new(),
-        remark: None,
-        congestion: None,
-        story: Vec::new(),
-        work_item: None,
-        node: None,
-    };
+    let mut explanation = Explanation::default();
     let (mut next, mut seen) = (Some(subject), Vec::new());
     while let Some(id) = next {
         if seen.contains(&id.task) {

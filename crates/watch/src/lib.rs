@@ -6,15 +6,17 @@ mod congestion;
 mod explain;
 mod history;
 pub mod http;
+pub mod jobs;
 mod line;
 pub mod listing;
 mod metrics;
 mod monitor;
 mod programs;
 mod site;
+mod user_metrics;
 pub mod words;
 
-pub use explain::{Explanation, Whereabouts, explain, locate, resolve};
+pub use explain::{Explanation, Whereabouts, explain, explain_any, locate, resolve};
 pub use line::{Error, Line, NODES_PER_S, Sighting, unix_s};
 pub use monitor::{Monitor, Snapshot};
 pub use programs::{FunctionRow, ProgramRow};

@@ -6,11 +6,13 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use serde::de::DeserializeOwned;
 use upwell_client::Viewing;
 use upwell_link::{Address, Key, tls::Tls};
 use upwell_protocol::debug::Inquiry;
+use upwell_protocol::jobs::JobQuery;
 use upwell_protocol::watch::{Observation, Query};
-use upwell_protocol::{NodeId, Peer, View};
+use upwell_protocol::{NodeId, Peer, View, codec};
 
 /// Whoever keeps watching asks no more nodes than this in a second, however many there are.
 pub const NODES_PER_S: usize = 64;
@@ -26,8 +28,15 @@ pub enum Error {
     NoView,
     #[error("the cluster has no living node {0}; `upwell list nodes` shows those that it has")]
     NoSuchNode(NodeId),
-    #[error("{name:?} is no ID, and {count} actors have that name; `upwell list actors` shows their IDs")]
+    #[error(
+        "{name:?} is no ID, and no job and {count} actors have that name; `upwell list jobs` and `upwell list actors` \
+         show their IDs"
+    )]
     NoSuchName { name: String, count: usize },
+    #[error("{count} jobs have run {name}; give the ID of one, from `upwell list jobs`")]
+    Namesakes { name: String, count: usize },
+    #[error("no job that is listed has the name {name:?}, but the shard of node {node} does not answer")]
+    JobsUnheard { name: String, node: NodeId },
     #[error("node {node} cannot answer: {why}")]
     Unanswered { node: NodeId, why: String },
     #[error(transparent)]
@@ -65,6 +74,12 @@ impl Sighting {
     pub fn when(&self, at_us: u64) -> f64 {
         self.unix_s - self.seen.account.now_us.saturating_sub(at_us) as f64 / 1e6
     }
+}
+
+/// What programs have measured, as the node behind this socket has it.
+pub(crate) fn local_readings(socket: &str) -> Vec<upwell_protocol::metrics::Reading> {
+    let finding = upwell_client::inquire_local(socket, Inquiry::Jobs(JobQuery::Metrics), ANSWER_TIMEOUT);
+    finding.ok().and_then(|finding| codec::decode(&finding.ok()?).ok()).unwrap_or_default()
 }
 
 /// With several at a time, and in no order.
@@ -148,6 +163,14 @@ impl Line {
         let timeout = INQUIRY_TIMEOUT + Duration::from_secs(sampling_s);
         let finding = upwell_client::inquire(peer.address, &self.tls, inquiry, timeout)?;
         finding.map(Into::into).map_err(|why| Error::Unanswered { node: peer.node, why })
+    }
+
+    /// One that does not answer is left out.
+    pub(crate) fn ask_of_jobs<T: DeserializeOwned + Send>(&self, peers: &[Peer], query: &JobQuery) -> Vec<(NodeId, T)> {
+        with_each(peers, |peer| {
+            let finding = upwell_client::inquire(peer.address, &self.tls, Inquiry::Jobs(query.clone()), ANSWER_TIMEOUT);
+            Some((peer.node, codec::decode(&finding.ok()?.ok()?).ok()?))
+        })
     }
 
     pub fn ask_all(&mut self, query: &Query) -> Result<Vec<Sighting>, Error> {

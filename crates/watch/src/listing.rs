@@ -1,13 +1,18 @@
 //! Rows of nodes, jobs, actors, tasks and spans. Their fields are what `--json` prints.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use upwell_link::Address;
+use upwell_protocol::jobs::JobQuery;
+use upwell_protocol::metrics::Reading;
 use upwell_protocol::watch::{Observation, Origin, Query, State, WorkItemReport};
-use upwell_protocol::{CallerId, Duty, Member, NodeId, UNIT, View};
+use upwell_protocol::{Duty, Member, NodeId, UNIT, View};
 
 use crate::line::{Error, Line, NODES_PER_S, Sighting};
 use crate::programs::{ProgramRow, Programs};
-use crate::words;
+use crate::user_metrics::{self, MetricRow};
+use crate::{jobs, words};
 
 /// The class of the actor that runs a submitted script.
 pub const SCRIPT_CLASS: &str = "SubmittedScript";
@@ -73,6 +78,14 @@ pub struct JobRow {
     pub node: Option<String>,
     #[serde(flatten)]
     pub program: Option<ProgramRow>,
+}
+
+#[derive(Serialize)]
+pub struct NamedMetricRow {
+    /// Its name, if it was submitted.
+    pub job: Option<String>,
+    #[serde(flatten)]
+    pub row: MetricRow,
 }
 
 #[derive(Clone, Serialize)]
@@ -168,36 +181,56 @@ pub fn work(line: &mut Line, only: Option<NodeId>, query: &Query, limit: usize) 
 }
 
 pub fn jobs(line: &mut Line, only: Option<NodeId>, limit: usize) -> Result<Vec<JobRow>, Error> {
-    let (peers, mut rows) = (line.peers(only)?, Vec::new());
-    let sightings = line.ask(&peers, |_| Query { actors: u32::MAX, programs: limit as u32, ..Query::default() });
+    let (peers, (submitted, _)) = (line.peers(only)?, jobs::list(line)?);
+    let sightings = line.ask(&peers, |_| Query { actors: u32::MAX, programs: u32::MAX, ..Query::default() });
     let mut programs = Programs::default();
     sightings.iter().for_each(|sighting| programs.hear(sighting));
-    let programs = programs.rows(sightings.iter().map(|sighting| &sighting.seen.account));
-    let program_of = |driver: CallerId| programs.iter().find(|row| row.driver == driver.to_string()).cloned();
+    // By driver: its ID, its kind and its node. A script takes the place of the driver that is waiting for it.
+    let mut present = BTreeMap::new();
     for sighting in &sightings {
-        let (account, node) = (&sighting.seen.account, sighting.node());
-        let scripts =
-            account.work_items.iter().filter(|work_item| work_item.label == SCRIPT_CLASS).filter_map(|work_item| {
-                match work_item.state {
-                    State::Serving(run) => Some((run.result(0).to_string(), "script", work_item.driver)),
-                    _ => None,
-                }
-            });
-        let drivers = account.drivers.iter().map(|driver| (driver.to_string(), "driver", *driver));
-        rows.extend(scripts.chain(drivers).map(|(id, kind, driver)| JobRow {
-            id,
-            kind,
-            node: Some(node.to_string()),
-            program: program_of(driver),
-        }));
-    }
-    for program in programs {
-        if rows.iter().flat_map(|row: &JobRow| &row.program).all(|listed| listed.driver != program.driver) {
-            rows.push(JobRow { id: program.driver.clone(), kind: "past", node: None, program: Some(program) });
+        let (account, node) = (&sighting.seen.account, sighting.node().to_string());
+        for driver in account.drivers.iter().filter(|driver| !programs.is_upwells_own(**driver)) {
+            present.entry(driver.to_string()).or_insert((driver.to_string(), "driver", Some(node.clone())));
+        }
+        for script in account.work_items.iter().filter(|work_item| is_script(work_item)) {
+            if let State::Serving(run) = script.state {
+                present.insert(script.driver.to_string(), (run.result(0).to_string(), "script", Some(node.clone())));
+            }
         }
     }
+    let ids: BTreeMap<_, _> = submitted.iter().map(|job| (job.driver.to_string(), job.id.to_string())).collect();
+    let mut rows = Vec::new();
+    for program in programs.rows(sightings.iter().map(|sighting| &sighting.seen.account), submitted.iter()) {
+        let (id, kind, node) = present.remove(&program.driver).unwrap_or((program.driver.clone(), "past", None));
+        let (id, kind) = match ids.get(&program.driver) {
+            Some(id) => (id.clone(), if program.ended_s.is_some() { "past" } else { "script" }),
+            None => (id, kind),
+        };
+        if only.is_none() || node.is_some() || !program.functions.is_empty() {
+            rows.push(JobRow { id, kind, node, program: Some(program) });
+        }
+    }
+    let idle = present.into_values().map(|(id, kind, node)| JobRow { id, kind, node, program: None });
+    let ended = rows.partition_point(|row| row.program.as_ref().is_some_and(|it| it.ended_s.is_none()));
+    rows.splice(ended..ended, idle);
     rows.truncate(limit);
     Ok(rows)
+}
+
+/// Whether this is the actor that runs a submitted script, or its call.
+pub fn is_script(work_item: &WorkItemReport) -> bool {
+    [SCRIPT_CLASS, SCRIPT_METHOD].contains(&work_item.label.as_str())
+}
+
+pub fn metrics(line: &mut Line, only: Option<NodeId>) -> Result<Vec<NamedMetricRow>, Error> {
+    let (peers, (submitted, _)) = (line.peers(only)?, jobs::list(line)?);
+    let readings = line.ask_of_jobs::<Vec<Reading>>(&peers, &JobQuery::Metrics);
+    let names: BTreeMap<_, _> = submitted.iter().map(|job| (job.driver.to_string(), jobs::name(job))).collect();
+    let rows = user_metrics::rows(readings.iter().map(|(node, readings)| (*node, &readings[..])));
+    Ok(rows
+        .into_iter()
+        .map(|row| NamedMetricRow { job: names.get(&row.driver).map(|it| it.to_string()), row })
+        .collect())
 }
 
 pub(crate) fn spans_of(sighting: &Sighting) -> impl Iterator<Item = SpanRow> {

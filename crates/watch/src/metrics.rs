@@ -1,4 +1,4 @@
-//! One node's figures, in Prometheus's text format. No label ever comes from a user's program.
+//! One node's figures, in Prometheus's text format. Those of programs are in `user_metrics`.
 
 use upwell_protocol::watch::{BOUNDS_US, Direction, Histogram, Observation, Transfers};
 use upwell_protocol::{SlowPart, UNIT, View};

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
+use upwell_protocol::jobs::{JobQuery, Listing};
+use upwell_protocol::metrics::Reading;
 use upwell_protocol::watch::{Histogram, Observation, Query, State};
 use upwell_protocol::{NodeId, Outage, Peer, View};
 
@@ -11,6 +13,7 @@ use crate::history::{ErrorRow, Event, History, PrintRow};
 use crate::line::{Error, Line, NODES_PER_S, Sighting, unix_s};
 use crate::listing::{NodeRow, SpanRow, WorkRow, spans_of};
 use crate::programs::{ProgramRow, Programs};
+use crate::user_metrics::{self, MetricRow};
 
 const POINTS: usize = 600;
 /// The stream of tasks comes from this many nodes, which are in every round, as the voters are.
@@ -34,6 +37,9 @@ pub struct Monitor {
     spans: Vec<SpanRow>,
     history: History,
     programs: Programs,
+    /// What each node last said of these.
+    submitted: BTreeMap<NodeId, Listing>,
+    readings: BTreeMap<NodeId, Vec<Reading>>,
 }
 
 struct Known {
@@ -70,6 +76,7 @@ pub struct Snapshot {
     pub at_s: f64,
     #[serde(rename = "jobs")]
     pub work_items: Vec<ProgramRow>,
+    pub metrics: Vec<MetricRow>,
     pub prints: Vec<PrintRow>,
     pub points: Vec<Point>,
     pub nodes: Vec<NodeRow>,
@@ -110,8 +117,8 @@ fn roll(living: &[Peer], is_regular: impl Fn(&Peer) -> bool, turn: &mut Option<N
 
 impl Monitor {
     pub fn new(line: Line) -> Self {
-        let (nodes, turn, points, spans, history, programs) = Default::default();
-        Monitor { line, nodes, turn, points, spans, history, programs }
+        let (nodes, turn, points, spans, history, programs, submitted, readings) = Default::default();
+        Monitor { line, nodes, turn, points, spans, history, programs, submitted, readings }
     }
 
     /// Call it about once a second. Rates appear with the second call.
@@ -133,6 +140,12 @@ impl Monitor {
             actors: ROWS_PER_NODE,
             ..Query::default()
         });
+        let heard =
+            Vec::from_iter(round.iter().copied().filter(|peer| sightings.iter().any(|it| it.node() == peer.node)));
+        self.submitted.extend(self.line.ask_of_jobs(&heard, &JobQuery::List));
+        self.readings.extend(self.line.ask_of_jobs(&heard, &JobQuery::Metrics));
+        self.submitted.retain(|node, _| view.living(*node).is_some());
+        self.readings.retain(|node, _| view.living(*node).is_some());
         // What a silent node last said would pass for the present.
         let is_silent = |peer: &&Peer| sightings.iter().all(|it| it.node() != peer.node);
         for peer in round.iter().filter(is_silent) {
@@ -217,11 +230,17 @@ impl Monitor {
                 .collect()
         };
         let outages = view.shards.keys().filter_map(|shard| Outage::of(view, *shard));
-        let mut work_items = self.programs.rows(self.nodes.values().map(|known| &known.latest.account));
+        let mut work_items = self.programs.rows(
+            self.nodes.values().map(|known| &known.latest.account),
+            self.submitted.values().flat_map(|listing| &listing.jobs),
+        );
+        let mut metrics = user_metrics::rows(self.readings.iter().map(|(node, readings)| (*node, &readings[..])));
+        metrics.retain(|row| work_items.iter().take(PROGRAMS_SHOWN).any(|job| job.driver == row.driver));
         work_items.truncate(PROGRAMS_SHOWN);
         Snapshot {
             at_s: unix_s(),
             work_items,
+            metrics,
             prints: self.history.prints.clone(),
             points: self.points.iter().cloned().collect(),
             nodes,

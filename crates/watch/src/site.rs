@@ -9,7 +9,8 @@ use upwell_link::Key;
 use upwell_protocol::watch::Query;
 
 use crate::http::{self, QUICK_BYTES, Request, Response};
-use crate::{Error, Line, Monitor, Sighting, explain, metrics};
+use crate::line::local_readings;
+use crate::{Error, Line, Monitor, Sighting, explain, metrics, user_metrics};
 
 /// Any number of pages share one round in this long. With no page open, no node is asked anything.
 const FRESH: Duration = Duration::from_millis(900);
@@ -122,7 +123,8 @@ impl Site {
         Some(match (path, &*sighting) {
             (_, Err(error)) => Response::text(503, format_args!("The node does not answer: {error}")),
             ("/metrics", Ok((_, metrics))) => {
-                Response { status: 200, content_type: "text/plain; version=0.0.4", body: metrics.clone() }
+                let body = metrics.clone() + &user_metrics::render(local_readings(socket));
+                Response { status: 200, content_type: "text/plain; version=0.0.4", body }
             }
             ("/readyz", Ok((false, _))) => Response::text(503, "It is joining, draining or not saving."),
             _ => Response::text(200, "ok"),

@@ -37,17 +37,32 @@ function showProgress(job) {
   fillTable("progress", ["Function", "", "Done", "Running", "Waiting", "Failed", "Mean time"], rows, "Nothing has run yet.");
 }
 
-export function showJobs({ jobs, at_s }) {
+const figure = (value) => (value === null ? "–" : `${+value.toPrecision(6)}`);
+
+function showMetrics(job, metrics, at_s) {
+  const own = metrics.filter((row) => row.driver === job?.driver);
+  const rows = own.map((row) => {
+    const labels = Object.entries(row.labels).map(([key, value]) => `${key}=${value}`);
+    const value = row.count === null ? figure(row.value) : `mean ${figure(row.value)} of ${count(row.count)}`;
+    return { cells: [row.name, labels.join(", "), row.kind, value, `${duration(Math.max(0, at_s - row.at_s) * 1e6)} ago`] };
+  });
+  byId("metrics").closest("section").hidden = !rows.length;
+  fillTable("metrics", ["Name", "Labels", "Kind", "Value", "Changed"], rows);
+}
+
+export function showJobs({ jobs, metrics, at_s }) {
   const shown = jobs.find((job) => job.driver === chosen) ?? jobs[0];
   showProgress(shown);
+  showMetrics(shown, metrics, at_s);
   const rows = jobs.map((job) => {
     const counts = [(it) => it.succeeded, left, (it) => it.failed].map((of) => count(total(job.functions, of)));
-    const took_s = (job.state === "ended" ? job.last_active_s : at_s) - job.started_s;
+    const took_s = (job.ended_s ?? at_s) - job.started_s;
     const times = job.started_s ? [clock(job.started_s), duration(Math.max(0, took_s) * 1e6)] : ["–", "–"];
-    const className = `${job.state} ${job === shown ? "chosen" : ""}`;
-    return { job: job.driver, className, cells: [nameOf(job), job.state, ...times, ...counts] };
+    const className = `${job.ended_s ? "ended" : job.state} ${job === shown ? "chosen" : ""}`;
+    const state = job.state === "failed" ? `failed (${job.exit_status})` : job.state;
+    return { job: job.driver, className, cells: [nameOf(job), state, ...times, ...counts, job.owner ?? "", job.command ?? ""] };
   });
-  fillTable("jobs", ["Script", "State", "Started", "Time", "Done", "Left", "Failed"], rows, "None yet.");
+  fillTable("jobs", ["Name", "State", "Started", "Time", "Done", "Left", "Failed", "Owner", "Command"], rows, "None yet.");
 }
 
 export function showResources({ nodes }) {

@@ -6,20 +6,19 @@ import contextlib
 import os
 import signal
 import sys
-import tokenize
 from collections.abc import Callable
 from typing import Any
 
 import upwell
 from upwell._commands import script, submitted_folders
+from upwell._commands.projects import Project, Refusal, owner
 from upwell._commands.script_output import OUTPUT_TOPIC, Ending, Follower
-from upwell._core import marks, ray_libraries, script_files
+from upwell._core import marks, script_files
 from upwell._core.process import Attachment, attached, process
 from upwell._core.sources import importer, storing
-from upwell._driver.connection import program_name
 from upwell._driver.printing import Printer, listeners
-from upwell._native import Failure
-from upwell.exceptions import RayError, SessionLost
+from upwell._native import Failure, JobNotes
+from upwell.exceptions import ActorAlreadyExistsError, RayError, SessionLost
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 _WARNINGS_PERIOD_S = 1.0
@@ -28,27 +27,33 @@ _STOP_TIMEOUT_S = 5.0
 _NODE_TIMEOUT_S = 15.0
 _DRIVER_DIGITS = 24
 """A job's ID begins with that of the driver that submitted it."""
+_OWN_NAME = "<upwell>"
+"""By which listings know to leave these drivers out."""
 _IS_JOB = "<job>"
 """A note among that driver's sources, which its shard looks for too."""
 
 
-def submit(argv: list[str]) -> str:
+def submit(project: Project) -> str:
     """Returns the job's ID, once the job is saved."""
-    path = os.path.abspath(argv[0])
-    with tokenize.open(path) as file:
-        source = file.read()
-    # Workers are given this path, so the script finds the modules beside it, as it would under `python`.
-    sys.path[:0] = os.path.dirname(path), ray_libraries.FOLDER
     session, program = attached()
-    session.name_program(program_name(path))
-    storing.sources_for(attached(), [source.encode(), *(os.fsencode(f'"{word}"') for word in argv[1:])])
-    sources = [source.encode(), *filter(None, map(importer.kept_source, importer.kept.files))]
-    submitter = submitted_folders.send_folders(sources, path, attached())
-    process.attachment = Attachment(
-        session, program.changed(mark=marks.mark_of(session.caller_id), submitter=submitter)
-    )
-    session.offer_source(session.caller_id, _IS_JOB, b"")
-    return script.submit(path, source, argv).hex()
+    source, driver = project.source.encode(), session.caller_id
+    texts = [source, *(os.fsencode(f'"{word}"') for word in project.argv[1:])]
+    storing.sources_for(attached(), [*texts, f"import {project.module}".encode()] if project.module else texts)
+    sources = [source, *filter(None, map(importer.kept_source, importer.kept.files))]
+    # A script that runs in a copy of its folder finds there whatever it goes on to name.
+    submitter = None if project.folder else submitted_folders.send_folders(sources, project.path, attached())
+    process.attachment = Attachment(session, program.changed(mark=marks.mark_of(driver), submitter=submitter))
+    session.offer_source(driver, _IS_JOB, b"")
+    try:
+        host = script.new_host(project.name)
+    except ActorAlreadyExistsError:
+        raise Refusal(f"the name {project.name} is taken, by a job that has just been submitted") from None
+    notes = JobNotes(session)
+    notes.submitted(driver, project.name, project.script, owner(), project.command, project.linger_ms)
+    with upwell.batch():
+        result = script.submit(host, project.path, project.source, project.argv, project.entry)
+        notes.runs(driver, result._id)
+    return result.hex()
 
 
 def is_job(job: str) -> bool:
@@ -168,7 +173,9 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
     if verb == "run":
         listeners[OUTPUT_TOPIC] = follower.handle_event
     try:
-        with upwell.init(address, log_to_driver=verb == "run"):
+        project = Project(list(arguments)) if verb in ("submit", "run") else None
+        with upwell.init(address, log_to_driver=verb == "run", runtime_env=project.runtime_env if project else None):
+            attached().session.name_program(_OWN_NAME)
             if verb == "wait":
                 return wait(arguments[0], follower)
             if verb == "stop":
@@ -181,10 +188,11 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
             if verb == "is-job":
                 print(end="yes" * is_job(arguments[0]))
                 return 0
-            job = submit(list(arguments))
+            assert project is not None
+            job = submit(project)
             print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
             return wait(job, follower) if verb == "run" else 0
-    except (OSError, RayError, SessionLost, SyntaxError, UnicodeDecodeError) as error:
+    except (OSError, RayError, Refusal, SessionLost, SyntaxError, UnicodeDecodeError) as error:
         return f"upwell: {error}"
 
 

@@ -10,6 +10,7 @@ import ctypes
 import errno
 import functools
 import gc
+import importlib.util
 import linecache
 import os
 import posix
@@ -19,19 +20,19 @@ import threading
 import time
 import types
 import weakref
-from typing import IO, TYPE_CHECKING, Any, NoReturn
+from typing import IO, TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 import upwell
 from upwell._commands import submitted_folders
 from upwell._commands.script_output import Output
-from upwell._core import heritage, names
+from upwell._core import heritage, measures, names
 from upwell._core.errors import user_traceback
 from upwell._core.high_descriptors import FIRST_OF_ENGINE
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._decorator import remote
 from upwell._driver.ending import before_exit
-from upwell._native import Leftovers, Recorder, Spooler, TaskContext
+from upwell._native import JobNotes, Leftovers, Recorder, Spooler, TaskContext
 from upwell._worker.patching.import_hooks import when_imported
 
 if TYPE_CHECKING:
@@ -47,6 +48,7 @@ STOP_SIGNALS = signal.SIGRTMIN + 6, signal.SIGRTMIN + 7
 _BRIEF_LIFETIME_S = 60
 _MAX_BRIEF_LIVES = 3
 """In a row. A script that is started afresh is a new actor, so its node does not count its crashes."""
+_NAMESPACE = "upwell jobs"
 _STORED_AS = "upwell." + "_script"
 """A part of its sites, which stays whatever this module is called."""
 _UNREPLAYABLE = site_of(_STORED_AS, "unreplayable")
@@ -62,17 +64,34 @@ _names_in_use = {"__builtins__", "__spec__", "__loader__"}
 """The script's globals that Python or any of its functions may read."""
 
 
-class _Arguments(list[str]):
-    """They bring the name of the script's family, since its actor's interface must stay as it was released."""
+class Entry(NamedTuple):
+    """How a script finds itself on its node, if not by the path that it was submitted from."""
 
-    def __init__(self, argv: list[str]) -> None:
+    module: str | None
+    place: str | None
+    """Within its job's `working_dir`."""
+
+
+class _Arguments(list[str]):
+    """They bring the script's family and entry, since its actor's interface must stay as it was released."""
+
+    def __init__(self, argv: list[str], entry: Entry | None) -> None:
         super().__init__(argv)
         self.family = os.urandom(16).hex()
+        if entry:
+            self.entry = entry
 
 
-def submit(path: str, source: str, argv: list[str], brief_lives: int = 0) -> ObjectRef[Any]:
+def new_host(job_name: str | None = None) -> Any:
+    """It has the job's name for as long as it lives, so that of two jobs which ask for one at once, one is refused."""
     host: Any = remote(num_cpus=0)(SubmittedScript)
-    call: ObjectRef[Any] = host.remote().run_submitted_script.remote(path, source, _Arguments(argv), brief_lives)
+    return (host.options(name=job_name, namespace=_NAMESPACE) if job_name else host).remote()
+
+
+def submit(
+    host: Any, path: str, source: str, argv: list[str], entry: Entry | None, brief_lives: int = 0
+) -> ObjectRef[Any]:
+    call: ObjectRef[Any] = host.run_submitted_script.remote(path, source, _Arguments(argv, entry), brief_lives)
     return call
 
 
@@ -85,26 +104,28 @@ class SubmittedScript:
     def run_submitted_script(self, path: str, source: str, argv: list[str], brief_lives: int) -> NoReturn:
         """One of format 35 or 36 has no `family`, and its classes keep the IDs that they had."""
         assert thread.run is not None
-        family, argv = getattr(argv, "family", ""), list(argv)
+        family, entry, argv = getattr(argv, "family", ""), getattr(argv, "entry", None), list(argv)
         if family:
             when_imported("multiprocessing.process", lambda module: heritage.name_family(module, family))
         script = process.script = Script(thread.run, path, source, argv, brief_lives)
-        script.family = family
+        script.family, script.entry = family, entry
         attached().session.flush()  # So that the node has its will.
         if recall(_UNREPLAYABLE):
             script.start_afresh()
         vars(sys).update(stdout=(out := _stream(1)), __stdout__=out, stderr=(err := _stream(2)), __stderr__=err)
+        del out, err  # Their end flushes what a finaliser has printed, and this frame has none.
         sys.modules["__main__"] = types.ModuleType("__main__")
         namespace = vars(sys.modules["__main__"])
         # Frames that never return lead to the script's globals, so Python would not let go of them by itself.
         _on_finalising = weakref.ref(sys.modules["__main__"], lambda _: _release(namespace))
-        script.end_in_order(_execute(path, source, argv, namespace), namespace)
+        script.end_in_order(_execute(path, source, argv, entry, namespace), namespace)
 
 
 class Script:
     """Each way for the script to end makes its status the call's result. Its node does that for a last crash."""
 
     family = ""
+    entry: Entry | None = None
 
     as_submitted = staticmethod(submitted_folders.as_submitted)
     read = staticmethod(submitted_folders.read)
@@ -152,6 +173,8 @@ class Script:
         atexit._run_exitfuncs()
         for wait in before_exit:
             wait()
+        if thread.run:
+            measures.end_step(thread.run.id)
         _finalize_ahead_of_last_cut(namespace)
         if process.actor and process.actor.background:
             from upwell._worker.replay.spawning import leave_turns
@@ -251,7 +274,9 @@ class Script:
         if brief_lives < _MAX_BRIEF_LIVES:
             names.end_all(names.of_libraries())
             thread.attachment = self._attachment
-            self.end(0, is_orderly=False, successor=submit(*self._call, brief_lives))
+            successor = submit(new_host(), *self._call, self.entry, brief_lives)
+            JobNotes(self._session).runs(self.driver, successor._id)
+            self.end(0, is_orderly=False, successor=successor)
 
     def end(self, status: int, *, is_orderly: bool, successor: ObjectRef[Any] | None = None) -> NoReturn:
         self._ending.acquire()  # For good: any other thread that comes here waits for the process to end.
@@ -407,13 +432,14 @@ def _stream(descriptor: int) -> IO[str]:
     return open(descriptor, "w", buffering=1, encoding="utf-8", errors="backslashreplace", closefd=False)
 
 
-def _execute(path: str, source: str, argv: list[str], namespace: dict[str, Any]) -> int:
-    namespace.update(__file__=path, __builtins__=builtins)
+def _execute(path: str, source: str, argv: list[str], entry: Entry | None, namespace: dict[str, Any]) -> int:
     sys.argv = argv
-    # This machine may have no such file, or another version of it.
-    linecache.cache[path] = len(source), None, source.splitlines(keepends=True), path
     try:
         try:
+            path = _enter(entry, path, namespace) if entry else path
+            namespace.update(__file__=path, __builtins__=builtins)
+            # This machine may have no such file, or another version of it.
+            linecache.cache[path] = len(source), None, source.splitlines(keepends=True), path
             _names_in_use.update(_names_in_functions(code := compile(source, path, "exec", dont_inherit=True)))
             exec(code, namespace)
         except SystemExit:
@@ -427,6 +453,21 @@ def _execute(path: str, source: str, argv: list[str], namespace: dict[str, Any])
         print(request.code, file=sys.stderr)
         return 1
     return 0
+
+
+def _enter(entry: Entry, path: str, namespace: dict[str, Any]) -> str:
+    """Does what `python` does ahead of a script or a module. Returns the path that its file has here."""
+    if entry.place:
+        path = os.path.abspath(entry.place)
+    if entry.module:
+        if not (spec := importlib.util.find_spec(entry.module)):
+            raise ModuleNotFoundError(f"No module named {entry.module!r} on this node. Send it by --working-dir.")
+        path = sys.argv[0] = spec.origin or path
+        namespace.update(__spec__=spec, __loader__=spec.loader, __package__=spec.parent, __cached__=spec.cached)
+    else:
+        sys.path[:] = dict.fromkeys([os.path.dirname(path), *sys.path])
+        sys.argv[0] = entry.place or path
+    return path
 
 
 def _report(error: BaseException) -> None:

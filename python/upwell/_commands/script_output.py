@@ -18,7 +18,7 @@ from upwell._core.objects import get
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import dumps
-from upwell._native import ObjectRef, Spooler
+from upwell._native import JobNotes, ObjectRef, Spooler
 from upwell._worker.run.output import needs_cut
 from upwell.exceptions import RayError
 
@@ -30,9 +30,14 @@ OUTPUT_TOPIC = "script"
 _PIECE_BYTES = 4 << 20
 _RELAY_PERIOD_S = 0.5
 _RELAY_LIMIT_BYTES = 16 << 10
-"""In each period, for `upwell logs`."""
+"""In each period, for the dashboard."""
 _STREAM_LIMIT_BYTES = 256 << 10
 """In each period. The rest follows later."""
+_KEPT_LIMIT_BYTES = 2 << 20
+"""The same, for the job's shard, which keeps it for `upwell logs`."""
+_LAST_KEPT_BYTES = 16 << 20
+"""Of what is still to be sent when a script ends, no more than the last so much is."""
+_NOTE_BYTES = 256 << 10
 _REPEAT_EVERY = 20
 """One event in so many repeats what came before it, since events are lost when a driver changes its node."""
 _LINE_LIMIT_BYTES = 64 << 10
@@ -115,7 +120,7 @@ class _Stream:
     def __init__(self, descriptor: int, driver: str) -> None:
         self.descriptor, self._driver = descriptor, driver
         self.pieces: list[ObjectRef[bytes]] = []
-        self.relayed_bytes = self.streamed_bytes = self.kept_from = self.events = 0
+        self.relayed_bytes = self.streamed_bytes = self.noted_bytes = self.kept_from = self.events = 0
         self._is_pipe_carried = False
         """By the last snapshot, since children write to it too."""
         self.divert(b"")
@@ -147,6 +152,7 @@ class _Stream:
             os.close(self.pipe)
         os.close(self.file)
         self.divert(rest)
+        self.noted_bytes = max(0, self.noted_bytes - _KEPT_LIMIT_BYTES)  # Its last notes may not have left.
 
     def descriptors(self, *, may_be_written: bool = False) -> list[int]:
         """Those that a snapshot is to leave out."""
@@ -274,6 +280,7 @@ class Output:
             for stream in self._streams:
                 size_bytes = stream.size_bytes()
                 self._send_event(stream, size_bytes, is_last)
+                self._send_notes(stream, size_bytes, is_last)
                 self._send_lines(stream, size_bytes, is_last)
                 self._save(stream, size_bytes)
 
@@ -286,6 +293,14 @@ class Output:
             text = f"{stream.descriptor - 1} {start} {stream.read(start, end).decode('latin-1')}"
             # After the last one comes a result or an image, in the way of which a cut would be.
             self._session.print(self._driver, "event", OUTPUT_TOPIC, text, not is_last and needs_cut())
+
+    def _send_notes(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
+        start = max(stream.noted_bytes, stream.kept_from, size_bytes - _LAST_KEPT_BYTES if is_last else 0)
+        end = size_bytes if is_last else min(size_bytes, start + _KEPT_LIMIT_BYTES)
+        for offset in range(start, end, _NOTE_BYTES):
+            data, place = stream.read(offset, min(end, offset + _NOTE_BYTES)), (self._step, stream.descriptor, offset)
+            JobNotes(self._session).wrote(self._driver, place, data, not is_last and needs_cut())
+            stream.noted_bytes = offset + len(data)
 
     def _send_lines(self, stream: _Stream, size_bytes: int, is_last: bool) -> None:
         start = max(stream.relayed_bytes, stream.kept_from, size_bytes - _RELAY_LIMIT_BYTES)

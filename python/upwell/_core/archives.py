@@ -15,7 +15,7 @@ from upwell._core.ignore_rules import Rule
 from upwell._core.process import RELOADED
 from upwell.exceptions import RuntimeEnvSetupError
 
-_LIMIT_BYTES = 512 << 20
+LIMIT_BYTES = 512 << 20
 _NEVER_PACKED = (".git/", ".venv/", "__pycache__/")
 IGNORE_FILES = (".gitignore", ".rayignore")
 
@@ -44,9 +44,9 @@ def build(
     entries, size_bytes = [], 0
     for entry in entries_of(path, excludes, wants):
         entries.append(entry)
-        if (size_bytes := size_bytes + entry.stat().st_size) > _LIMIT_BYTES:
+        if (size_bytes := size_bytes + entry.stat().st_size) > LIMIT_BYTES:
             raise RuntimeEnvSetupError(
-                f"{path} has at least {size_bytes >> 20} MiB, which exceeds the maximum size of {_LIMIT_BYTES >> 20} "
+                f"{path} has at least {size_bytes >> 20} MiB, which exceeds the maximum size of {LIMIT_BYTES >> 20} "
                 "MiB. Leave files out with runtime_env['excludes']."
             )
     root, packed = path.parent if is_module else path, io.BytesIO()

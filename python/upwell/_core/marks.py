@@ -13,7 +13,7 @@ import signal
 from upwell._core import child_notes
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
-from upwell._native import Failure, Session, SessionLost
+from upwell._native import Failure, JobNotes, Session, SessionLost
 
 _Node = tuple[str, str, int]
 
@@ -64,8 +64,11 @@ def mark_of(driver: str) -> int:
 class Mark:
     """This worker's, for life."""
 
-    def __init__(self, mark: int) -> None:
-        self._mark = mark
+    notes: JobNotes | None = None
+    """Set in a worker that has a mark, whose output is kept."""
+
+    def __init__(self, mark: int, session: Session) -> None:
+        self._mark, Mark.notes = mark, JobNotes(session)
         self.after_snapshot(is_restored=True)
         process.snapshot_hooks.append(self)
 
@@ -73,6 +76,8 @@ class Mark:
         return []
 
     def after_snapshot(self, *, is_restored: bool) -> None:
+        if is_restored and self.notes:
+            self.notes.joined()
         with contextlib.suppress(ValueError):  # The machine has a lower limit of its own.
             resource.setrlimit(_RLIMIT_LOCKS, (self._mark, resource.getrlimit(_RLIMIT_LOCKS)[1]))
 

@@ -22,9 +22,9 @@ from upwell.util.serialization import deregister_serializer, register_serializer
 if not TYPE_CHECKING:
     __getattr__ = _lacking.fallback(
         __name__,
-        on_demand="annotations executor gymnasium joblib multiprocessing queue",
+        on_demand="annotations executor gymnasium joblib metrics multiprocessing queue",
         lacking="""
-            client collective connect dask disconnect get_node_instance_id iter metrics pdb
+            client collective connect dask disconnect get_node_instance_id iter pdb
             ray_debugpy rpdb spark state tpu tracing
         """,
     )

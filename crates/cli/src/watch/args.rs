@@ -1,9 +1,9 @@
 //! The commands that watch a cluster, as their user writes them.
 
-use std::{net::SocketAddr, str::FromStr};
+use std::net::SocketAddr;
 
 use clap::{Args, Subcommand, ValueEnum};
-use upwell_protocol::{CallerId, NodeId, ObjectId};
+use upwell_protocol::NodeId;
 
 use crate::target::Target;
 
@@ -16,18 +16,20 @@ pub enum Verb {
     /// Show what a cluster is doing, every second
     #[command(after_help = "Example:\n  upwell top --json | jq '.points[-1].calls_per_s'")]
     Top(Top),
-    /// List nodes, jobs, actors or unfinished tasks
+    /// List nodes, jobs, actors, unfinished tasks or metrics
     #[command(after_help = "Examples:\n  upwell list tasks\n  upwell list actors --node 00000002 --json")]
     List(List),
-    /// Say why a task, a call or an actor is waiting, and what has happened to it
+    /// Say why a job, a task, a call or an actor is waiting, and what has happened to it
     #[command(after_help = "Example:\n  upwell explain $(upwell list tasks --json | jq -r '.[0].id')")]
     Explain(Explain),
-    /// Show what jobs, tasks and actors have lately printed
-    #[command(after_help = "Example:\n  upwell logs --follow --node 00000002")]
+    /// Show all that a job has printed, or else what each node has lately heard printed
+    #[command(after_help = "Examples:\n  upwell logs ppo-3 -f --tail 20\n  upwell logs ppo-3 --actor Learner")]
     Logs(Logs),
     /// End a job and all that it has submitted, or one task or actor
-    #[command(after_help = "Example:\n  JOB=$(upwell submit train.py)\n  upwell stop $JOB")]
+    #[command(after_help = "Example:\n  upwell stop ppo-3")]
     Stop(Stop),
+    /// Forget a job that has ended, with its output. Its name is then free
+    Delete(Delete),
 }
 
 #[derive(Args)]
@@ -57,10 +59,12 @@ pub struct Top {
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Things {
     Nodes,
-    /// Scripts that were submitted and are running, drivers that are connected, and past ones
+    /// Scripts that were submitted, drivers that are connected, and past ones
     Jobs,
     Actors,
     Tasks,
+    /// What programs have measured by `upwell.util.metrics`, summed over all nodes
+    Metrics,
 }
 
 #[derive(Args)]
@@ -81,7 +85,7 @@ pub struct List {
 
 #[derive(Args)]
 pub struct Explain {
-    /// From `ref.hex()`, `upwell list` or `upwell submit`, or an actor's name
+    /// From `ref.hex()`, `upwell list` or `upwell submit`, or a job's or an actor's name
     pub id: String,
     #[command(flatten)]
     pub target: Target,
@@ -92,12 +96,20 @@ pub struct Explain {
 
 #[derive(Args)]
 pub struct Logs {
+    /// A submitted job's name or ID, or those of one of its actors
+    pub job: Option<String>,
+    /// Only what the actors with this class, name or ID have printed
+    #[arg(long, requires = "job")]
+    pub actor: Option<String>,
+    /// Begin with the last so many lines
+    #[arg(long, short = 'n', value_name = "LINES", requires = "job")]
+    pub tail: Option<usize>,
     #[command(flatten)]
     pub target: Target,
     /// Only what was printed on this node
-    #[arg(long)]
+    #[arg(long, conflicts_with = "job")]
     pub node: Option<NodeId>,
-    /// Go on printing what is new
+    /// Go on printing what is new, until the job ends
     #[arg(long, short)]
     pub follow: bool,
     /// Print a line of JSON for each
@@ -107,19 +119,16 @@ pub struct Logs {
 
 #[derive(Args)]
 pub struct Stop {
-    /// As `submit` or `list` printed it. A driver's ID stops all the work of its program
-    #[arg(value_name = "JOB", value_parser = stoppable)]
-    pub job: Stoppable,
+    /// A job's or an actor's name, or an ID as `submit` or `list` printed it. A driver's stops all of its program's work
+    pub job: String,
     #[command(flatten)]
     pub target: Target,
 }
 
-#[derive(Clone, Copy)]
-pub enum Stoppable {
-    Work(ObjectId),
-    Program(CallerId),
-}
-
-fn stoppable(text: &str) -> Result<Stoppable, <ObjectId as FromStr>::Err> {
-    text.parse().map(Stoppable::Program).or_else(|_| text.parse().map(Stoppable::Work))
+#[derive(Args)]
+pub struct Delete {
+    /// Its name, or its ID
+    pub job: String,
+    #[command(flatten)]
+    pub target: Target,
 }

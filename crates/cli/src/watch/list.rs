@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use upwell_protocol::watch::Query;
-use upwell_watch::listing::{self, JobRow, NodeRow, WorkRow};
+use upwell_watch::listing::{self, JobRow, NamedMetricRow, NodeRow, WorkRow};
 use upwell_watch::{FunctionRow, ProgramRow, unix_s, words};
 
 use super::args::{List, Things};
@@ -17,6 +17,7 @@ pub fn list(args: &List) -> Result<(), Error> {
     match args.things {
         Things::Nodes => print(args, listing::nodes(line, args.node, asked as usize)?, nodes),
         Things::Jobs => print(args, listing::jobs(line, args.node, asked as usize)?, jobs),
+        Things::Metrics => print(args, listing::metrics(line, args.node)?, metrics),
         Things::Actors => print(args, work(line, 0, asked)?, actors),
         Things::Tasks => print(args, work(line, asked, 0)?, tasks),
     }
@@ -78,20 +79,29 @@ fn jobs(rows: &[JobRow]) -> String {
         let [done, failed, left] = [sum(|it| it.succeeded), sum(|it| it.failed), sum(|it| it.running + it.waiting)];
         let started =
             program.started_s.map(|at_s| format!("{} ago", words::duration(((unix_s() - at_s) * 1e6) as u64)));
-        let [name, node, started] = [program.name, it.node.clone(), started].map(|cell| cell.unwrap_or("-".into()));
-        [
-            it.id.clone(),
-            name.escape_debug().to_string(),
-            it.kind.into(),
-            node,
-            program.state.into(),
-            started,
-            done,
-            failed,
-            left,
-        ]
+        let until_s = program.ended_s.unwrap_or_else(unix_s);
+        let took = program.started_s.map(|at_s| words::duration(((until_s - at_s) * 1e6) as u64));
+        let state = match program.exit_status.filter(|_| program.state != "stopped") {
+            Some(status) => format!("{} ({status})", program.state),
+            None => program.state.into(),
+        };
+        let [name, owner, node, started, took, command] =
+            [program.name, program.owner, it.node.clone(), started, took, program.command]
+                .map(|cell| cell.map_or("-".into(), |text| text.replace(char::is_control, " ")));
+        [it.id.clone(), name, owner, state, node, started, took, done, failed, left, command]
     };
-    table(["ID", "NAME", "KIND", "NODE", "STATE", "STARTED", "DONE", "FAILED", "LEFT"], rows.iter().map(cells))
+    let heading = ["ID", "NAME", "OWNER", "STATE", "NODE", "STARTED", "TIME", "DONE", "FAILED", "LEFT", "COMMAND"];
+    table(heading, rows.iter().map(cells))
+}
+
+fn metrics(rows: &[NamedMetricRow]) -> String {
+    let cells = |NamedMetricRow { job, row }: &NamedMetricRow| {
+        let labels = Vec::from_iter(row.labels.iter().map(|(key, value)| format!("{key}={value:?}"))).join(",");
+        let value = row.count.map_or(row.value.to_string(), |count| format!("mean {} of {count}", row.value));
+        let changed = format!("{} ago", words::duration(((unix_s() - row.at_s) * 1e6) as u64));
+        [job.clone().unwrap_or(row.driver.clone()), row.name.clone(), labels, row.kind.into(), value, changed]
+    };
+    table(["JOB", "NAME", "LABELS", "KIND", "VALUE", "CHANGED"], rows.iter().map(cells))
 }
 
 fn actors(rows: &[WorkRow]) -> String {

@@ -1,11 +1,11 @@
-//! `upwell dashboard`, `top`, `list`, `explain`, `logs` and `stop`.
+//! `upwell dashboard`, `top`, `list`, `explain`, `logs`, `stop` and `delete`.
 
 pub mod args;
 mod list;
+pub mod logs;
 mod top;
 
-use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::process::{Command, Stdio};
 use std::{thread, time::Duration};
@@ -15,17 +15,15 @@ use upwell_link::private;
 use upwell_protocol::watch::{Query, State, WorkItemReport};
 use upwell_protocol::{CallerId, NodeId, ObjectId, View};
 use upwell_watch::listing::{SCRIPT_CLASS, SCRIPT_METHOD};
-use upwell_watch::{Line, NODES_PER_S, Site, words};
+use upwell_watch::{Line, Site, unix_s, words};
 
-use self::args::{Dashboard, Explain, Logs, Stop, Stoppable, Verb};
+use self::args::{Dashboard, Delete, Explain, Stop, Verb};
 use crate::error::Error;
 use crate::python::Python;
 use crate::target::Target;
 use crate::{jobs, say};
 
 const DASHBOARD_PORT: u16 = 7780;
-/// For one round, over all nodes.
-const MAX_PRINTS: u32 = 20_000;
 const QUIET_ROUNDS: u32 = 3;
 /// For a shard to get a primary, which takes a failover.
 const MAX_WAITING_ROUNDS: u32 = 25;
@@ -38,7 +36,8 @@ pub fn run(verb: &Verb, python: &Python) -> Result<(), Error> {
         Verb::Top(args) => top::top(args),
         Verb::List(args) => list::list(args),
         Verb::Explain(args) => explain(args),
-        Verb::Logs(args) => logs(args),
+        Verb::Logs(args) => logs::logs(args),
+        Verb::Delete(args) => delete(args),
         Verb::Stop(args) => stop(args, python),
     }
 }
@@ -79,8 +78,7 @@ fn open_in_browser(link: &str, port: u16) -> io::Result<()> {
 
 fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
     let mut line = line(target)?;
-    let id = upwell_watch::resolve(&mut line, id)?;
-    let explanation = upwell_watch::explain(&mut line, id)?;
+    let explanation = upwell_watch::explain_any(&mut line, id)?;
     if *json {
         say(json!(explanation));
         return Ok(());
@@ -96,6 +94,9 @@ fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
     if let Some(remark) = explanation.remark {
         say(remark);
     }
+    if explanation.story.is_empty() {
+        return Ok(());
+    }
     say("\nIts story, as far as living nodes remember:");
     for moment in &explanation.story {
         let when = moment.ago_s.map(|ago_s| format!("{} ago", words::duration((ago_s * 1e6) as u64)));
@@ -104,52 +105,24 @@ fn explain(Explain { id, target, json }: &Explain) -> Result<(), Error> {
     Ok(())
 }
 
-fn logs(Logs { target, node, follow, json }: &Logs) -> Result<(), Error> {
-    let (mut line, mut heard) = (line(target)?, BTreeMap::new());
-    loop {
-        let peers = line.peers(*node)?;
-        let prints = MAX_PRINTS / peers.len().max(1) as u32;
-        let since_us = |incarnation| heard.get(&incarnation).copied().unwrap_or(0);
-        let sightings = line.ask(&peers, |it| Query { since_us: since_us(it.incarnation), prints, ..Query::default() });
-        let mut all = Vec::new();
-        for sighting in &sightings {
-            heard.insert(sighting.seen.incarnation, sighting.seen.account.now_us);
-            all.extend(
-                sighting.seen.account.prints.iter().rev().map(|it| (sighting.when(it.at_us), sighting.node(), it)),
-            );
-        }
-        all.sort_by(|a, b| a.0.total_cmp(&b.0));
-        for (at_s, node, print) in all {
-            let text = match json {
-                true => {
-                    json!({"at_s": at_s, "node": node.to_string(), "source": print.source, "text": print.text})
-                        .to_string()
-                        + "\n"
-                }
-                false => print.text.lines().map(|text| format!("{node} ({}) {text}\n", print.source)).collect(),
-            };
-            if io::stdout().write_all(text.as_bytes()).is_err() {
-                return Ok(());
-            }
-        }
-        if !follow {
-            return Ok(());
-        }
-        thread::sleep(Duration::from_secs(peers.len().div_ceil(NODES_PER_S).max(1) as u64));
-    }
-}
-
 /// Watching changes nothing, so this only finds out what the ID is, and leaves the rest to a driver.
 fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
     let mut line = line(target)?;
-    let job = match job {
-        Stoppable::Work(job) => job,
-        Stoppable::Program(driver) if !functions_of(&mut line, *driver)?.is_empty() => {
-            stop_program(&mut line, *driver, target, python)?;
+    let listed = upwell_watch::jobs::find(&mut line, job)?;
+    if let Some(listed) = listed.as_ref().filter(|listed| listed.ending.is_none()) {
+        let mark = upwell_protocol::Command::MarkStopped { job: listed.driver, at_ms: (unix_s() * 1e3) as u64 };
+        let primary = line.view()?.primary(listed.driver.shard);
+        line.command(primary.as_slice(), mark);
+    }
+    let job = &match (&listed, job.parse::<CallerId>()) {
+        (Some(listed), _) => listed.result,
+        (None, Err(_)) => upwell_watch::resolve(&mut line, job)?,
+        (None, Ok(driver)) if !functions_of(&mut line, driver)?.is_empty() => {
+            stop_program(&mut line, driver, target, python)?;
             say("The program's work has been stopped, and no more of it will start.");
             return Ok(());
         }
-        Stoppable::Program(driver) => return Err(Error::NothingToStop(format!("No node has work of {driver}."))),
+        (None, Ok(driver)) => return Err(Error::NothingToStop(format!("No node has work of {driver}."))),
     };
     let explanation = upwell_watch::explain(&mut line, *job)?;
     let found = match explanation.work_item {
@@ -157,14 +130,17 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         None => successor_of(&mut line, *job)?,
     };
     let Some(found) = found else {
-        let driver = job.task.caller;
+        let driver = listed.as_ref().map_or(job.task.caller, |listed| listed.driver);
         // Such a driver is an `upwell submit`, and has made nothing but the job.
-        let has_run_script = functions_of(&mut line, driver)?.iter().any(|name| name == SCRIPT_METHOD);
+        let has_run_script =
+            listed.is_some() || functions_of(&mut line, driver)?.iter().any(|name| name == SCRIPT_METHOD);
         if (has_run_script || jobs::is_job(target, *job, python)?) && stop_program(&mut line, driver, target, python)? {
             say("The script had ended. What it had left running has been stopped.");
             return Ok(());
         }
-        return Err(Error::NothingToStop(explanation.chain[0].text.clone()));
+        let listed = listed.filter(|listed| listed.ending.is_some());
+        let why = listed.map_or_else(|| explanation.chain[0].text.clone(), |it| upwell_watch::jobs::summary(&it));
+        return Err(Error::NothingToStop(why));
     };
     let host = found.callee.map(|actor| upwell_watch::explain(&mut line, actor.object())).transpose()?;
     let (kind, id) = match host.and_then(|it| it.work_item.zip(it.node)) {
@@ -185,6 +161,25 @@ fn stop(Stop { job, target }: &Stop, python: &Python) -> Result<(), Error> {
         _ => say(format_args!("The {kind} has been stopped.")),
     }
     Ok(())
+}
+
+fn delete(Delete { job: text, target }: &Delete) -> Result<(), Error> {
+    let mut line = line(target)?;
+    let job = upwell_watch::jobs::find(&mut line, text)?.ok_or_else(|| Error::NoSuchJob(text.clone()))?;
+    if job.ending.is_none() {
+        return Err(Error::StillRunning(text.clone()));
+    }
+    for _ in 0..MAX_WAITING_ROUNDS {
+        let primary = line.view()?.primary(job.driver.shard);
+        line.command(primary.as_slice(), upwell_protocol::Command::DeleteJob(job.driver));
+        let (jobs, silent) = upwell_watch::jobs::list(&mut line)?;
+        if !silent.contains(&job.driver.shard.home()) && jobs.iter().all(|other| other.driver != job.driver) {
+            say("The job and its output have been deleted.");
+            return Ok(());
+        }
+        thread::sleep(STOP_ROUND_GAP);
+    }
+    Err(Error::NoOutput(job.driver.shard.home()))
 }
 
 /// The call of a job's script that has been started afresh. A job's ID begins with its driver's.

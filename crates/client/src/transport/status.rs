@@ -87,7 +87,15 @@ pub fn observe_local(socket: &str, query: &Query, timeout: Duration) -> Result<O
 
 /// Asks one node something for a debugger.
 pub fn inquire(endpoint: SocketAddr, tls: &Tls, inquiry: Inquiry, timeout: Duration) -> Result<Finding, Error> {
-    match exchange(tls.dial(endpoint, timeout)?, Hello::Debug(inquiry.into()))? {
+    find_out(tls.dial(endpoint, timeout)?, inquiry)
+}
+
+pub fn inquire_local(socket: &str, inquiry: Inquiry, timeout: Duration) -> Result<Finding, Error> {
+    find_out(unix::dial(socket, timeout)?.0, inquiry)
+}
+
+fn find_out(stream: impl Read + Write, inquiry: Inquiry) -> Result<Finding, Error> {
+    match exchange(stream, Hello::Debug(inquiry.into()))? {
         NodeFrame::Finding(finding) => Ok(finding),
         _ => Err(Error::Io(std::io::Error::other("the node answered with something other than a finding"))),
     }

@@ -6,6 +6,7 @@
 
 mod execution;
 mod inspection;
+pub(crate) mod job_queries;
 mod log;
 mod placement;
 mod sessions;
@@ -33,7 +34,8 @@ pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{BundleSlots, Drain, Intake, Placer, Planner, Surveys, bundle_slots};
 use self::sessions::{
-    Burst, Callers, FlushPredictor, QuotaTimer, Reads, RequestHandler, SessionRouter, TerminationCheck, Throttle,
+    Burst, Callers, FlushPredictor, Lingering, QuotaTimer, Reads, RequestHandler, SessionRouter, TerminationCheck,
+    Throttle,
 };
 use self::upkeep::BlobReplicator;
 use crate::appends::{AppendOutcome, AppendTarget};
@@ -51,6 +53,7 @@ pub(crate) struct Shard {
     appender: Appender,
     callers: Callers,
     termination_check: TerminationCheck,
+    lingering: Lingering,
     executor: Executor,
     intake: Intake,
     interruptions: Interruptions,
@@ -107,6 +110,7 @@ impl Shard {
         planner.restarts.begin(cx.now, cx.view, first.epoch);
         Shard {
             termination_check: TerminationCheck::recover(cx.now, &shard_log),
+            lingering: Lingering::recover(cx.now, &shard_log),
             planner,
             executor: Executor::new(resources.unwrap_or_default()),
             shard_log,
@@ -287,6 +291,7 @@ impl Shard {
             Effect::Displacement(group, step) => self.handle_displacement(cx, group, step),
             Effect::AbsencesChanged => self.suspension.hurry(cx.now),
             Effect::Departed(driver) => self.termination_check.begin(cx.now, driver),
+            Effect::JobEnded(driver) => self.lingering.handle_end(cx.now, shard_log, driver),
             Effect::Polled(driver, poll) => {
                 self.suspension.handle_poll(shard_log, driver);
                 TerminationCheck::answer(cx, shard_log, driver, poll)
@@ -507,6 +512,7 @@ impl Shard {
             self.shard_log.commit(cx, Record::Leave(driver));
         }
         self.termination_check.poll(cx, &mut self.shard_log);
+        self.lingering.poll(cx, &mut self.shard_log);
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -515,6 +521,7 @@ impl Shard {
             self.appender.deadline(),
             self.callers.deadline(),
             self.termination_check.deadline(),
+            self.lingering.deadline(),
             self.executor.deadline(),
             self.blob_replicator.reruns.deadline(),
             self.blob_replicator.shared_inputs.deadline(),
@@ -563,8 +570,8 @@ impl Shard {
         self.shard_log.handle_failed_snapshot(cx, epoch);
     }
 
-    pub fn notify_once_saved(&mut self, driver: CallerId, notice: Notice) {
-        self.shard_log.notify_once_saved(driver, notice);
+    pub fn notify_once_saved(&mut self, cx: &mut Context, driver: CallerId, notice: Notice) {
+        self.shard_log.notify_once_saved(cx, driver, notice);
     }
 
     pub fn warn_drivers(&self, cx: &mut Context, text: &str) {

@@ -171,6 +171,8 @@ pub enum Remark {
     },
     /// From a driver: what its program is called.
     Name(String),
+    /// From a worker: it is of a submitted job, so what it writes to its descriptors is to be kept.
+    OfJob,
 }
 
 /// One run of a task or a call.

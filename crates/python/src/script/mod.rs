@@ -16,6 +16,7 @@ use rustix::pipe::{SpliceFlags, splice};
 use upwell_client::{Host, Outgoing, Plain, TaskContext, Worker};
 use upwell_protocol::{
     CallerId, ObjectId, TaskId,
+    jobs::{Exit, JobNews},
     session::{Notice, Spool},
 };
 
@@ -386,6 +387,10 @@ impl Ending {
             let [out, err] = self.spooler.get().join()?;
             let buffers = [vec![status], out.read_from(self.offsets[0]).ok()?, err.read_from(self.offsets[1]).ok()?];
             [out, err].iter().for_each(Stream::unlink);
+            let rests = [(self.offsets[0], &buffers[1][..]), (self.offsets[1], &buffers[2][..])];
+            for news in JobNews::of_ending(self.step, rests, Exit::Status(status)) {
+                self.client.notify(self.follower.0, Notice::of_job(news)).ok()?;
+            }
             let checkpoint = self.checkpoint.as_ref().map(|it| it.outgoing(&it.buffers));
             worker.finish(host, &[Ok(self.result.outgoing(&buffers))], checkpoint.as_ref(), None).ok()
         };

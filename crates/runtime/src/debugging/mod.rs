@@ -110,6 +110,7 @@ impl Debugging {
                         .or_else(|| flush(&writer?).and_then(|()| look()))
                         .ok_or_else(|| "it has no such recording".into())
                 }
+                Inquiry::Jobs(_) => Err("only its core knows that".into()),
                 Inquiry::SharedSegments => Ok(segments::shared_with_outsiders().into()),
                 Inquiry::Stack { pid, with_locals } => sampler.stack(pid, with_locals),
                 Inquiry::Profile { pid, seconds, with_native } => sampler.profile(pid, seconds, with_native),

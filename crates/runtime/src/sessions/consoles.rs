@@ -14,6 +14,7 @@ use rustix::net::RecvFlags;
 use tracing::warn;
 use upwell_link::unix;
 use upwell_node::Input;
+use upwell_protocol::jobs::{Author, JobNews, JobNote, Stream};
 use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::{Map, NodeId, Set, Spec};
 
@@ -57,6 +58,8 @@ struct Worker {
     is_dismissed: bool,
     /// Its exit status is then its script's.
     has_exit_record: bool,
+    /// Of a submitted job, whose output is kept.
+    is_of_job: bool,
 }
 
 struct Pipe {
@@ -66,6 +69,7 @@ struct Pipe {
     line: Vec<u8>,
     /// Set once the worker has ended, for the sake of its children that have not.
     work_item: Option<Arc<Spec>>,
+    is_of_job: bool,
 }
 
 fn why_not_forked(error: i32) -> String {
@@ -73,6 +77,20 @@ fn why_not_forked(error: i32) -> String {
         Errno::AGAIN => "it has reached its limit of processes. Raise `ulimit -u`, or its cgroup's `pids.max`".into(),
         error => format!("`fork` fails: {error}"),
     }
+}
+
+fn notice(work_item: &Spec, pid: u32, descriptor: i32, text: String, is_of_job: bool) -> Input {
+    let source = format!("{} pid={pid}", work_item.label);
+    let stream = if descriptor == STDOUT { Stream::Stdout } else { Stream::Stderr };
+    let notice = match stream {
+        _ if is_of_job => {
+            let news = JobNews::Printed { key: 0, stream, source, actor: Author::of(work_item), text };
+            Notice::Job(JobNote { at_ms: super::unix_ms(), news }.into())
+        }
+        Stream::Stdout => Notice::Stdout { source, text },
+        Stream::Stderr => Notice::Stderr { source, text },
+    };
+    Input::Notice { driver: work_item.driver, notice }
 }
 
 impl Consoles {
@@ -106,7 +124,14 @@ impl Consoles {
                     ends.push(End { pid: pid as u32, status: ExitStatus::from_raw(status), peak_bytes })
                 }
                 _ if descriptor == NOT_FORKED => inbox.push(Input::NoWorkers(why_not_forked(status))),
-                Some(end) => self.add(Pipe { pid: pid as u32, descriptor, end, line: Vec::new(), work_item: None }),
+                Some(end) => self.add(Pipe {
+                    pid: pid as u32,
+                    descriptor,
+                    end,
+                    line: Vec::new(),
+                    work_item: None,
+                    is_of_job: false,
+                }),
                 None => warn!("the output of worker {pid} is lost, since this node has too many open files"),
             }
         }
@@ -143,6 +168,10 @@ impl Consoles {
         self.workers.entry(pid).and_modify(|worker| worker.has_exit_record = true);
     }
 
+    pub fn note_job(&mut self, pid: u32) {
+        self.workers.entry(pid).or_default().is_of_job = true;
+    }
+
     /// `is_closed` once nobody is left to write to it.
     pub fn read(&mut self, token: Token, is_closed: bool, inbox: &mut Inbox) {
         let Some(pipe) = self.pipes.get_mut(&token) else { return };
@@ -176,26 +205,24 @@ impl Consoles {
         _ = if pipe.line.is_empty() { self.unfinished.remove(&token) } else { self.unfinished.insert(token) };
         let (pipe, text) = (&self.pipes[&token], String::from_utf8_lossy(&bytes).into_owned());
         let work_item = pipe.work_item.as_ref().or_else(|| self.workers.get(&pipe.pid)?.work_item.as_ref());
+        let is_of_job = pipe.is_of_job || self.workers.get(&pipe.pid).is_some_and(|worker| worker.is_of_job);
         match work_item {
             _ if text.is_empty() => {}
-            Some(work_item) => inbox.push(self.notice(work_item, pipe.pid, pipe.descriptor, text)),
+            Some(work_item) => inbox.push(notice(work_item, pipe.pid, pipe.descriptor, text, is_of_job)),
             None => warn!("worker {} says: {}", pipe.pid, text.trim_end()),
         }
     }
 
-    fn notice(&self, work_item: &Spec, pid: u32, descriptor: i32, text: String) -> Input {
-        let source = format!("{} pid={pid}", work_item.label);
-        let notice =
-            if descriptor == STDOUT { Notice::Stdout { source, text } } else { Notice::Stderr { source, text } };
-        Input::Notice { driver: work_item.driver, notice }
-    }
-
     fn handle_end(&mut self, pid: u32, status: ExitStatus, inbox: &mut Inbox) {
-        let Some(Worker { work_item, is_dismissed, has_exit_record }) = self.workers.remove(&pid) else { return };
+        let Some(Worker { work_item, is_dismissed, has_exit_record, is_of_job }) = self.workers.remove(&pid) else {
+            return;
+        };
         let own: Vec<_> =
             self.pipes.iter().filter(|(_, it)| it.pid == pid && it.work_item.is_none()).map(|it| *it.0).collect();
         for token in own {
-            self.pipes.entry(token).and_modify(|pipe| pipe.work_item = work_item.clone());
+            self.pipes
+                .entry(token)
+                .and_modify(|pipe| (pipe.work_item, pipe.is_of_job) = (work_item.clone(), is_of_job));
             self.read(token, false, inbox);
         }
         if let Some(work_item) =
@@ -206,7 +233,7 @@ impl Consoles {
                 _ => "",
             };
             let text = format!("upwell: this worker, on node {}, has died of {status}{hint}.\n", self.node);
-            inbox.push(self.notice(&work_item, pid, 2, text));
+            inbox.push(notice(&work_item, pid, 2, text, is_of_job));
         }
     }
 }

@@ -9,6 +9,7 @@ use std::process::ExitStatus;
 
 use upwell_client::Outgoing;
 use upwell_node::LastResult;
+use upwell_protocol::jobs::{Exit, JobNews, JobNote};
 use upwell_protocol::session::{ExitRecord, Finish, Spool};
 use upwell_protocol::{Blob, Body, Digest, Value};
 
@@ -61,7 +62,9 @@ impl OpenExitRecord {
     pub fn settle(self, status: Option<ExitStatus>, store: &Store, mailbox: &Mailbox) -> Option<Box<LastResult>> {
         let OpenExitRecord { exit_record, spools } = self;
         let code = status.and_then(|it| it.code());
-        let ending = code.map_or(vec![1, status.and_then(|it| it.signal()).unwrap_or(0) as u8], |it| vec![it as u8]);
+        let signal = status.and_then(|it| it.signal()).unwrap_or(0) as u8;
+        let (ending, exit) =
+            code.map_or((vec![1, signal], Exit::Crash(signal)), |it| (vec![it as u8], Exit::Status(it as u8)));
         let [out, err] = [0, 1].map(|index| spools[index].read_from(exit_record.spools[index].offset).ok());
         let (out, err) = (out?, err?);
         let payload =
@@ -77,6 +80,9 @@ impl OpenExitRecord {
         let results = vec![Value { body: Body::Blob(blob), refs: exit_record.refs, is_error: false }];
         let finish =
             Finish { results, digest: Digest::default(), checkpoint: exit_record.checkpoint, took_us: 0, work_us: 0 };
-        Some(Box::new(LastResult { step: exit_record.step, finish, has_exited: code.is_some() }))
+        let rests = [(exit_record.spools[0].offset, &out[..]), (exit_record.spools[1].offset, &err[..])];
+        let news = JobNews::of_ending(exit_record.step, rests, exit).into_iter();
+        let notes = news.map(|news| JobNote { at_ms: super::unix_ms(), news }).collect();
+        Some(Box::new(LastResult { step: exit_record.step, finish, has_exited: code.is_some(), notes }))
     }
 }

@@ -34,7 +34,8 @@ use session::{Engagement, Role, Session, slice_for};
 use tracing::warn;
 use upwell_link::{leftovers::Spared, unix};
 use upwell_node::Input;
-use upwell_protocol::session::{Op, Reply};
+use upwell_protocol::session::{Notice, Op, Reply};
+use upwell_protocol::watch::Remark;
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
 use upwell_protocol::{BlobId, Duration, Map, NodeId, SessionId, Set, Time, Value, View, earliest};
 
@@ -69,6 +70,10 @@ pub struct Sessions {
     pub fork_server: ForkServer,
     pub consoles: Consoles,
     worker_cpu_us: u64,
+}
+
+fn unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 impl Sessions {
@@ -176,8 +181,14 @@ impl Sessions {
             match frame {
                 ClientFrame::Return(blob) => session.holdings.take_back(blob),
                 _ if !matches!(session.role, Role::Driver | Role::Worker) => {}
-                ClientFrame::Request(request) => {
+                ClientFrame::Request(mut request) => {
                     session.is_returning = false;
+                    match &mut request.op {
+                        Op::Notify { notice: Notice::Job(note), .. } => note.at_ms = unix_ms(),
+                        Op::Notify { notice: Notice::Measured(measures), .. } => measures.at_ms = unix_ms(),
+                        Op::Remark(remark) if matches!(**remark, Remark::OfJob) => self.consoles.note_job(session.pid),
+                        _ => {}
+                    }
                     if let (Op::ExitRecord(exit_record), Role::Worker) = (&request.op, session.role) {
                         session.exit_record =
                             OpenExitRecord::new((**exit_record).clone(), session.pid, session.exit_record.take());

@@ -1,5 +1,6 @@
 //! Shard messages to an actor: how they follow it from shard to shard, what they do to it, and how it ends.
 
+use upwell_protocol::session::Warning;
 use upwell_protocol::{ActorId, Failure, TaskId, Value};
 
 use super::actor::Fence;
@@ -81,6 +82,17 @@ pub(super) fn run(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage)
             let death = state.died("the driver that made it has gone");
             bury(d, actor.task, death, None);
         }
+        (ActorMessage::Expel, None) => {
+            let (driver, class, death) = (state.spec.driver, state.spec.label.clone(), state.died("its job has ended"));
+            if work_item.indices().rev().any(|index| work_item.is_open(index)) {
+                let text = format!(
+                    "The actor {class} was still busy after the script had ended, and has been ended. To let its \
+                     calls finish, get their results in the script, or submit it with a longer --linger-s."
+                );
+                d.send(driver.shard, ShardMessage::Warn(driver, Warning { key: format!("expelled:{class}"), text }));
+            }
+            bury(d, actor.task, death, None);
+        }
         (ActorMessage::Kill { task, manner: Kill::Ping }, None) => d.answer(task, Value::done()),
         (ActorMessage::Kill { task, manner: Kill::Restart }, None) => {
             d.effects.push(Effect::Stopped(actor.task));
@@ -122,7 +134,11 @@ fn turn_away(d: &mut Delivery, actor: ActorId, actor_message: ActorMessage, deat
         ActorMessage::Kill { task, .. } => d.answer(task, Value::done()),
         // The actor has ended, and the shard message that freed its name may have been lost.
         ActorMessage::Probe { asker, .. } => d.send(asker, ShardMessage::ActorLost(actor)),
-        ActorMessage::Cancel(_) | ActorMessage::Orphan | ActorMessage::End | ActorMessage::Fence(_) => {}
+        ActorMessage::Cancel(_)
+        | ActorMessage::Orphan
+        | ActorMessage::Expel
+        | ActorMessage::End
+        | ActorMessage::Fence(_) => {}
     }
 }
 

@@ -72,7 +72,7 @@ impl Delivery<'_> {
         let own = blobs.filter(|blob| blob.id.owner() == self.tables.shard);
         self.effects.extend(own.map(|blob| Effect::BlobMentioned(blob.id, to)));
         let written = self.tables.shard_outbox.write(to, codec::encode(&envelope));
-        let posted = if matches!(envelope.shard_message, ShardMessage::Release(_)) {
+        let posted = if matches!(envelope.shard_message, ShardMessage::Release(_) | ShardMessage::Job(..)) {
             Effect::PostedAtLeisure
         } else {
             Effect::Posted
@@ -161,6 +161,8 @@ impl Delivery<'_> {
             ShardMessage::Absence(driver, absence) => absences::hear(self, driver, absence),
             ShardMessage::OrphanSet(driver, word) => orphan_sets::read(self, from, driver, word),
             ShardMessage::Warn(driver, warning) => warnings::receive(self, driver, warning),
+            ShardMessage::Job(driver, note) => super::jobs::receive(self, driver, *note),
+            ShardMessage::Counted(work_item, steps) => tables.metrics.take_over(work_item, steps),
             ShardMessage::OfferSource { task, offer } => sources::receive(self, task, *offer),
             ShardMessage::ListWarnings { task, driver } => warnings::list(self, task, driver),
             ShardMessage::Group(group, note) => groups::read(self, from, group, note),
@@ -274,6 +276,7 @@ impl Delivery<'_> {
                 Chore::FreeBlob(blob) => self.effects.push(Effect::BlobFreed(blob)),
                 Chore::Sealed(id, waiters) => {
                     self.effects.push(Effect::Sealed(id));
+                    super::jobs::note_sealed(self, id);
                     waiters.into_iter().for_each(|waiter| self.wake(waiter, id));
                 }
             }

@@ -14,7 +14,12 @@ impl Tables {
             assert!(!self.forwards.contains_key(&id.actor()), "letters to {id:?} are forwarded, but it is here");
             work_item.holds().for_each(&mut hold);
         });
-        self.leases.holds().chain(self.call_queues.holds()).chain(self.objects.inner_holds()).for_each(hold);
+        self.leases
+            .holds()
+            .chain(self.jobs.holds())
+            .chain(self.call_queues.holds())
+            .chain(self.objects.inner_holds())
+            .for_each(hold);
         // What is held for other shards is only counted, so there may be more holds than can be accounted for.
         for (id, count) in holds {
             assert!(self.objects.holds_on(id) >= count, "{id:?} has {count} holders, and fewer holds");

@@ -148,7 +148,12 @@ pub(super) fn bounce(d: &mut Delivery, shard_message: ShardMessage) {
         ShardMessage::Group(group, Note::Watch) => groups::ended(d, group),
         ShardMessage::Borrow(id, _) | ShardMessage::Want(id) => replace_lender(d, id),
         ShardMessage::ToActor {
-            actor_message: ActorMessage::End | ActorMessage::Orphan | ActorMessage::Cancel(_) | ActorMessage::Fence(_),
+            actor_message:
+                ActorMessage::End
+                | ActorMessage::Orphan
+                | ActorMessage::Expel
+                | ActorMessage::Cancel(_)
+                | ActorMessage::Fence(_),
             ..
         }
         | ShardMessage::Entered(_)
@@ -175,6 +180,8 @@ pub(super) fn bounce(d: &mut Delivery, shard_message: ShardMessage) {
         | ShardMessage::Lent(_)
         | ShardMessage::Release(_)
         | ShardMessage::Warn(..)
+        | ShardMessage::Job(..)
+        | ShardMessage::Counted(..)
         | ShardMessage::Value(_) => {}
     }
 }

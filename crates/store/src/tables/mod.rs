@@ -25,8 +25,11 @@ mod extension;
 mod groups;
 mod inexact;
 mod invariants;
+mod job_output;
+pub mod jobs;
 mod leases;
 mod loss;
+mod metrics;
 pub mod name_leases;
 mod names;
 mod objects;
@@ -122,6 +125,10 @@ pub struct Tables {
     destinations: orphan_sets::Destinations,
     #[serde(with = "upwell_protocol::codec::appended")]
     appends: appends::Appends,
+    #[serde(with = "upwell_protocol::codec::appended", rename = "submitted_jobs")]
+    jobs: jobs::Jobs,
+    #[serde(with = "upwell_protocol::codec::appended")]
+    metrics: metrics::Metrics,
 }
 
 /// What the primary must act on after a record. A replay of the log ignores these.
@@ -171,6 +178,8 @@ pub enum Effect {
     Answered(orphan_sets::Answer),
     /// The driver has a new warning, at this index among its own.
     Warned(CallerId, usize),
+    /// The script of this driver's job has its result.
+    JobEnded(CallerId),
 }
 
 /// A hash table never shrinks by itself, so one burst would set a node's memory for the rest of its life.
@@ -208,6 +217,8 @@ impl Tables {
             stops: Stops::default(),
             format: 0,
             appends: appends::Appends::default(),
+            jobs: jobs::Jobs::default(),
+            metrics: metrics::Metrics::default(),
             name_leases: name_leases::NameLeases::default(),
             destinations: orphan_sets::Destinations::default(),
         }
@@ -254,6 +265,14 @@ impl Tables {
 
     pub fn appends(&self) -> &appends::Appends {
         &self.appends
+    }
+
+    pub fn jobs(&self) -> &jobs::Jobs {
+        &self.jobs
+    }
+
+    pub fn metrics(&self) -> &metrics::Metrics {
+        &self.metrics
     }
 
     pub fn sources(&self) -> &Sources {

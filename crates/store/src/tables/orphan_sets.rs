@@ -44,6 +44,8 @@ pub enum Ruling {
     },
     /// Ends the actors, and has these shards forget the program.
     Close(Vec<ShardId>),
+    /// Has these shards end the actors that a job's work has made, busy or not.
+    Expel(Vec<ShardId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub(super) enum Word {
     Scattered,
     /// As `Closed`, and it is known that no work is left.
     Over,
+    Expel,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,10 +154,10 @@ fn enrol(made: &mut BTreeSet<ActorId>, objects: &Objects, actor: ActorId) {
     made.insert(actor);
 }
 
-fn end_all(d: &mut Delivery, actors: Option<BTreeSet<ActorId>>) {
+fn end_all(d: &mut Delivery, actors: Option<BTreeSet<ActorId>>, manner: &ActorMessage) {
     for actor in actors.unwrap_or_default() {
         if d.tables.objects.contains(actor.object()) {
-            actor_messages::send(d, actor, ActorMessage::Orphan);
+            actor_messages::send(d, actor, manner.clone());
         }
     }
 }
@@ -179,9 +182,13 @@ pub(super) fn groups(tables: &Tables, driver: CallerId) -> impl Iterator<Item = 
     own.map(|actor| actor.task.group()).chain(tables.orphan_sets.kept.get(&driver).into_iter().flatten().copied())
 }
 
-pub fn has_survivors(tables: &Tables, driver: CallerId) -> bool {
+/// Whether the program's tasks or actors have made actors, and it is not known that all have ended.
+pub fn has_wards(tables: &Tables, driver: CallerId) -> bool {
     tables.orphan_sets.scattered.contains(&driver)
-        || actors(tables, driver).any(|it| tables.objects.contains(it.object()))
+}
+
+pub fn has_survivors(tables: &Tables, driver: CallerId) -> bool {
+    has_wards(tables, driver) || actors(tables, driver).any(|it| tables.objects.contains(it.object()))
 }
 
 /// Whether the driver is an `upwell submit` whose script, the only actor that it makes, has yet to end.
@@ -241,6 +248,7 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
     let OrphanSets { made, kept, scattered, quiet, .. } = &mut d.tables.orphan_sets;
     let (shards, word) = match ruling {
         Ruling::Ask(poll, shards) => (shards, Word::Question(poll)),
+        Ruling::Expel(shards) => (shards, Word::Expel),
         Ruling::Answer { poll, is_busy } => {
             let quiet_since = quiet.remove(&driver).or(Some(poll)).filter(|_| !is_busy);
             quiet.extend(quiet_since.map(|since| (driver, since)));
@@ -251,7 +259,8 @@ pub(super) fn rule(d: &mut Delivery, driver: CallerId, ruling: Ruling) {
             // Such an orphan set always has survivors, so it is closed only by a poll.
             let word = if scattered.remove(&driver) { Word::Over } else { Word::Closed };
             let made = made.remove(&driver);
-            end_all(d, made);
+            end_all(d, made, &ActorMessage::Orphan);
+            d.tables.jobs.note_closing(driver);
             d.tables.objects.release_all(kept.into_iter().map(GroupId::object));
             (shards, word)
         }
@@ -284,7 +293,11 @@ pub(super) fn read(d: &mut Delivery, from: ShardId, driver: CallerId, word: Word
         Word::Over => {
             d.tables.orphan_sets.quiet.remove(&driver);
             let wards = d.tables.orphan_sets.wards.remove(&driver);
-            end_all(d, wards);
+            end_all(d, wards, &ActorMessage::Orphan);
+        }
+        Word::Expel => {
+            let wards = d.tables.orphan_sets.wards.get_mut(&driver).map(std::mem::take);
+            end_all(d, wards, &ActorMessage::Expel);
         }
         Word::Closed => _ = d.tables.orphan_sets.quiet.remove(&driver),
     }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::appends::FileId;
+use upwell_protocol::jobs::{JobNews, JobNote};
+use upwell_protocol::metrics::Measures;
 use upwell_protocol::session::{CallSite, Finish, InputStream, Warning};
 use upwell_protocol::{
     ActorId, BlobId, CallerId, Cancel, Digest, Epoch, Failure, GroupId, Name, NodeId, ObjectId, Peer, ShardId,
@@ -273,6 +275,13 @@ pub enum Record {
     GoBack(TaskId),
     /// That node has what the work item's image needs, so it has a soft affinity for it from now on.
     Prefer(TaskId, NodeId),
+    Job(CallerId, Box<JobNote>),
+    /// `work_item` is set if the step that has measured these is open.
+    Measured {
+        driver: CallerId,
+        work_item: Option<TaskId>,
+        measures: Box<Measures>,
+    },
 }
 
 /// Who asked, and so who holds what was made.
@@ -429,6 +438,10 @@ pub(super) enum ShardMessage {
         task: TaskId,
         offer: Box<SourceOffer>,
     },
+    #[serde(rename = "JobNote")]
+    Job(CallerId, Box<JobNote>),
+    /// What has been counted of the open steps of a work item that follows.
+    Counted(TaskId, super::metrics::OpenSteps),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -449,6 +462,8 @@ pub(super) enum ActorMessage {
         lost: ShardId,
     },
     Fence(Fence),
+    /// Its job's script has ended, and its time is up.
+    Expel,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -486,6 +501,7 @@ impl Envelope {
             ShardMessage::WorkItem(work_item) => work_item.holds().collect(),
             ShardMessage::RefBatch(bag) => bag.holds.clone(),
             ShardMessage::OrphanSet(_, Word::Keep(group)) => vec![group.object()],
+            ShardMessage::Job(_, note) if let JobNews::Runs(result) = note.news => vec![result],
             ShardMessage::Results { values, .. } => values.iter().flat_map(Value::holds).collect(),
             ShardMessage::Yielded { piece, .. } => piece.holds().collect(),
             ShardMessage::ToActor { actor_message: ActorMessage::Call(call), .. } => call.spec.holds().collect(),

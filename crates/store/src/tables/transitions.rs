@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use upwell_protocol::ObjectId;
+use upwell_protocol::jobs::JobNews;
 
 use super::delivery::Delivery;
 use super::objects::{Marks, RecoverySource};
@@ -69,6 +70,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             let is_driver = tables.leases.get(caller).is_some_and(|lease| lease.driver);
             tables.leases.end(caller, &mut tables.objects);
             if is_driver {
+                tables.jobs.note_departure(caller);
                 streams::stop_pacing_for(d, caller);
             }
             orphan_sets::note_departure(d, caller);
@@ -116,6 +118,14 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
         Record::OrphanSet(driver, ruling) => orphan_sets::rule(d, driver, ruling),
         Record::Stop(driver) => tables.stops.add(driver),
         Record::Warn(driver, warning) => d.send(driver.shard, ShardMessage::Warn(driver, warning)),
+        Record::Job(driver, note) => {
+            // Nothing says that its sender holds it.
+            let named = if let JobNews::Runs(result) = note.news { Some(result) } else { None };
+            tables.objects.hold_all(named);
+            d.send(driver.shard, ShardMessage::Job(driver, note));
+            d.tables.objects.release_all(named);
+        }
+        Record::Measured { driver, work_item, measures } => super::metrics::add(tables, driver, work_item, *measures),
         Record::Group(group, decision) => groups::decide(d, group, decision),
 
         Record::Copied(blob) => tables.objects.set_recovery_source(blob, RecoverySource::Copied),

@@ -48,6 +48,7 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, mut warning: Warning) 
         warning.text += &format!("\nThis program has had {MAX_WARNINGS_PER_PROGRAM} warnings, and gets no more.");
     }
     d.effects.push(Effect::Warned(driver, warnings.len()));
+    d.tables.jobs.note_warning(d.lsn, driver, &warning.text);
     warnings.push(warning);
 }
 

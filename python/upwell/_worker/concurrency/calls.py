@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, Protocol
 
+from upwell._core import measures
 from upwell._core.process import process, thread
 from upwell._native import TaskContext
 from upwell._remote.interface import ActorExit
@@ -102,6 +103,7 @@ class Overlap(abc.ABC):
         if here.logical_thread:
             here.logical_thread.pin_reply()
         maps.end_call()
+        measures.end_step(call.id)
         if call.id in self._leaving:
             return
         assert process.actor is not None

@@ -454,7 +454,7 @@ class ActorInstance:
 
     def go_on(self, method: str) -> Any:
         """Runs the rest of the call that it was restored in the middle of."""
-        midway, self.midway = self.midway, None
+        midway, self.midway, self.marked_run = self.midway, None, thread.run
         assert midway is not None
         return midway.run(self._instance, method)
 

@@ -11,7 +11,7 @@ import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell._core import attached_segments, errors, recording
+from upwell._core import attached_segments, errors, measures, recording
 from upwell._core.process import process, thread
 from upwell._core.recording import Excuse, told, unrecorded
 from upwell._core.submission import unpack
@@ -342,6 +342,8 @@ class Worker:
             unwinding.end()
         actor = process.actor
         maps.end_call()
+        if measures.of_steps:
+            measures.end_step(run.id)
         if actor is not None:
             if actor.background is not None:
                 actor.background.end_call()

@@ -108,7 +108,7 @@ class Surroundings:
         inherited_settings.note_folder()
         leading = self._set_variables(environment.env_vars, folders, directory)
         if program.mark:
-            Mark(program.mark)
+            Mark(program.mark, attachment.session)
             if program.sources:
                 os.environ[JOB_VARIABLE] = program.sources.driver
             if "UPWELL_ADDRESS" not in environment.env_vars:

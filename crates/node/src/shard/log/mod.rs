@@ -6,6 +6,7 @@ pub(crate) mod borrow_route;
 mod flush;
 pub(crate) mod forwarding;
 mod gate;
+mod job_notes;
 mod messenger;
 pub(crate) mod name_route;
 mod name_timer;

@@ -43,6 +43,7 @@ pub(crate) struct ShardLog {
     pub stopwatch: Stopwatch,
     gate: Gate<Deferred>,
     prints: Prints,
+    pub(super) output_budget: super::job_notes::OutputBudget,
     /// By the value or the blob that each lacks.
     parked: Map<ObjectId, Vec<Waiter>>,
     effects: Vec<Effect>,
@@ -103,6 +104,7 @@ impl ShardLog {
             stopwatch: Stopwatch::default(),
             gate: Gate::new(),
             prints: Prints::default(),
+            output_budget: Default::default(),
             parked: Map::default(),
             effects: Vec::new(),
             agenda: VecDeque::new(),
@@ -211,8 +213,15 @@ impl ShardLog {
     }
 
     /// For what a worker prints, which is not worth a save of its own.
-    pub fn notify_once_saved(&mut self, driver: CallerId, notice: Notice) {
-        self.prints.hold(self.appended, driver, notice);
+    pub fn notify_once_saved(&mut self, cx: &mut Context, driver: CallerId, notice: Notice) {
+        // Its driver need not wait for the copy that is kept.
+        let shown_at = self.appended;
+        if let Notice::Job(note) = &notice {
+            super::job_notes::keep(cx, self, driver, (**note).clone());
+        }
+        if let Some(notice) = notice.shown() {
+            self.prints.hold(shown_at, driver, notice);
+        }
     }
 
     /// Call it ahead of all else that a save lets out, since a driver may end on a result.

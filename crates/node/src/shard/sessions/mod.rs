@@ -6,6 +6,7 @@ mod callers;
 mod errors;
 mod eviction;
 mod flush_predictor;
+mod lingering;
 mod long_history;
 mod prefetch;
 mod quota;
@@ -19,6 +20,7 @@ mod throttle;
 
 pub(crate) use self::callers::Callers;
 pub(crate) use self::flush_predictor::FlushPredictor;
+pub(crate) use self::lingering::Lingering;
 pub(crate) use self::quota::{Burst, QuotaTimer};
 pub(crate) use self::reads::digest_of_wait;
 pub(crate) use self::reads::{ReadId, Reads};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use upwell_protocol::appends::Appended;
+use upwell_protocol::jobs::{Author, JobNews, JobNote};
 use upwell_protocol::session::{CallSite, Notice, Op, PutKind, Reply, Request};
 use upwell_protocol::watch::{Subject, What};
 use upwell_protocol::{
@@ -475,8 +476,14 @@ impl RequestHandler<'_> {
             }
             Op::Notify { notice: Notice::Stdout { text, .. } | Notice::Stderr { text, .. }, .. }
                 if !self.executor.is_new_output(id.session, &text) => {}
+            Op::Notify { driver, notice: Notice::Job(note) } => self.keep_note(cx, id.session, driver, note),
+            Op::Notify { driver, notice: Notice::Measured(measures) } => {
+                let attempt = self.executor.attempt(id.session, measures.step.map(|(step, _)| step));
+                let step = attempt.map(|attempt| attempt.step).filter(|step| self.is_open(*step));
+                self.shard_log.commit(cx, Record::Measured { driver, work_item: step.map(|it| it.work_item), measures })
+            }
             Op::Notify { driver, notice } if reader.visibility == Visibility::Driver => cx.notify(driver, notice),
-            Op::Notify { driver, notice } => self.shard_log.notify_once_saved(driver, notice),
+            Op::Notify { driver, notice } => self.shard_log.notify_once_saved(cx, driver, notice),
             Op::Warn { driver, warning } => self.shard_log.commit(cx, Record::Warn(driver, warning)),
             Op::Diverge { reason } => {
                 if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
@@ -513,6 +520,17 @@ impl RequestHandler<'_> {
                 }
             }
         }
+    }
+
+    fn keep_note(&mut self, cx: &mut Context, session: SessionId, driver: CallerId, mut note: Box<JobNote>) {
+        if let JobNews::Printed { actor, text, .. } = &mut note.news {
+            if !self.executor.is_new_output(session, text) {
+                return;
+            }
+            let work_item = self.executor.actor_on(session).and_then(|id| self.shard_log.tables().work_item(id));
+            *actor = work_item.and_then(|work_item| Author::of(work_item.spec()));
+        }
+        self.shard_log.notify_once_saved(cx, driver, Notice::Job(note))
     }
 
     /// If the asker runs ahead. So it may if it is a worker's thread, or its lease, and no step.

@@ -140,8 +140,10 @@ impl SessionRouter<'_> {
 
     /// Returns whether it counts. It is then served in its turn, as the worker's own would have been.
     pub fn take_last_result(&mut self, cx: &mut Context, session: SessionId, last: LastResult) -> bool {
-        let (RequestHandler { shard_log, executor, blob_replicator, .. }, LastResult { step, finish, has_exited }) =
-            (&mut self.handler, last);
+        let (
+            RequestHandler { shard_log, executor, blob_replicator, .. },
+            LastResult { step, finish, has_exited, notes },
+        ) = (&mut self.handler, last);
         let request = Request { number: u64::MAX, within: Some(step), confirm: false, op: Op::Finish(finish) };
         let attempt = executor.attempt(session, Some(step)).filter(|attempt| {
             let work_item = shard_log
@@ -157,6 +159,9 @@ impl SessionRouter<'_> {
         };
         if !has_exited {
             recording::keep_last_crash(cx, shard_log.tables(), attempt.step);
+        }
+        if let Some(driver) = shard_log.tables().step(attempt.step).map(|step| step.spec.driver) {
+            notes.into_iter().for_each(|note| shard_log.notify_once_saved(cx, driver, Notice::Job(note.into())));
         }
         caller.is_dead = true;
         self.handle_request(cx, session, request);

@@ -150,7 +150,7 @@ impl Player {
                 self.cursor(within).into_iter().for_each(|cursor| cursor.input_stream = input_stream)
             }
             Op::Finish(finish) => within.into_iter().for_each(|task| self.finish(task, finish.clone())),
-            Op::Notify { notice, .. } => self.cues.push_back(Cue::Show(notice)),
+            Op::Notify { notice, .. } => self.cues.extend(notice.shown().map(Cue::Show)),
             Op::AwaitSave => self.reply(Reply::SavedAsOf(number)),
             Op::Restored => self.cues.extend(self.held_back.drain(..).map(Cue::Reply)),
             Op::EndCheckpoint(_) => self.reply(Reply::Checkpointed { is_kept: false }),

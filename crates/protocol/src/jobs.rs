@@ -1,0 +1,199 @@
+//! Submitted jobs: what their processes tell the shard that lists them, and what that shard tells a watcher.
+//!
+//! A job is known by the driver that submitted it, whose shard keeps its entry and its output. See journal/jobs.md.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{CallerId, ObjectId, Spec, TaskId};
+
+/// A longer stretch of a script's stream is sent as several notes.
+pub const MAX_NOTE_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobNote {
+    /// Unix time. The runtime fills it in, since a worker that read a clock would have that recorded.
+    pub at_ms: u64,
+    pub news: JobNews,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobNews {
+    Submitted(Description),
+    /// The job ends with this result. A script that is started afresh names its successor's.
+    Runs(ObjectId),
+    /// Part of what the script has written. A replay sends the same bytes at the same offsets.
+    Wrote {
+        run: TaskId,
+        stream: Stream,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// What a task or an actor has printed. A replay gives it the same `key`, unless that is 0.
+    Printed {
+        key: u64,
+        stream: Stream,
+        source: String,
+        /// The node fills it in.
+        actor: Option<Author>,
+        text: String,
+    },
+    /// It goes ahead of the script's result, which no node can read.
+    Exited {
+        run: TaskId,
+        exit: Exit,
+    },
+    /// An operator is about to stop it.
+    Stopped,
+    Deleted,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub name: Option<String>,
+    /// Its script's file or module, which stands in for a name.
+    pub script: String,
+    pub owner: String,
+    pub command: String,
+    /// How long its actors may stay busy once its script has ended. `None` is for ever.
+    pub linger_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    Stdout,
+    Stderr,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    pub id: ObjectId,
+    pub class: String,
+    /// With its namespace, as [`crate::Name::key`].
+    pub name: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exit {
+    Status(u8),
+    /// Its worker died each time that it was run, at last of this signal, or of 0 if that is not known.
+    Crash(u8),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    pub at_ms: u64,
+    /// `None` if it was ended from outside.
+    pub exit: Option<Exit>,
+    /// Why the script has given no result, if it has not.
+    pub failure: Option<String>,
+}
+
+/// One entry of a job's output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub at_ms: u64,
+    pub stream: Stream,
+    pub origin: Origin,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Its entries may end in the middle of a line, or of a character.
+    Script,
+    Worker {
+        source: String,
+        actor: Option<Author>,
+    },
+    Engine,
+}
+
+/// Entries that follow each other, encoded one after the other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// The number of the first among all of its job's, from 0.
+    pub first: u64,
+    /// By zstd.
+    pub is_compressed: bool,
+    pub bytes: Bytes,
+}
+
+/// Each is answered for all the shards that the node leads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobQuery {
+    /// By a [`Listing`].
+    List,
+    /// By an `Option` of a [`Page`], which begins with the block that has this entry, or else with the next.
+    Output { driver: CallerId, from: u64 },
+    /// By a `Vec` of [`crate::metrics::Reading`]s.
+    Metrics,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    /// Those that have answered, so that a job which is not listed is known not to be theirs.
+    pub shards: Vec<crate::ShardId>,
+    pub jobs: Vec<JobReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobReport {
+    pub driver: CallerId,
+    /// What `upwell submit` has printed.
+    pub id: ObjectId,
+    /// The same, unless its script has been started afresh.
+    pub result: ObjectId,
+    /// Whether `id` can still be read.
+    pub is_readable: bool,
+    pub description: Description,
+    pub submitted_ms: u64,
+    pub is_stopped: bool,
+    pub ending: Option<Ending>,
+    /// Some of its actors may be alive.
+    pub may_have_actors: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub blocks: Vec<Block>,
+    /// The entries before this are saved. Later ones are not to be shown yet.
+    pub saved: u64,
+    pub all: u64,
+    pub job: JobReport,
+}
+
+impl JobNews {
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            JobNews::Wrote { bytes, .. } => bytes.len(),
+            JobNews::Printed { source, text, .. } => source.len() + text.len(),
+            _ => 0,
+        }
+    }
+
+    /// The last of what a script has written, from `offset` on, and then how it has ended.
+    pub fn of_ending(run: TaskId, rests: [(u64, &[u8]); 2], exit: Exit) -> Vec<JobNews> {
+        /// What lies further back has been sent as it came, unless the script has just flooded its stream.
+        const MAX_REST_BYTES: usize = 8 << 20;
+        let mut all = Vec::new();
+        for (stream, (offset, bytes)) in [Stream::Stdout, Stream::Stderr].into_iter().zip(rests) {
+            let starts = (bytes.len().saturating_sub(MAX_REST_BYTES)..bytes.len()).step_by(MAX_NOTE_BYTES);
+            all.extend(starts.map(|start| {
+                let bytes = Bytes::copy_from_slice(&bytes[start..bytes.len().min(start + MAX_NOTE_BYTES)]);
+                JobNews::Wrote { run, stream, offset: offset + start as u64, bytes }
+            }));
+        }
+        all.push(JobNews::Exited { run, exit });
+        all
+    }
+}
+
+impl Author {
+    /// `None` unless this made an actor.
+    pub fn of(spec: &Spec) -> Option<Author> {
+        let crate::Kind::Actor(_, options) = &spec.kind else { return None };
+        let name = options.name.as_ref().map(|name| name.key.clone());
+        Some(Author { id: spec.id.actor().object(), class: spec.label.clone(), name })
+    }
+}

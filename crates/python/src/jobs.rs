@@ -1,0 +1,114 @@
+//! What a process tells the cluster of its job, and of its metrics. See `upwell_protocol::jobs`.
+
+use std::sync::Arc;
+
+use pyo3::{exceptions::PyValueError, prelude::*};
+use upwell_client::{TaskContext, Worker};
+use upwell_protocol::jobs::{Description, JobNews, Stream};
+use upwell_protocol::metrics::{Change, Measures, MetricKind, Series};
+use upwell_protocol::{ObjectId, session::Notice, watch::Remark};
+
+use crate::host::{Interpreter, OrRaise};
+use crate::{restored_threads, session::Session, text};
+
+/// A name, a kind, a suffix and labels.
+type SeriesParts = (String, String, String, Vec<(String, String)>);
+
+#[pyclass(frozen, module = "upwell._native")]
+pub struct JobNotes(Arc<upwell_client::Session>);
+
+fn stream_of(descriptor: u8) -> Stream {
+    if descriptor == 1 { Stream::Stdout } else { Stream::Stderr }
+}
+
+impl JobNotes {
+    /// As a print, it follows all that the process has read.
+    fn print(&self, py: Python, driver: &str, notice: Notice, needs_cut: bool) -> PyResult<()> {
+        restored_threads::wait(py);
+        Worker(&self.0).print(&Interpreter::new(py), text::parse_id(driver)?, notice, needs_cut).or_raise()
+    }
+}
+
+#[pymethods]
+impl JobNotes {
+    #[new]
+    fn new(session: &Session) -> Self {
+        JobNotes(Arc::clone(&session.client))
+    }
+
+    fn submitted(
+        &self,
+        driver: &str,
+        name: Option<String>,
+        script: String,
+        owner: String,
+        command: String,
+        linger_ms: Option<u64>,
+    ) -> PyResult<()> {
+        let news = JobNews::Submitted(Description { name, script, owner, command, linger_ms });
+        self.0.notify(text::parse_id(driver)?, Notice::of_job(news)).or_raise()
+    }
+
+    fn runs(&self, driver: &str, result: [u8; 24]) -> PyResult<()> {
+        self.0.notify(text::parse_id(driver)?, Notice::of_job(JobNews::Runs(ObjectId::from_bytes(result)))).or_raise()
+    }
+
+    fn joined(&self) -> PyResult<()> {
+        TaskContext(&self.0).remark(Remark::OfJob).or_raise()
+    }
+
+    fn wrote(
+        &self,
+        py: Python,
+        driver: &str,
+        place: ([u8; 24], u8, u64),
+        data: &[u8],
+        needs_cut: bool,
+    ) -> PyResult<()> {
+        let (run, descriptor, offset) = place;
+        let (run, stream) = (ObjectId::from_bytes(run).task, stream_of(descriptor));
+        let news = JobNews::Wrote { run, stream, offset, bytes: data.to_vec().into() };
+        self.print(py, driver, Notice::of_job(news), needs_cut)
+    }
+
+    fn printed(
+        &self,
+        py: Python,
+        driver: &str,
+        origin: (u64, u8, String),
+        text: String,
+        needs_cut: bool,
+    ) -> PyResult<()> {
+        let (key, descriptor, source) = origin;
+        let news = JobNews::Printed { key, stream: stream_of(descriptor), source, actor: None, text };
+        self.print(py, driver, Notice::of_job(news), needs_cut)
+    }
+
+    /// `needs_cut` is `None` for a driver.
+    fn measured(
+        &self,
+        py: Python,
+        driver: &str,
+        step: Option<([u8; 24], u64)>,
+        changes: Vec<(SeriesParts, String, f64, f64)>,
+        needs_cut: Option<bool>,
+    ) -> PyResult<()> {
+        let change = |((name, kind, suffix, labels), help, before, after): (SeriesParts, String, f64, f64)| {
+            let kind = match kind.as_str() {
+                "counter" => MetricKind::Counter,
+                "gauge" => MetricKind::Gauge,
+                "histogram" => MetricKind::Histogram,
+                _ => return Err(PyValueError::new_err(format!("{kind:?} is no kind of metric"))),
+            };
+            let series = Series { name, kind, suffix, labels };
+            Ok(Change { series, help, before: before.into(), after: after.into() })
+        };
+        let step = step.map(|(step, updates)| (ObjectId::from_bytes(step).task, updates));
+        let changes = changes.into_iter().map(change).collect::<PyResult<_>>()?;
+        let notice = Notice::Measured(Measures { at_ms: 0, step, changes }.into());
+        match needs_cut {
+            Some(needs_cut) => self.print(py, driver, notice, needs_cut),
+            None => self.0.notify(text::parse_id(driver)?, notice).or_raise(),
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The jobs that this shard's drivers have submitted: what each is, how it has ended, and what it has printed.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use upwell_protocol::jobs::{Description, Ending, Entry, Exit, JobNews, JobNote, JobReport, Origin, Stream};
+use upwell_protocol::{Body, CallerId, Lsn, ObjectId, TaskId};
+
+use super::delivery::Delivery;
+use super::job_output::JobOutput;
+use super::{Effect, Tables, orphan_sets};
+
+/// Of the output of one job, and of all in a shard, compressed. It is in every snapshot of the shard.
+const MAX_JOB_BYTES: usize = 16 << 20;
+const MAX_ALL_BYTES: usize = 64 << 20;
+const MAX_ENDED_JOBS: usize = 1000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Jobs {
+    by_driver: BTreeMap<CallerId, Job>,
+    /// The result that each running job ends with, which is held.
+    awaited: BTreeMap<ObjectId, CallerId>,
+    output_bytes: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub description: Description,
+    submitted_ms: u64,
+    /// Of the latest note.
+    heard_ms: u64,
+    /// Its first result and its last, once its script has been submitted.
+    results: Option<(ObjectId, ObjectId)>,
+    exits: BTreeMap<TaskId, (u64, Exit)>,
+    is_stopped: bool,
+    ending: Option<Ending>,
+    #[serde(skip)]
+    ended_at: Lsn,
+    pub output: JobOutput,
+}
+
+impl Jobs {
+    pub fn get(&self, driver: CallerId) -> Option<&Job> {
+        self.by_driver.get(&driver)
+    }
+
+    pub fn drivers(&self) -> impl Iterator<Item = CallerId> {
+        self.by_driver.keys().copied()
+    }
+
+    pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
+        self.awaited.keys().copied()
+    }
+
+    /// One that has not got as far as its script never was a job.
+    pub(super) fn note_departure(&mut self, driver: CallerId) {
+        if self.get(driver).is_some_and(|job| job.results.is_none()) {
+            self.remove(driver);
+        }
+    }
+
+    pub(super) fn note_closing(&mut self, driver: CallerId) {
+        self.by_driver.entry(driver).and_modify(|job| job.output.forget_keys());
+    }
+
+    pub(super) fn note_warning(&mut self, lsn: Lsn, driver: CallerId, text: &str) {
+        self.write(driver, |job| {
+            let bytes = format!("warning: {text}\n").into();
+            job.output.add(lsn, &Entry { at_ms: job.heard_ms, stream: Stream::Stderr, origin: Origin::Engine, bytes })
+        });
+    }
+
+    fn remove(&mut self, driver: CallerId) {
+        let size_bytes = self.by_driver.remove(&driver).map_or(0, |job| job.output.size_bytes());
+        self.output_bytes -= size_bytes;
+    }
+
+    /// Changes a job's output, and keeps to the limits.
+    fn write(&mut self, driver: CallerId, change: impl FnOnce(&mut Job)) {
+        self.resize(driver, |job| {
+            change(job);
+            job.output.shrink_to(MAX_JOB_BYTES);
+        });
+        if self.output_bytes > MAX_ALL_BYTES {
+            self.make_room();
+        }
+    }
+
+    fn resize(&mut self, driver: CallerId, change: impl FnOnce(&mut Job)) {
+        let Some(job) = self.by_driver.get_mut(&driver) else { return };
+        self.output_bytes -= job.output.size_bytes();
+        change(job);
+        self.output_bytes += job.output.size_bytes();
+    }
+
+    /// The largest output is halved, so that a short job's outlasts any flood. An ended job's counts as larger.
+    fn make_room(&mut self) {
+        const ENDED_WEIGHT: usize = 4;
+        let weight = |job: &Job| job.output.size_bytes() * if job.ending.is_some() { ENDED_WEIGHT } else { 1 };
+        let Some((driver, _)) = self.by_driver.iter().max_by_key(|(_, job)| weight(job)) else { return };
+        self.resize(*driver, |Job { output, .. }| {
+            let size_bytes = output.size_bytes();
+            output.shrink_to(size_bytes / 2);
+            if output.size_bytes() == size_bytes {
+                output.clear();
+            }
+        });
+    }
+
+    fn drop_oldest(&mut self) {
+        let ended = self.by_driver.iter().filter_map(|(driver, job)| Some((job.ending.as_ref()?.at_ms, *driver)));
+        if ended.clone().count() > MAX_ENDED_JOBS
+            && let Some((_, oldest)) = ended.min()
+        {
+            self.remove(oldest);
+        }
+    }
+}
+
+impl Job {
+    pub fn has_ended(&self) -> bool {
+        self.ending.is_some()
+    }
+}
+
+/// `None` until its script has been submitted. An ending that is not saved yet is left out.
+pub fn report(tables: &Tables, driver: CallerId, is_saved: impl Fn(Lsn) -> bool) -> Option<JobReport> {
+    let job = tables.jobs.get(driver)?;
+    let (id, result) = job.results?;
+    let ending = job.ending.clone().filter(|_| is_saved(job.ended_at));
+    // A successor's result comes by way of the shard that made it, and may overtake its note.
+    let ending = ending.map(|ending| match job.exits.get(&result.task).filter(|_| ending.failure.is_none()) {
+        Some(&(at_ms, exit)) => Ending { at_ms, exit: Some(exit), failure: None },
+        None => ending,
+    });
+    Some(JobReport {
+        driver,
+        id,
+        result,
+        is_readable: tables.objects.contains(id),
+        description: job.description.clone(),
+        submitted_ms: job.submitted_ms,
+        is_stopped: job.is_stopped,
+        ending,
+        may_have_actors: orphan_sets::has_wards(tables, driver),
+    })
+}
+
+pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news }: JobNote) {
+    let (jobs, lsn) = (&mut d.tables.jobs, d.lsn);
+    if let JobNews::Submitted(description) = news {
+        let (results, exits, is_stopped, ending, ended_at, output) = Default::default();
+        let (submitted_ms, heard_ms) = (at_ms, at_ms);
+        let job = Job { description, submitted_ms, heard_ms, results, exits, is_stopped, ending, ended_at, output };
+        jobs.by_driver.entry(driver).or_insert(job);
+        return;
+    }
+    let Some(job) = jobs.by_driver.get_mut(&driver) else { return };
+    job.heard_ms = job.heard_ms.max(at_ms);
+    match news {
+        JobNews::Submitted(_) => {}
+        JobNews::Runs(result) => await_result(d, driver, result),
+        JobNews::Wrote { run, stream, offset, bytes } => {
+            jobs.write(driver, |job| job.output.add_of_script(lsn, (run, stream), offset, (at_ms, bytes)))
+        }
+        JobNews::Printed { key, stream, source, actor, text } => {
+            if key == 0 || job.output.is_news(key) {
+                let entry = Entry { at_ms, stream, origin: Origin::Worker { source, actor }, bytes: text.into() };
+                jobs.write(driver, |job| job.output.add(lsn, &entry));
+            }
+        }
+        JobNews::Exited { run, exit } => {
+            job.exits.insert(run, (at_ms, exit));
+            jobs.write(driver, |job| job.output.end_script(lsn));
+        }
+        JobNews::Stopped => job.is_stopped |= !job.has_ended(),
+        JobNews::Deleted if job.has_ended() => jobs.remove(driver),
+        JobNews::Deleted => {}
+    }
+}
+
+fn await_result(d: &mut Delivery, driver: CallerId, result: ObjectId) {
+    let Tables { jobs, objects, .. } = &mut *d.tables;
+    let job = jobs.by_driver.get_mut(&driver).expect("its caller has found it");
+    let earlier = job.results.map(|(_, last)| last);
+    if earlier == Some(result) || jobs.awaited.contains_key(&result) {
+        return;
+    }
+    (job.results, job.ending) = (Some((job.results.map_or(result, |(first, _)| first), result)), None);
+    objects.hold(result);
+    objects.release_all(earlier.filter(|earlier| jobs.awaited.remove(earlier).is_some()));
+    jobs.awaited.insert(result, driver);
+    if !objects.want(result, None) {
+        note_sealed(d, result);
+    }
+}
+
+pub(super) fn note_sealed(d: &mut Delivery, result: ObjectId) {
+    let Tables { jobs, objects, .. } = &mut *d.tables;
+    let Some(driver) = jobs.awaited.remove(&result) else { return };
+    let failure = objects.value(result).and_then(|(value, _)| match &value.body {
+        Body::Failure(failure) => Some(failure.to_string()),
+        _ => value.is_error.then(|| "its script could not be started; `upwell wait` says why".to_owned()),
+    });
+    jobs.write(driver, |job| {
+        (job.ending, job.ended_at) = (Some(Ending { at_ms: job.heard_ms, exit: None, failure }), d.lsn);
+        job.output.end_script(d.lsn);
+    });
+    jobs.drop_oldest();
+    objects.release_all([result]);
+    d.effects.push(Effect::JobEnded(driver));
+}

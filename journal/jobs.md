@@ -1,0 +1,38 @@
+# Jobs' names, output and metrics
+
+**The problem.** A lab's PPO came through three dead nodes, and the lab still would not have moved. A job had no name, no `-m` and no variables. Once it had ended it was listed with an ID that `wait` refused, and
+after a restart not at all. `upwell logs` had 2,048 lines of all programs together. Busy actors kept their cores for good, and `ray.util.metrics` was dropped.
+
+## Where a job's entry lives
+
+| Option | Why not |
+|---|---|
+| A detached Python actor for all jobs | The dashboard has no session, and so could not ask it. It would take a worker on every cluster, see every job's prints, and run its first release's code for as long as its image lasted |
+| A supervisor for each job, as in Ray | Twice the processes, and something must still outlast it |
+| Files on each node | A lost disk takes its part of the output |
+| **A table in the shard of the driver that submitted it** | Chosen. That shard already has the job's result, warnings and sources, and hears its prints |
+
+Only the last was built. No node can read a result, so the script's process, or its node after a crash, sends the status just ahead of it. The core has no wall clock, and a worker that read one would have that recorded, so the runtime stamps each note.
+A name is checked against the listing, and is also claimed by the script's actor, which settles a race. `upwell wait` reads the result while that is retained, and afterwards the kept output.
+
+## Output
+
+A print is a record in its worker's shard, and a message from there. So it is saved with whatever follows it, and arrives once. A plain notice would be lost whenever either shard changed hands. Nobody waits for these records, so they cause no flush of their own.
+
+A step that had not finished prints again when it is replayed. A script's bytes have offsets. Any other print has a key: a hash of its step, its number within the step, and its text. The job remembers 32,768 keys. A count alone would drop the lines of a retry that says
+something else, and would be misled by two shards' messages overtaking each other. Recording each print as an input would have been exact without a limit, but then printing would change what a crash forgets.
+
+Output is kept in the tables, as zstd blocks of 64 kB, and so is in each snapshot of its shard. That is why it is limited to 16 MB a job and 64 MB a shard. Blobs would allow more, but only a client can write one.
+
+## Metrics
+
+Each shard adds up what is measured on its node, so nothing sees every update. A step sends what it has added in all, with the number of its updates, and the shard adds the difference. When a work item moves, what has been counted of its open steps goes ahead of it.
+So each shard's counters only grow, which Prometheus needs, and their sum is exact. Calls to an aggregating actor would have been exact with no new record, at the price of a save for each.
+
+A thread that belongs to no call has no count, and its updates go with its process's next cut. An actor that is restored from a pickle taken in the middle of a call counts the replayed part of that call again, and prints it again.
+Ray's own libraries time most of their calls, and those metrics are still dropped.
+
+## Actors after the script
+
+They used to end [once no work was left](ending-a-drivers-actors.md), which a simulator that loops never allows. Sparing them while the job still has tasks was considered, for a script that starts a run and leaves. But a simulator may loop over tasks too, and a submitted script has no reason to leave.
+So they get ten seconds, which a last call that nobody waits for usually needs, and `--linger-s inf` gives the old rule. Tasks are left alone, since P1 promises their results.

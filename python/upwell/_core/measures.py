@@ -1,0 +1,54 @@
+"""What a process has measured by `upwell.util.metrics`, on its way to its node.
+
+A step says how much it has added in all, and by how many updates. So its node can tell what a replay repeats.
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable
+
+from upwell._native import JobNotes, Session
+
+Series = tuple[str, str, str, tuple[tuple[str, str], ...]]
+"""A name, a kind, a suffix and labels."""
+Update = tuple[Series, str, float]
+"""With the metric's description, and an amount to add or a gauge's value."""
+
+
+class Tally:
+    """Of one step, or of a driver."""
+
+    def __init__(self, session: Session, driver: str, step: bytes | None, needs_cut: Callable[[], bool] | None) -> None:
+        self._notes, self._driver, self._step, self._needs_cut = JobNotes(session), driver, step, needs_cut
+        self._updates = 0
+        self._sums: dict[Series, float] = {}
+        self._unsent: dict[Series, tuple[str, float]] = {}
+        """Each with its description, and its sum when it was last sent."""
+
+    def add(self, updates: list[Update]) -> None:
+        self._updates += 1
+        for series, description, amount in updates:
+            before = self._sums.get(series, 0.0)
+            self._sums[series] = amount if series[1] == "gauge" else before + amount
+            self._unsent.setdefault(series, (description, before))
+
+    def send(self) -> None:
+        if self._unsent:
+            needs_cut = self._needs_cut() if self._needs_cut else None
+            unsent, self._unsent = self._unsent, {}
+            changes = [(series, text, before, self._sums[series]) for series, (text, before) in unsent.items()]
+            self._notes.measured(self._driver, (self._step, self._updates) if self._step else None, changes, needs_cut)
+
+
+of_steps: dict[bytes, Tally] = {}
+"""Of those that are running."""
+
+
+def end_step(step: bytes) -> None:
+    """Ahead of its reply, and of any checkpoint that goes with that."""
+    if tally := of_steps.pop(step, None):
+        tally.send()
+
+
+os.register_at_fork(after_in_child=of_steps.clear)
