@@ -46,3 +46,6 @@ A socket that has been bound gets neither: a second reading saw its recovery sta
 | Memory shared with a child, which sends what it finds | Each of its sends waits for its parent's inputs | The key was right. But nothing tells which sends rest on a store: beside a parent that polls, each took 1.1 ms for 0.055 |
 | A write under `unrecorded` | It waits for the step's inputs | 1.4 ms for 0.046. To spare that is why users ask for it, and the manual says that it costs nothing |
 | A print whose cut is obstructed for 20 s | Treat it as an output | `test_a_print_waits_for_an_obstacle_but_fails_no_task` fails: a task that only logs is ended |
+
+**A second reading** ran 25 programs against the fix, and read the attempts. It accepted all but that for shared memory, **which so has no end yet**: 1.1 ms is what a task's own send pays after a read, and the wait might be limited to parents that have a shared writable map.
+That was not tried. The attempt holds only `send`, not `write` or `sendmsg`, and it waits for the log while it keeps cuts from pausing the process.
