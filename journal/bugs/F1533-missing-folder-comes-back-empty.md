@@ -26,6 +26,8 @@ An opening of the folder itself is let through, since that is how a save is sync
 
 A second reading found `chdir` and `readlink` silent, and that a folder of over 256 names kept HDF5 from creating a file. Both are mended: beyond those names only a read or a question counts.
 
+A child's openings are held by its supervisor, and one of a known name ends its parent's step likewise. **To count its other questions was tried, and given up.** The supervisor cannot tell native code from the child's own shims, which ask about the same names. So a fork that only computed `1 + 1` failed its step, and so did `lost_folder_fools_forks_and_defaults.py`.
+
 **Test.** `moves/native_code_finds_a_lost_folder_empty.py`.
 
 ## Cloned volumes
@@ -50,7 +52,7 @@ To part them only at an overwrite made all three right, but would still split a 
 
 ## Left
 
-Those names. A child's native code, since the net does not pass to children. An `open` that may create the file, as an append does. Code that catches every exception. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
+Those names. A child's native listings and questions. An `open` that may create the file, as an append does. Code that catches every exception. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
 
 **Dangling links** under the lost names were tried, so that any listing would show those and any use would fail by name. The command's program was then right.
 But `cp` refuses to write through such a link and `mkdir -p` fails on one, so the user could not put the files back, and other programs would meet them. That was not kept.

@@ -10,12 +10,18 @@ QUESTIONS = {
     "libc.open(b'settings', 0) >= 0": "missed",
     "libc.access(b'shards/0', 0) == 0": "missed",
     "libc.scandir(b'.', ctypes.byref(ctypes.c_void_p()), None, None) > 3": "missed",
+    "in_fork(lambda: libc.open(b'settings', 0) >= 0)": "missed",
+    "in_fork(lambda: libc.open(b'own', 0) >= 0 > libc.open(b'never there', 0))": 1,
     "libc.open(b'never there', 0) >= 0": False,
     "libc.open(b'own', 0) >= 0": True,
     "libc.fsync(libc.open(b'.', os.O_DIRECTORY))": 0,
     "sys.path.insert(0, os.getcwd()) or __import__('colorsys').__name__": "colorsys",
     "__import__('glob').glob('ow*')": ["own"],
 }
+
+
+def in_fork(ask):
+    return os.waitstatus_to_exitcode(os.waitpid(os.fork() or os._exit(ask()), 0)[1])
 
 
 @ray.remote
@@ -26,7 +32,8 @@ class Loader:
         self.first = ctypes.CDLL(None).access(b"settings", 0)
 
     def ask(self, question):
-        return eval(question, {"libc": ctypes.CDLL(None), "ctypes": ctypes, "os": os, "sys": sys, "self": self})
+        names = {"libc": ctypes.CDLL(None), "ctypes": ctypes, "os": os, "sys": sys, "self": self, "in_fork": in_fork}
+        return eval(question, names)
 
 
 def main():

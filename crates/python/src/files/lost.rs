@@ -55,7 +55,7 @@ fn is_substitute(path: &Path) -> bool {
 }
 
 #[cfg(target_arch = "x86_64")]
-pub use self::guard::{require_for_listing, require_for_path};
+pub use self::guard::{require_for_child, require_for_listing, require_for_path};
 
 #[cfg(target_arch = "x86_64")]
 mod guard {
@@ -85,6 +85,13 @@ mod guard {
             place_of(path)
                 .filter(|place| displaced::find(place.clone()).is_none())
                 .map(|place| require(&place, may_be_new));
+        }
+    }
+
+    /// Ahead of an opening. Nothing tells a child's native code from its shims or its loader, which ask about any name.
+    pub fn require_for_child(flags: i32, path: &Path) {
+        if super::has_any() && flags & libc::O_CREAT == 0 && path.symlink_metadata().is_err() {
+            place_of(path).map(|place| require(&place, true));
         }
     }
 

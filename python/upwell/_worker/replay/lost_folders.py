@@ -123,6 +123,8 @@ def require(pattern: str) -> None:
 
 def finding(path: str | None, ask: Callable[[], T]) -> T:
     """For what raises if the file is not there."""
+    if is_inherited and path and not disks.exists(path):  # To open it would end the parent's step.
+        require(glob.escape(path))
     try:
         return ask()
     except FileNotFoundError:

@@ -120,7 +120,7 @@ fn start_thread() -> io::Result<()> {
 }
 
 fn enrol(command: u64) {
-    let holds_all = MAY_BE_DISPLACED.load(SeqCst) || displaced::has_any();
+    let holds_all = MAY_BE_DISPLACED.load(SeqCst) || displaced::has_any() || super::lost::has_any();
     _ = socket().enrol(&calls::FILTERS[if SAVES_NOTHING.load(SeqCst) { 2 } else { holds_all.into() }], command);
 }
 

@@ -25,7 +25,7 @@ use super::growing::Growing;
 use super::maps::{self, Subject};
 use super::scratch::Scratch;
 use crate::files::cutting::{self, Outcome};
-use crate::files::held;
+use crate::files::{held, lost};
 
 /// Changes wait so long for the pause that follows a copy of the work item's files. None follows for a pickle.
 const PAUSE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -311,6 +311,9 @@ impl State {
         for path in by_path.iter_mut().flat_map(|it| &mut it.paths) {
             let place = former_pids::present_path(path).unwrap_or_else(|| super::place_of(path));
             is_displaced |= std::mem::replace(path, place) != *path;
+        }
+        if let Some(asked) = by_path.as_ref().filter(|it| it.kind == Kind::Open && !is_displaced) {
+            lost::require_for_child(asked.open_flags, &asked.paths[0]);
         }
         let change = match (&by_path, &write) {
             (Some(asked), _) => Change::by_path(call, asked),
