@@ -76,7 +76,9 @@ Two bare forks of a `multiprocessing` child gave their own children one identity
 | With none of them | The child's call raises `SessionLost` |
 | With only `PyOS_AfterFork_Child`; or C's `system`, of a Python program | The call is made twice |
 
-**The last is still open,** with no sound attempt. A trial that set the variable as each step began hung at its first look at the notes, and would be on every call's path. The net could set it as the child starts, which is not built.
+**The last is given up.** The attempt [set the variable as each step began](../patches/a-place-for-each-step.diff), and had a task that is run again look for notes. C's `system` then raised, with one call, and the fork still called twice.
+But that is on every call's path, at 2.9 µs. The C library never frees a value of a variable, so a worker grew by 166 MB in a million steps. And each retried task waited for its driver's shard.
+The net could set the variable as a child starts, inside the C library's `posix_spawn`. That was not tried.
 
 ## An answered call's child
 
