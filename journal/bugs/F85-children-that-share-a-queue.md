@@ -35,3 +35,9 @@ Those that are still running [go on from a cut](../child-changes.md) (`running_c
 A task or a call in progress now [raises](../raising-on-divergence.md) when a child that it has started again comes to a change that would show twice. The child waits two seconds for that verdict, since the worker's interpreter may be held by a thread that waits for the child.
 
 An answered call's repeat, and that of a command which was under way, are [given up](F11-children-run-again.md#given-up-a-command-that-was-under-way-and-an-answered-call).
+
+## A starting child kept its sibling from a cut
+
+On a busy machine `running_children_share_a_queue.py` lost its children in 12 runs of 20. A new fork takes out its parent's breakpoints through `/proc/self/mem`. That write queued behind a sibling's append, which waited for a cut, which was declined for that descriptor.
+After 64 tries the cut left the children out. The supervisor now lets writes to `/proc` through by itself, as it does those to pipes.
+Twelve runs of twelve were then right, at a like load.

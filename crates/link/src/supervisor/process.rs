@@ -191,10 +191,14 @@ impl Listener {
     }
 }
 
+/// A new fork writes to its own `/proc/PID/mem`. No cut can be taken while it has that open, so that write must not wait
+/// behind another child's, which waits for a cut.
 fn may_be_on_file(call: &HeldCall) -> bool {
     let Some((_, argument)) = WRITERS.iter().find(|(number, _)| *number == call.number) else { return true };
     let path = fs::read_link(format!("/proc/{}/fd/{}", call.thread, call.arguments[*argument] as i32));
-    path.is_ok_and(|it| it.is_absolute() && (!it.starts_with("/dev") || it.starts_with("/dev/shm")))
+    path.is_ok_and(|it| {
+        it.is_absolute() && !it.starts_with("/proc") && (!it.starts_with("/dev") || it.starts_with("/dev/shm"))
+    })
 }
 
 /// Whether a cut of the worker could hold this thread where it is. The parent of a `vfork` cannot be stopped.
