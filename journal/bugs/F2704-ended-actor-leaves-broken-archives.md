@@ -21,7 +21,8 @@ An actor that ends itself runs those handlers before it tells its node. If it ha
 The next task may go on writing to it, so it can be closed only as the worker ends. A worker in which a task has left one says so, once. Its node then dismisses it as it does an actor's, where it would have killed it: after `max_calls`, when idle, with its script's private node, in a drain, and at `upwell down`.
 
 A second reading found that this close wrote over what others had written since: a ZIP file that the driver had made anew, and a shelf's new keys. So the worker notes its files' sizes and dates as each task ends, and compares them before the next and at its end (`effects/files/left_open.py`).
-One that has changed is not finished, nor is one that a task has opened as it was run again for its result. If that is a shelf's or native code's, none of those is. A write by another during a later task of that worker is not noticed.
+One that has changed is not finished, nor is one that a task has opened as it was run again for its result. If that is a shelf's or native code's, none of those is. A change during a later task is another's if the file's position has not moved, or if that task did not write the shelf's index.
+Nothing says the same of a file that native code keeps open, which HDF5's own lock has to guard.
 
 **Given up** is a worker that is killed, or whose node is (`extras/killed_workers_archive_is_broken.py`). The archive's ending is only in that process, and its tasks have finished, so nothing replays them. The file would have to be whole after each task. Two ways were run, with 30 tasks that write to one global:
 
