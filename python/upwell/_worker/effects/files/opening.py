@@ -307,7 +307,8 @@ def open_descriptor(
         flags_now = flags
         if flags & os.O_TRUNC or is_made:
             # The entry shows a replay that has come to another name that it has.
-            request.begin() if Nondeterminism.has_new_draw() or outside.has_raced() else outside.save_news(path)
+            may_differ = Nondeterminism.has_new_draw() or outside.has_raced() or outside.is_in_unrecorded_task()
+            request.begin() if may_differ else outside.save_news(path)
     opened: list[_Opened] = []
 
     def act() -> int:
