@@ -51,6 +51,8 @@ after_pause: list[Callable[[], None]] = []
 """Each is called as an actor's own outermost `unrecorded` ends."""
 step_with_unrecorded: bytes | None = None
 """The last that has read something which a replay reads afresh."""
+step_with_timings: bytes | None = None
+"""The last that has done so for what decides nothing. It may write that down."""
 
 
 def note_unrecorded(step: bytes) -> None:
@@ -96,9 +98,12 @@ class _UsersUnrecorded(_Unrecorded):
         self._saves = saves
 
     def __enter__(self) -> None:
+        global step_with_timings
         self._step = input_stream.step if (input_stream := Recorder.input_stream()) else thread.run and thread.run.id
         Recorder.note_unrecorded()
-        if self._step and self._saves is not False:
+        if self._saves is False:
+            step_with_timings = self._step
+        elif self._step:
             note_unrecorded(self._step)
         super().__enter__()
         if self._step and not self._saves:

@@ -38,7 +38,7 @@ from upwell._worker.effects.files import (
     node_appends,
     rewrites,
 )
-from upwell._worker.replay import appends, disks, logs, markers, outside, owned, rebuilding, repeats
+from upwell._worker.replay import appends, checksums, disks, logs, markers, outside, owned, rebuilding, repeats
 from upwell._worker.replay.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -229,6 +229,7 @@ class Handle:
         self._unsure: list[tuple[int, bytes | None]] = []
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
         self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
+        self._checksums = checksums.Checksums(token)
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
         self._ending: tuple[bool | None] | None = None
@@ -463,7 +464,14 @@ class Handle:
         data, self._is_changed = _bytes_of(data), True
         self._unfinished_bytes += len(data)
         try:
-            return self._show_in_copies(data, self._write(data), None)
+            # A trace may hold readings of the machine's own clocks, which are meant to differ.
+            is_compared = not self.is_trace and checksums.are_compared()
+            if is_compared and not self._is_author:
+                self._checksums.compare(data)
+            count = self._write(data)
+            if is_compared:
+                self._checksums.add(data[:count])
+            return self._show_in_copies(data, count, None)
         finally:
             self._unfinished_bytes -= len(data)
 
@@ -1031,6 +1039,8 @@ class Handle:
         is_news = self._is_changed and not is_logged
         if self._is_author:
             outside.compare_written(self._token, self._checksum)
+        if checksums.are_compared():
+            self._checksums.compare_all()
         try:
             # A finished call has written it all. Its replay may close the file sooner, as garbage.
             if is_news and self._unsure and not (thread.run and thread.run.finished and Recorder.is_replaying()):
