@@ -62,3 +62,13 @@ And a replay need not import what an earlier task did (`listed/setting_from_anot
 ## Given up
 
 Nothing shows whether a call rests on a library's memory, and to compare all of it costs more than a short task. So what is left [raises](../raising-on-divergence.md), with its calls applied once. `checkpoint="every_output"` gives the right result.
+
+## Files
+
+A second reading found that such a task raised only if a call differed. One that just wrote the value down was silent. Now the log has a checksum of what a task has written to each file, and a replay that differs raises (`replay/checksums.py`, `listed/inherited_state_is_written_to_a_file.py`).
+Of sixteen tasks that logged a PID, an address, a time, a set or the like through a kill, fifteen stayed right. The other read the machine's own clock behind the stand-in's back, and raises.
+
+The main job does just that, so appends by `os.write` are not compared. Nor is a task that has used `unrecorded(saves=False)`, which is meant for timings (`listed/task_that_logs_timings_goes_on.py`). A replay cannot tell such a line from one that matters.
+Names are not compared either, unless a draw was noticed.
+
+**Wrong turn.** To compare only writes that end at the same size missed every value of another length.

@@ -9,3 +9,5 @@
 **Test.** `listed/every_output_misses_files.py`.
 
 **That reading** killed such a task three times in each of 17 runs. Calls, tasks, `put`, SQLite, commands, threads and a generator's items were right before the fix too.
+
+The first fix still made a new file ahead of its cut, and so did a task that took the name from `unrecorded` (`listed/unrecorded_name_leaves_a_stray.py`). Such an opening is now logged first.

@@ -1,50 +1,43 @@
 # Bug R1403: fixed.
 """A task writes down what an earlier one has left in the standard library, and its worker is killed. Right: the file
-agrees with the result, or the task raises. One that only writes down a timing goes on."""
+agrees with the result, or the task raises."""
 
 from harness import *
 
 
 @ray.remote
-def register():
+def earlier():
     import mimetypes
 
-    mimetypes.add_type("text/lab", ".lab")
+    mimetypes.types_map.update({".lab": "text/lab"})
 
 
 @ray.remote
-def note(path, pid, is_timing):
+def work(path, pid):
     import mimetypes
 
     Path(pid).write_text(str(os.getpid()))
-    if is_timing:
-        with ray.unrecorded(saves=False):
-            text = f"{time.perf_counter()}\n"
-    else:
-        text = f"{mimetypes.guess_type('a.lab')[0]}\n"
+    kind = str(mimetypes.types_map.get(".lab"))
     with open(path, "a") as log:
-        log.write(text)
+        log.write(kind + "\n")
     time.sleep(1)
-    return text
-
-
-def outcome_of(is_timing):
-    path = Path(new_scratch(), "log")
-    ref = note.remote(str(path), pid := f"{new_scratch()}/pid", is_timing)
-    until(lambda: path.exists() and path.read_text())
-    time.sleep(0.1)
-    if not CONTROL:
-        os.kill(int(Path(pid).read_text()), signal.SIGKILL)
-    try:
-        return "agrees" if get(ref) == path.read_text() else "differs"
-    except ray.exceptions.NondeterminismError:
-        return "raises"
+    return kind
 
 
 def main():
     start(1, 1, "--copies", 1)
-    get(register.remote())
-    return differs([outcome_of(is_timing=False) == "differs", outcome_of(is_timing=True) == "raises"], [False, False])
+    folder = new_scratch()
+    get(earlier.remote())
+    path = Path(folder, "log")
+    ref = work.remote(path, folder + "/pid")
+    until(lambda: path.exists() and path.read_text())
+    time.sleep(0.1)
+    if not CONTROL:
+        os.kill(int(Path(folder, "pid").read_text()), signal.SIGKILL)
+    try:
+        return differs(get(ref) + "\n", path.read_text())
+    except ray.exceptions.NondeterminismError:
+        return differs(path.read_text(), "text/lab\n")
 
 
 run(main)
