@@ -13,7 +13,7 @@ from typing import Any
 from upwell._core import recording
 from upwell._core.process import process, thread
 from upwell._native import Races, Recorder
-from upwell._worker.replay import children, notices
+from upwell._worker.replay import children, notices, open_transactions
 
 _ENTRY = struct.Struct("<QI")
 _Sum = tuple[int, int]
@@ -62,4 +62,5 @@ class Checksums:
 
 
 def _refuse() -> None:
+    open_transactions.refuse_if_afresh()
     notices.refuse("written", "it came to write other bytes to a file than it had written there")

@@ -23,8 +23,13 @@ def end(connection: int) -> None:
 
 def compare(site: int, value: int) -> None:
     if replayed_aside(site_of("in a transaction", site), value) != value:
-        for path in filter(None, list(by_connection.values())):
-            notices.refuse(path, f"another process has changed rows of {path} on which its writes to files rested")
+        refuse_if_afresh()
+
+
+def refuse_if_afresh() -> None:
+    """A write has differed."""
+    for path in filter(None, list(by_connection.values())):
+        notices.refuse(path, f"another process has changed rows of {path} on which its writes to files rested")
 
 
 def compare_change(site: int) -> None:
