@@ -120,6 +120,8 @@ Threads that race in native code may store elsewhere than the lost attempt's did
 It ran none of Python's hooks, so no cut held it, and five ways of forking all counted 2 for 1 (`files/native_fork_stores_once.py`). Handlers of `pthread_atfork` now do what those hooks do (`files/protected/native_forks.rs`).
 Its fence is the supervisor's: one of its own needs a thread, which made the fork's `unshare` fail. A bare system call runs no handlers either. But its child's maps are still closed, so it announces itself at its first fault. With no cuts, a fork by one of Python's threads has its file's date logged, and one by a library's thread counts as an unsaved store. A replay raises for either.
 
+An extension that kept the GIL while it waited for such a child hung: the child's call waited for a cut, and that for the GIL. The thread that answers children now has the GIL lent meanwhile, which takes a second.
+
 ## Answered calls with no snapshots
 
 Three causes, in an actor that saves itself. Six cases counted 5, 5, 5, 5, 5 and 4 for 3 (`files/answered_calls_store_once.py`).
@@ -128,9 +130,11 @@ Three causes, in an actor that saves itself. Six cases counted 5, 5, 5, 5, 5 and
 |---|---|
 | A map that `__upwell_restore__` had made was unknown, so every replayed call stored again, in silence | Maps are protected while an actor is unpickled |
 | A thread's store to a large map was in no log | Such a store counts as nondeterminism, so the reply has a pickle |
-| An actor that cannot be pickled either replays its forks and threads | The call's end completes its stretch, so the replay's large maps are private |
+| An actor that cannot be pickled either replays its forks and threads | The call's end logs that its forks have ended, and a replay's then have private memory for whatever is no view. A call with threads completes its stretch, so all of the map is private |
 
-**Given up: a fork that outlives its call,** in an actor with neither snapshots nor pickles, beside a large map. A private map would hide all its later stores. The replay compares the file's date, and warns.
+At first a fork completed the stretch too. A second reading found an actor that died of that, since its replay no longer had the views.
+
+**Given up: a fork that outlives its call,** or that native code has made, in an actor with neither snapshots nor pickles, beside a large map. A private map would hide all its later stores. The replay compares the file's date, and warns.
 To end the actor there was tried (`notices.diverge` in `_compare_dates`). An actor whose fork only serves reads of a map that the script fills, as a loader's does, then died, where it answers rightly now. The date shows that somebody has stored, but not who.
 
 ## A child and an outsider change the same bytes

@@ -20,6 +20,13 @@ def add_in_fork(grid):
     child.join()
 
 
+def add_beside_fork(grid):
+    """Its reply shows a store of the fork's to a block that the call has stored to as well."""
+    grid[1] += 1
+    add_in_fork(grid)
+    return int(grid[0])
+
+
 def add_in_thread(grid):
     (thread := threading.Thread(target=add, args=[grid])).start()
     thread.join()
@@ -36,7 +43,7 @@ class Saver:
         self.__init__(path)
 
     def count(self, way):
-        way(self.grid)
+        return way(self.grid)
 
 
 class AsyncSaver(Saver):
@@ -58,6 +65,7 @@ def main():
         (Saver, add_in_thread, WORDS),
         (AsyncSaver, add, WORDS),
         (Unsaved, add_in_fork, WORDS),
+        (Unsaved, add_beside_fork, WORDS),
         (Unsaved, add_in_thread, WORDS),
     ]:
         grid = np.memmap(path := maps / str(len(counts)), np.int64, "w+", shape=words)

@@ -25,7 +25,7 @@ use super::growing::Growing;
 use super::maps::{self, Subject};
 use super::scratch::Scratch;
 use crate::files::cutting::{self, Outcome};
-use crate::files::{held, lost};
+use crate::files::{held, lending, lost};
 
 /// Changes wait so long for the pause that follows a copy of the work item's files. None follows for a pickle.
 const PAUSE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -129,8 +129,11 @@ pub fn note_pause() -> bool {
 
 pub fn serve() {
     let (mut life, mut has_asked, mut preferred) = (incarnation(), true, 0);
+    // A cut that keeps a child waiting needs the interpreter, whose holder may be waiting for that child.
+    let mut borrowing = None;
     loop {
         let Some(link) = super::link() else {
+            borrowing = None;
             thread::park();
             continue;
         };
@@ -154,10 +157,14 @@ pub fn serve() {
             has_asked = false;
             state.handle(link, &call)
         });
+        borrowing.take_if(|_| !matches!(step, Ok(Step::Later)) || !held::is_cut_under_way());
         match step {
             Ok(Step::Answered) => {}
             Ok(Step::Later) => {
-                has_asked.then(|| await_call(link));
+                (has_asked && borrowing.is_none()).then(|| await_call(link));
+                if held::is_cut_under_way() {
+                    borrowing.get_or_insert_with(|| (lending::Borrower::begin(), lending::watch())).1();
+                }
                 thread::sleep(cutting::TICK);
             }
             Ok(Step::NeedsCut(thread)) => {

@@ -37,7 +37,7 @@ MAX_BYTES = 8 << 20
 MAX_SEARCHED_BYTES = 32 << 20
 """A task's is copied once, and then searched for changes at each wait. So is that of an actor with threads."""
 _COMPLETED, _PASSED, _STRETCH = site_of("maps completed"), site_of("maps passed"), site_of("stretch")
-_FORK = site_of("dates at a fork")
+_FORK, _FORKS_ENDED = site_of("dates at a fork"), site_of("forks ended")
 _BLOCK_BYTES = 256 << 10
 _WORD_BYTES = 8
 _FIXED, _UNRESERVED, _SYNCHRONOUSLY = 0x10, 0x4000, 0x4
@@ -68,6 +68,8 @@ _is_incomplete = False
 """The log has yet to be told of this stretch's end, for the sake of a large map."""
 _has_forked = False
 """In this call, with no cuts."""
+_spared: set[str] = set()
+"""The files that already have all that this call's forks will store."""
 _copies_were_passed: bool | None = None
 """If this stretch has small maps: whether an earlier attempt came to its end."""
 _saved: dict[tuple[str, int], bytearray] = {}
@@ -280,7 +282,7 @@ def begin_call() -> None:
         _begin_stretch(*_end_stretch())
 
 
-def prepare_fork() -> list[str]:
+def prepare_fork(*, is_native: bool = False) -> list[str]:
     """Returns the paths of the maps that the child inherits. A replay's child makes its stores again, and so needs a
     view. But one whose file is still open has begun no stretch."""
     global _has_forked
@@ -290,11 +292,19 @@ def prepare_fork() -> list[str]:
         begin_call()
     if (regions or _private) and not may_have_cuts() and Recorder.is_recording():
         _has_forked = True
-        _compare_dates()
+        _compare_dates(can_spare=not is_native)
     return [it.path for it in regions]
 
 
-def _compare_dates() -> None:
+def begin_fork() -> None:
+    """In the child. What it has of its parent's views stays shared."""
+    for region in regions_with(b" rw-s ") if _spared else ():
+        if region.path in _spared:
+            _make_private(region)
+    _spared.clear()
+
+
+def _compare_dates(*, can_spare: bool) -> None:
     """Of the files that a fork is given as they are now, since a replay has no copy of them."""
     has_copies = _is_in_call() or overlapping.is_in_use
     bare = _mapped(are_large=True) if has_copies else _mapped(are_large=True) | _mapped()
@@ -306,6 +316,8 @@ def _compare_dates() -> None:
     if not (past := recall(_FORK)):
         record(_FORK, dates)
         return outside.save("")
+    if can_spare and _call and _call[1] and (_spared or recall(_FORKS_ENDED)):
+        return _spared.update(dates)
     for path in (path for path, date_ns in dates.items() if past[0].get(path, date_ns) != date_ns):
         notices.refuse("maps", f"its child processes may have stored to {path} since that was saved")
 
@@ -317,7 +329,10 @@ def end_call() -> None:
     if _call:
         _end_views(is_news=not _call[1])
         ProtectedMaps.end(is_news=not _call[1])
-        _complete() if _is_incomplete and not _call[1] and _must_be_private() else _share_again()
+        _share_again()
+        if _is_incomplete and not _call[1]:
+            _spare_replay()
+        _spared.clear()
         fresh_maps.end_call()
         _is_incomplete, _has_forked, _copies_were_passed = False, False, None
         _saved.clear()
@@ -333,12 +348,18 @@ def end_call() -> None:
             of_children.clear()
 
 
-def _must_be_private() -> bool:
-    """Whether a replay of the call that is ending needs its large maps so, since no log has what a fork or a thread has
-    stored. A fork that lives on would never have the file again."""
+def _spare_replay() -> None:
+    """No log has what a fork or a thread of the call that is ending has stored to a large map, so its replay must store
+    to private memory. That is not for a fork that lives on, which would never have the file again."""
     if not process.actor or not (_has_forked or process.actor.background) or may_have_cuts():
-        return False
-    return Recorder.is_recording() and not ChildMaps.has_any_of([it.inode for it in _in_stretch])
+        return
+    if not Recorder.is_recording() or ChildMaps.has_any_of([it.inode for it in _in_stretch]):
+        return
+    if process.actor.background:
+        return _complete()
+    _sync(_mapped(are_large=True))
+    record(_FORKS_ENDED, None)
+    outside.save("")
 
 
 def _end_stretch() -> tuple[int, tuple[Any] | None]:

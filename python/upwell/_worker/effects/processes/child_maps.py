@@ -18,7 +18,7 @@ _is_workers = _has_maps = _inherits_maps = _is_listening = False
 
 def install() -> None:
     os.register_at_fork(before=_before_fork, after_in_child=_in_child)
-    ProtectedMaps.call_before_native_forks(maps.prepare_fork)
+    ProtectedMaps.call_before_native_forks(lambda: maps.prepare_fork(is_native=True))
 
 
 def _before_fork() -> None:
@@ -35,6 +35,7 @@ def _before_fork() -> None:
 def _in_child() -> None:
     global _is_listening
     if _inherits_maps:
+        maps.begin_fork()
         ChildMaps.announce_fork()
     if _has_maps:
         ProtectedMaps.fence_fork()
