@@ -122,6 +122,9 @@ Its fence is the supervisor's: one of its own needs a thread, which made the for
 
 An extension that kept the GIL while it waited for such a child hung: the child's call waited for a cut, and that for the GIL. The thread that answers children now has the GIL lent meanwhile, which takes a second.
 
+**Cost.** Such a fork now waits for a cut, as Python's does. On a crowded machine an actor with a map made 28 in 35 s, where it had made 201, and `os.fork` made 6 in 12 s.
+A child that went on running Python with no `PyOS_AfterFork_Child` hung in two runs of about ten. The cause was not established: one of the engine's threads may have asked for the GIL just then.
+
 ## Answered calls with no snapshots
 
 Three causes, in an actor that saves itself. Six cases counted 5, 5, 5, 5, 5 and 4 for 3 (`files/answered_calls_store_once.py`).
