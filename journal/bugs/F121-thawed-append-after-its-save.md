@@ -83,3 +83,5 @@ As it is, `listed/thawed_command_with_no_retries_stores.py` was wrong in two run
 | Have the supervisor trace it, since no `SIGCONT` ends a tracer's stop, in the same model | It holds a command with one thread, five times of five. With two, the frozen tracer never passes the stop on, and the other thread stored all through the freeze. And a second tracer is refused, so no cut could be taken |
 
 To kill it and restore it from its cut at no charge was weighed. That runs up to 8 s of the command again, with its requests, which is what `max_retries=0` forbids.
+
+A second reading ran the two models again, and saw no fix.

@@ -151,3 +151,5 @@ No fix is possible. A command adds 1 to a word ten times, and its last cut has 0
 
 No store is a system call, so both leave the same file, cut and log. Both were run, and both end with 10. To raise in B is to raise in A, which is every ordinary recovery of a child that stores.
 Only a record of each of the child's stores would tell them apart, and [nothing can hold those](../childrens-stores.md#options).
+
+A second reading found the fixes, the attempts and the proof of the last three sections sound, but for that actor's death, which was mended after it.

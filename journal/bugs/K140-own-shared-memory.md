@@ -58,3 +58,5 @@ Given up. It runs none of the engine's code, so nothing can make it raise. `upwe
 
 The only hold on such a process is its segment. To truncate that was tried, and the process died of `SIGBUS` at its next read. So would one that only reads what never changes again, such as a model's weights, and is right now.
 To truncate only once the maker has stored needs a message to the old machine, which may be the very one that is cut off.
+
+A second reading ran that again, with the same outcome.
