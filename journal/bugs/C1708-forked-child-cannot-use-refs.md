@@ -92,3 +92,5 @@ The net could set the variable as a child starts, inside the C library's `posix_
 Nothing tells a call that reads from one that writes.
 
 **Not covered:** a child within `unrecorded()`, a command that is given neither `PATH` nor a variable of the engine's, and a command's own actor that looks up another by itself. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.
+
+A second reading ran the commands' fix again after its mends, and read the attempt for an answered call's child. Nobody else has checked the attempt for C's `system`.

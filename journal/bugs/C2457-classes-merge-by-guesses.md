@@ -61,3 +61,5 @@ That third program now expects what was its symptom. This is by design, and no f
 | `upgrade_through_0_2_0_keeps_an_actors_class.py`: made in 0.1, used in 0.2.0 | Right | A count of 1 for 3 |
 
 The rule belongs to each call, and a call has no such entry. So it was not kept. A shard does know the format of its last primary, and could mark its actors' calls at an upgrade that skips 0.2.0. That takes a stored mark which moves with an actor, and is **not built**.
+
+A second reading found that attempt real, though it is no proof.

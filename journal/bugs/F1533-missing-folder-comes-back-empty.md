@@ -52,7 +52,7 @@ To part them only at an overwrite made all three right, but would still split a 
 
 ## Left
 
-Those names. A child's native listings and questions. An `open` that may create the file, as an append does. Code that catches every exception. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
+Those names. A child's native listings and questions, and a `chdir` or a writable opening of a name beyond the 256. An `open` that may create the file, as an append does. Code that catches every exception. A clone that is made of a volume while it is mounted, and then given to the machine on which that volume's work is recovered: it looks just as the volume would had it moved. Only a label for each change could tell them apart.
 
 **Dangling links** under the lost names were tried, so that any listing would show those and any use would fail by name. The command's program was then right.
 But `cp` refuses to write through such a link and `mkdir -p` fails on one, so the user could not put the files back, and other programs would meet them. That was not kept.

@@ -36,3 +36,5 @@ A file that another program puts there after the submission is left out by desig
 | A fork's task | Right | The file is missing |
 
 A task's write and its submitter's equal edit leave the script the same disk and the same log, and the first must count while the second must not. To raise at any such difference would fail those three jobs as well.
+
+A second reading found this attempt and its argument sound, and did not run it again.
