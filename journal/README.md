@@ -527,6 +527,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F1311](bugs/F1311-handler-amid-a-savepoint.md): a native signal handler's change had no cut during a savepoint.
 - [F1533](bugs/F1533-missing-folder-comes-back-empty.md): a working folder that a recovery lacks comes back empty. **Still open, in whole or in part.**
 - [R1406](bugs/R1406-processors-counter-and-generator.md): a simulator that drew its seeds from `rdtsc` or `rdrand` died in its replay. **Still open, in whole or in part.**
+- [R4150](bugs/R4150-cancel-left-recording-paused.md): a cancelled task left its worker recording nothing.
 - [R4300](bugs/R4300-every-output-missed-files.md): `checkpoint="every_output"` did not cover changes to files.
 - [O4306](bugs/O4306-edit-left-out-in-silence.md): `upwell replay` left an edit out in silence.
 - [R1115](bugs/R1115-stand-ins-differ.md): two stand-ins differed from their originals.

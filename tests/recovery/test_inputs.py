@@ -985,3 +985,25 @@ def test_a_call_that_was_cut_short_adds_to_a_map_once_and_keeps_what_others_wrot
     # The replay waits for seconds, and its map is an obstacle to a snapshot meanwhile.
     excused = "runs for long, and can have no snapshot", f"({path}) is open for both reading and writing"
     assert [it for it in testbed.warnings() if not all(words in it for words in excused)] == []
+
+
+def test_a_cancel_beside_unrecorded_leaves_the_worker_recording(idle_testbed, tmp_path):
+    @upwell.remote
+    def spin(path):
+        path.touch()
+        while True:
+            with upwell.unrecorded(saves=False):
+                pass
+
+    @upwell.remote
+    def is_recording():
+        return upwell._native.Recorder.is_recording()
+
+    idle_testbed.start(1, 1)
+    for number in range(20):
+        ref = spin.remote(path := tmp_path / str(number))
+        until(path.exists)
+        upwell.cancel(ref)
+        with pytest.raises(upwell.exceptions.TaskCancelledError):
+            upwell.get(ref)
+        assert upwell.get(is_recording.remote())

@@ -122,6 +122,10 @@ class _UsersUnrecorded(_Unrecorded):
             listener()
 
 
+PAUSING = [it.__code__ for kind in (_Unrecorded, _UsersUnrecorded) for it in (kind.__enter__, kind.__exit__)]
+"""The code that pauses and resumes a thread's recording."""
+
+
 class Excuse:
     """How much of what a thread does the net leaves unnoted. A stand-in for a module's function has `INPUTS`."""
 

@@ -10,6 +10,7 @@ import time
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process, thread
+from upwell._core.recording import PAUSING
 from upwell._native import Nondeterminism
 from upwell._worker.replay import moments, unwinding
 from upwell._worker.run.library import ENTERING
@@ -26,6 +27,7 @@ _RETRY_S = 0.01
 # and gives native code's handlers a place to run.
 _NUDGE = signal.SIGRTMIN + 4
 _NUDGE_DELAYS_S = 0.05, 0.5, 5.0
+_WHOLE = ENTERING, *PAUSING
 
 
 def listen(task_context: TaskContext) -> None:
@@ -41,7 +43,7 @@ def listen(task_context: TaskContext) -> None:
         # By now the thread may have gone on to another step.
         if not (run and task_context.is_to_unwind(run.id) if process.actor else task_context.is_cancelled()):
             return
-        if _is_importing(frame) or (frame and frame.f_code is handle_unraisable.__code__):
+        if _must_finish(frame) or (frame and frame.f_code is handle_unraisable.__code__):
             _thread.start_new_thread(signal_again, ())  # `threading` takes locks, which this thread may be holding.
         elif run and process.actor:
             halt = unwinding.halt_of(task_context, run.id)
@@ -98,11 +100,11 @@ def listen(task_context: TaskContext) -> None:
     task_context.on_cancel(interrupt)
 
 
-def _is_importing(frame: FrameType | None) -> bool:
+def _must_finish(frame: FrameType | None) -> bool:
     """An import that is cut short can leave a package broken for the worker's later tasks, or swallow the exception.
 
-    So can the entering of a program's surroundings.
+    So can the entering of a program's surroundings, and `unrecorded` would leave their inputs out of the log.
     """
-    while frame and not (frame.f_code is ENTERING or frame.f_code.co_filename.startswith("<frozen importlib.")):
+    while frame and not (frame.f_code in _WHOLE or frame.f_code.co_filename.startswith("<frozen importlib.")):
         frame = frame.f_back
     return frame is not None
