@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+import time
 
 import numpy as np
 import pytest
@@ -162,6 +163,19 @@ def test_a_retry_mixes_no_two_draws(draws, on_divergence, first, retry, read, is
         assert get(refs[:-1]) == list(first)
         with pytest.raises(NondeterminismError, match=r"deal yielded something different.*on_divergence"):
             get(refs[-1])
+
+
+@pytest.mark.parametrize("are_read_together", [False, True])
+def test_a_retry_goes_on_if_each_item_has_a_time_of_its_own(tmp_path, are_read_together):
+    @remote(retry_exceptions=True)
+    def rows():
+        timed = ((step, time.time()) for step in range(4))
+        for step, moment in list(timed) if are_read_together else timed:
+            if step == 2 and attempt(tmp_path / "tally") == 1:
+                raise OSError
+            yield step, moment
+
+    assert [step for step, _ in get(list(rows.remote()))] == [0, 1, 2, 3]
 
 
 def test_a_generator_that_always_crashes_ends_in_that_error():
