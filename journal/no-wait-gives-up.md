@@ -30,7 +30,7 @@ A failed cut that nothing waited for used to leave the chain behind too, with no
 | POSIX timers, FIFOs, System V memory | Held, but for a FIFO with an end elsewhere, and memory that has a key or is attached elsewhere. An uncaptured child comes back as killed | `tests/recovery/test_kernel_objects.py` |
 
 **An actor's writes** were at first compared just as a task's are. A logged port then cost it its connection again ([R2303](bugs/R2303-logged-port-reset-a-connection.md)), and each append took a cut: 14 s for 500 lines, against 0.3.
-So its checksums are no news for an append. And once its own code has called `getsockname`, a difference only warns: the replay is known to have been told another port, and nothing tells that difference from a race's. That one case can still be wrong.
+So its checksums are no news for an append. And once its own code has called `getsockname`, a difference only warns: the replay is known to have been told another port, and nothing tells that difference from a race's. That [has since been narrowed](bugs/R540-no-cut-can-be-had.md#the-last-three-that-went-on) to the address itself.
 A threaded actor's open call was seen to raise, and not to turn to the reserve, probably since its replay had taken a cut of its own.
 
 **Left.** A doomed cut with the last output, a secret after a blackout, and a script's cuts during a run of Tune: each ends in a replay, which raises if it differs. The door is still open for `on_divergence="warn"`, for precautions, and where the kernel or a GPU rules out every image.

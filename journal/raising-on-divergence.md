@@ -16,7 +16,7 @@ The matcher lost its keys, findings and refutations, about 300 lines, and a work
 A replay on a used worker is still tried on a fresh one before it fails. That is no guess.
 
 **Actors.** To give them `"fail"` would kill one for a call that nobody had seen. To let that call go on by the one rule would give it another call's reply where a refutation had once put that right. So a call in progress fails alone, as one does that crashes.
-That cannot be done for a constructor, nor where threads may have built on the call, and a GPU's last bits are expected to differ. Those go on as before.
+A constructor cannot fail alone, and other threads may have built on a call: [R540](bugs/R540-no-cut-can-be-had.md#the-last-three-that-went-on) has what becomes of those. A GPU's last bits are expected to differ, so its actor goes on.
 
 **Markers.** Code that resumes from its own file makes later calls from the same line, and leaves the earlier out. The one rule would have taken `add(3)` for `add(0)`. Such code has just been replayed exactly three times, so its differences are its own choice, and its calls are new.
 

@@ -19,4 +19,15 @@ The tester of this fix found that a transaction which had only read could no lon
 ## What it had written to files
 
 Those kept the old values, while the database and the result had the new. Now the checksums of writes, and the names of changed files, are logged while a transaction is open. One that is run afresh raises at the first that differs (`replay/open_transactions.py`, `assumptions/file_keeps_a_row_that_was_rolled_back.py`).
-To raise for any write at all was rejected: most, such as a PID or a heartbeat, rest on no row. A change that the second run leaves out, a command and a request are not compared.
+To raise for any write at all was rejected: most, such as a PID or a heartbeat, rest on no row.
+
+## Omissions, commands and requests
+
+Commands, `multiprocessing` children, requests that may change something, conversations and other databases' commits are logged in their order too. The second run raises ahead of the first that differs. As its transaction ends, ahead of a commit, it raises if the log has any of those left, or any write. A command that had left nothing, such as `echo`, may differ or be left out.
+The first try looked only at commits, rollbacks and `close`. A connection that is merely dropped is in a cycle with its cache of statements, and outlived its task, so the step's end looks too. The tests are in `tests/recovery/test_fresh_transactions.py`.
+
+A second reading found that `echo 0 > out` had passed for harmless, since it would not show twice, and that forks were not compared. Both are mended.
+
+**Still open,** with no attempt yet: a write by native code that the second run leaves out, and, by reading, omissions by a concurrent actor's call that drops its connection.
+
+An ordinary snapshot that a replay takes inside the transaction also keeps it from going back. Its commit then raises.

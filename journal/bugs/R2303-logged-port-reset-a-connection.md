@@ -6,7 +6,7 @@
 
 **Cause.** The replay's line had another port, so it turned to the cut in reserve, whose connections are reset.
 
-**Fix.** Nothing tells a harmless difference from one that matters. So an actor that has asked for its port goes on, with a warning.
+**Fix.** At first an actor that had asked for its port went on whatever it wrote, with a warning. Now [only the address itself](R540-no-cut-can-be-had.md#the-last-three-that-went-on) may differ.
 Other files, commands, rows and requests still turn to the reserve.
 
 **Test.** `listed/logged_port_breaks_an_actors_connection.py`.

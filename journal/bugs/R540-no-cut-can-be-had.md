@@ -32,3 +32,14 @@ no state then both agrees with that output and gets past the crash. It is also d
 ## No wait gives up
 
 That list is closed: [an output now waits, or its step fails](../no-wait-gives-up.md). The same entry goes through the bug's other clauses, and says what is left.
+
+## The last three that went on
+
+| Clause | Now | Test |
+|---|---|---|
+| An open constructor differs | The actor dies, as it does if the constructor raises. It had kept the second run's value, while its callee had the first's | `test_a_constructor_that_differs_ends_its_actor` |
+| A concurrent actor's open call differs | It raises, and is left out [on trial](../unwinding.md). If the other calls replay without it, the actor lives. If not, and it differs again as it is unwound, the actor dies | `test_a_concurrent_actors_open_call_that_differs_raises` |
+| An actor with threads has called `getsockname` | Its writes are compared with the first run's host and port in place of its own (`replay/own_addresses.py`). Any other difference turns to the reserve | `test_an_actors_port_excuses_no_other_difference` |
+
+Only a connected socket's address is replaced. A listener's port in a file is how others find it, and the reserve has that port. An address that is packed into bytes is not recognised, so it costs the actor its connections, which is an error.
+To tell the replay its old port was rejected: the server sees the new one, and code may send it there.

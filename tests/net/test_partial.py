@@ -82,3 +82,27 @@ def test_a_threaded_actors_call_raises_rather_than_differ_from_its_log(testbed, 
         with contextlib.suppress(NondeterminismError):
             assert upwell.get(result) == (folder / "log").read_text()
     assert upwell.get(writer.ping.remote()) == "pong" and testbed.warnings()
+
+
+@pytest.mark.parametrize("has_raced", [True, False])
+def test_an_actors_port_excuses_no_other_difference(testbed, folder, has_raced, matrix_by_value):
+    @upwell.remote
+    class Client:
+        def __init__(self, server):
+            self.connection = socket.create_connection(server)
+
+        def write(self):
+            key = matrix.from_race()
+            self.key = key if has_raced else "same"
+            with (folder / "log").open("a") as log:
+                print(self.connection.getsockname(), self.key, file=log)
+
+        def state(self):
+            return self.key, self.connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        upwell.get((client := Client.remote(server.getsockname())).write.remote())
+        upwell.kill(client, no_restart=False)
+        key, error = upwell.get(client.state.remote())
+    assert key == (folder / "log").read_text().split()[-1] and (has_raced or not error)
+    assert [it for it in testbed.warnings() if "a connection to" not in it] == []

@@ -15,6 +15,7 @@ import time
 import pytest
 
 import upwell
+from recovery.pauses import kill_paused, pause_once
 from support import attempt, crash, unreplayable, until
 from upwell.exceptions import ActorDiedError, ActorUnavailableError, NondeterminismError
 
@@ -114,6 +115,49 @@ def test_an_open_call_that_differs_raises_and_its_actor_lives(testbed, tmp_path)
     upwell.kill(fickle, no_restart=False)
     assert upwell.get(fickle.all_places.remote()) == []
     assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
+
+
+def test_a_constructor_that_differs_ends_its_actor(testbed, tmp_path):
+    @upwell.remote
+    class Member:
+        def __init__(self, sink):
+            self.name = unreplayable()
+            upwell.get(sink.add.remote(self.name))
+            if is_first_run(tmp_path / "ran"):
+                crash()
+
+        def own_name(self):
+            return self.name
+
+    with pytest.raises(ActorDiedError, match=r"Member.__init__ was run again.*call number 1, to add"):
+        upwell.get(Member.remote(sink := Sink.remote()).own_name.remote())
+    assert len(upwell.get(sink.all.remote())) == len(divergences(testbed)) == 1
+
+
+@pytest.mark.parametrize("is_seen", [False, True])
+def test_a_concurrent_actors_open_call_that_differs_raises(testbed, tmp_path, is_seen):
+    @upwell.remote(max_concurrency=2, checkpoint="pickle")
+    class Member:
+        name = None
+
+        def join(self, sink):
+            self.name = unreplayable()
+            upwell.get(sink.add.remote(self.name))
+            pause_once(tmp_path)
+            return self.name
+
+        def has_name(self):
+            return self.name is not None
+
+    joined = (member := Member.remote()).join.remote(sink := Sink.remote())
+    until((tmp_path / "pid").is_symlink)
+    assert not is_seen or upwell.get(member.has_name.remote())
+    kill_paused(tmp_path)
+    with pytest.raises(NondeterminismError, match=r"Member.join was run again.*call number 1, to add"):
+        upwell.get(joined)
+    with pytest.raises(ActorDiedError) if is_seen else contextlib.nullcontext():
+        assert not upwell.get(member.has_name.remote())
+    assert len(upwell.get(sink.all.remote())) == 1 and divergences(testbed)
 
 
 @pytest.mark.parametrize("options", [{"on_divergence": "warn"}, {"num_gpus": 1}])

@@ -24,7 +24,7 @@ pub struct Unwinding {
     stage: Stage,
     /// Actors that were let go while it ran, and that the state before it has handles to.
     pub dropped: Vec<ObjectId>,
-    /// Otherwise it has used up its retries, or met a full disk or an obstacle to its cut.
+    /// Otherwise it has used up its retries, differed in a replay, or met a full disk or an obstacle to its cut.
     pub was_cancelled: bool,
     /// How many workers have been given the actor since it was to be unwound.
     pub workers: u8,
@@ -117,7 +117,7 @@ pub(super) fn give_up(d: &mut Delivery, id: StepId, failure: &Failure) {
         work_item.unwinding_mut(id.index).was_cancelled = was_cancelled;
         make_due(d, id);
     } else if may_unwind
-        && (matches!(failure, Failure::CallCrashed { .. }) || failure.is_obstructed())
+        && matches!(failure, Failure::CallCrashed { .. } | Failure::ReplayDiffered { .. })
         && let Some(turns) = work_item.background().map(|background| background.turns.len())
     {
         work_item.unwinding_mut(id.index).stage = Stage::OnTrial { turns };

@@ -1,6 +1,7 @@
-"""Compares what is written to files during a database's transaction, in case that has to be run afresh.
+"""Compares what is done to the outside during a database's transaction, in case that has to be run afresh.
 
-Its rows may then be others, while the files keep what was written the first time: see `effects/sqlite/conflicts.py`.
+Its rows may then be others, while files and servers keep what they were given the first time: see
+`effects/sqlite/conflicts.py`.
 """
 
 from __future__ import annotations
@@ -8,32 +9,71 @@ from __future__ import annotations
 from upwell._core.recording import replayed_aside, site_of
 from upwell._worker.replay import notices
 
-_CHANGE = site_of("a change in a transaction")
+_CHANGE, _DEED = site_of("a change in a transaction"), site_of("a deed in a transaction")
 
 by_connection: dict[int, str | None] = {}
 """With the database's path if the transaction is being run afresh."""
 _changes: set[int] = set()
 
 
-def end(connection: int) -> None:
+def end(connection: int, *, has_failed: bool = False) -> None:
+    """One that `has_failed`, as for a lock, may yet be tried again and do the rest."""
+    if not has_failed:
+        compare_omissions(connection)
     by_connection.pop(connection, None)
     if not by_connection:
         _changes.clear()
 
 
-def compare(site: int, value: int) -> None:
-    if replayed_aside(site_of("in a transaction", site), value) != value:
-        refuse_if_afresh()
+def end_step() -> None:
+    """A connection that has been dropped stays open until the collector finds it."""
+    for connection in list(by_connection):
+        compare_omissions(connection)
 
 
-def refuse_if_afresh() -> None:
-    """A write has differed."""
-    for path in filter(None, list(by_connection.values())):
-        notices.refuse(path, f"another process has changed rows of {path} on which its writes to files rested")
+def compare_omissions(connection: int) -> None:
+    """The transaction is about to end."""
+    if by_connection.get(connection):
+        for site in _CHANGE, *_changes:
+            _compare(site, None)
+        while compare_deed(None):
+            pass
+        by_connection[connection] = None
+
+
+def compare_written(site: int, checksum: int) -> None:
+    compare_change(site)
+    _compare(site, checksum)
 
 
 def compare_change(site: int) -> None:
     """A file's name may rest on the rows too."""
     if site not in _changes:
         _changes.add(site)
-        compare(_CHANGE, site)
+        _compare(_CHANGE, site)
+
+
+def compare_deed(site: int | None) -> bool:
+    """For a child, a request or another database's commit. Returns whether the log has another in its place."""
+    if not by_connection or (past := replayed_aside(_DEED, site)) == site:
+        return False
+    if not replayed_aside(site_of("harmless", past), False):
+        refuse_if_afresh()
+    return True
+
+
+def note_harmless(site: int) -> None:
+    """That command has turned out to leave nothing."""
+    if by_connection:
+        replayed_aside(site_of("harmless", site), True)
+
+
+def refuse_if_afresh() -> None:
+    """For a difference from the first run. It counts only in a transaction that is run afresh."""
+    for path in filter(None, list(by_connection.values())):
+        notices.refuse(path, f"another process has changed rows of {path} on which its side effects rested")
+
+
+def _compare(site: int, value: int | None) -> None:
+    if replayed_aside(site_of("in a transaction", site), value) != value:
+        refuse_if_afresh()

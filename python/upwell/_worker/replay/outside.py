@@ -68,8 +68,6 @@ another goes on to change."""
 restores = 0
 """How often this process has gone on from a cut."""
 is_cut_in_reserve = False
-has_asked_for_port = False
-"""An actor's own code has, and a replay is told another. A cut would find its connections reset."""
 
 
 class _Begun(NamedTuple):
@@ -184,6 +182,10 @@ class Request:
     def note_lasting(self) -> None:
         """It is a change that would show if it were made twice."""
         markers.note_lasting(self._site, is_logged=self.is_logged)
+
+    def note_harmless(self) -> None:
+        """It has turned out to change nothing."""
+        open_transactions.note_harmless(self._site)
 
     def outcome(self) -> Any:
         """Of one that is logged."""
@@ -350,15 +352,13 @@ def compare_written(site: int, checksum: int) -> None:
     """The same where it is known what was written."""
     is_other_draw = _has_drawn() and replayed(site_of("written", site), lambda: checksum) != checksum
     if open_transactions.by_connection:
-        open_transactions.compare(site, checksum)
+        open_transactions.compare_written(site, checksum)
     if has_raced():
         recall = Recorder.recall_or_record_for_append if process.actor else Recorder.recall_or_record_aside
         is_other_race = recall(site_of("written", site), entry := pickle.dumps(checksum)) not in (None, entry)
     else:
         is_other_race = native_races.has_other_bytes(site, checksum)
-    if is_other_race and has_asked_for_port and not is_other_draw:
-        notices.warn("written", "was recovered after a failure, and may go on with other values than it had written.")
-    elif is_other_draw or is_other_race:
+    if is_other_draw or is_other_race:
         _refuse_difference("it came to write other bytes to a file than it had written there")
 
 

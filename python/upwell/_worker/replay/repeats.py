@@ -13,12 +13,13 @@ from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._remote.interface import decode
-from upwell._worker.replay import markers, notices, outside
+from upwell._worker.replay import markers, notices, open_transactions, outside
 from upwell.exceptions import OutcomeUnknownError
 
 
 def was_begun(site: int) -> bool:
     """Takes the mark that `note_begun` left in an earlier attempt, so ask once for each use of the site."""
+    open_transactions.compare_deed(site)
     if past := recall(site_of("begun", site)):
         markers.note_lasting(site, is_logged=True)
     return past is not None
@@ -59,6 +60,7 @@ def differs(place: int, *parts: object) -> bool:
 
 def refuse_second_version() -> None:
     """The same for one that `differs`. If there is no cut the work item fails, since the other side would get both."""
+    open_transactions.refuse_if_afresh()
     turn_to_reserve()
     if Recorder.has_changes_ahead() and Nondeterminism.take_for_draw():
         notices.refuse("request", reason := "it made another request to a server than before")

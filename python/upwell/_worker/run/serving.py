@@ -45,7 +45,7 @@ from upwell._worker.effects import gpus, nondeterminism, randomness, variables
 from upwell._worker.effects.files import buffers, maps
 from upwell._worker.effects.files.left_open import LeftOpen
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import appends, consumers, importing, owned, queues, races, unwinding
+from upwell._worker.replay import appends, consumers, importing, open_transactions, owned, queues, races, unwinding
 from upwell._worker.run import cached_results, inheritance, inherited_settings, interruptions
 from upwell._worker.run.actors import ActorInstance
 from upwell._worker.run.library import Library, Loaded
@@ -340,6 +340,8 @@ class Worker:
 
         if unwinding.halts:
             unwinding.end()
+        if open_transactions.by_connection:
+            open_transactions.end_step()
         actor = process.actor
         maps.end_call()
         if measures.of_steps:

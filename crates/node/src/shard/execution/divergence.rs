@@ -296,19 +296,24 @@ impl Replay<'_> {
         }
         let lacks_inputs = self.attempt.has_other_lines || self.instance.as_ref().is_some_and(|it| it.lacks_inputs);
         let is_reported = matches!(difference, Difference::Reported(_));
-        let can_fail_alone = work_item.actor.is_none() || (id.index > 0 && work_item.has_one_thread());
-        if is_open && can_fail_alone {
-            let is_interrupted = tables.cancellation(id).is_some();
-            let is_retry = matches!(difference, Difference::Items { is_retry: true });
-            let is_excused = lacks_inputs || is_interrupted || is_retry || is_excused_actor(work_item);
-            let goes_on = (is_excused && !self.would_mix(step)) || (is_meant_to_differ(step) && !is_reported);
-            return if goes_on { Response::GoOn } else { failure };
+        let is_alone = work_item.actor.is_none() || (id.index > 0 && work_item.has_one_thread());
+        if !is_alone && is_excused_actor(work_item) {
+            return Response::GoOn;
         }
-        // Nobody has seen the state that an open step leaves. But a report may be about the turns of finished calls.
-        let is_unseen = (is_open && !is_reported) || lacks_inputs;
-        match (is_unseen && !self.would_mix(step)) || is_excused_actor(work_item) {
+        // A report may be about the turns of finished calls.
+        if !is_open || (is_reported && !is_alone) {
+            let goes_on = (lacks_inputs && !self.would_mix(step)) || is_excused_actor(work_item);
+            return if goes_on { Response::GoOn } else { Response::FailWorkItem };
+        }
+        // It has failed already, and its trial has shown that other calls rest on it.
+        let is_needed = !is_alone && work_item.unwinding(id.index).is_some_and(|it| !it.was_cancelled);
+        let is_interrupted = tables.cancellation(id).is_some() && !is_needed;
+        let is_retry = matches!(difference, Difference::Items { is_retry: true });
+        let is_excused = lacks_inputs || is_interrupted || is_retry || is_excused_actor(work_item);
+        match (is_excused && !self.would_mix(step)) || (is_meant_to_differ(step) && !is_reported) {
             true => Response::GoOn,
-            false => Response::FailWorkItem,
+            false if is_needed => Response::FailWorkItem,
+            false => failure,
         }
     }
 

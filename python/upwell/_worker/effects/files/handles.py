@@ -38,7 +38,18 @@ from upwell._worker.effects.files import (
     node_appends,
     rewrites,
 )
-from upwell._worker.replay import appends, checksums, disks, logs, markers, outside, owned, rebuilding, repeats
+from upwell._worker.replay import (
+    appends,
+    checksums,
+    disks,
+    logs,
+    markers,
+    outside,
+    own_addresses,
+    owned,
+    rebuilding,
+    repeats,
+)
 from upwell._worker.replay.outside import Request, Summary
 
 _SMALL_FILE_BYTES = 1 << 20
@@ -489,7 +500,7 @@ class Handle:
                 return self._note_appended(appends.append(self.descriptor, self._name, data))
             return self._note_appended(write(self.descriptor, data))
         if outside.may_write_otherwise():
-            self._checksum = zlib.crc32(data, self._checksum)
+            self._checksum = zlib.crc32(own_addresses.as_at_first(data), self._checksum)
         if not self._is_author:
             outside.compare_written(self._token, self._checksum)
             return self._write_once(data)
@@ -515,7 +526,7 @@ class Handle:
             self._go_live(may_create=True)
             return pwrite(self.descriptor, data, offset)
         if outside.may_write_otherwise():
-            checksum = zlib.crc32(data, offset)
+            checksum = zlib.crc32(own_addresses.as_at_first(data), offset)
             self._checksum ^= checksum
             if not self._is_author:
                 outside.compare_written(site_of(self._token, "placed"), checksum)

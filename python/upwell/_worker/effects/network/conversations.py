@@ -30,7 +30,7 @@ from upwell._core.recording import excused, recall, record, site_of, with_excuse
 from upwell._native import Nondeterminism, Recorder, TaskContext
 from upwell._worker.effects.network import datagrams, drawn_sends, responses
 from upwell._worker.patching import sites
-from upwell._worker.replay import entropy, input_streams, outside, repeats
+from upwell._worker.replay import entropy, input_streams, open_transactions, outside, own_addresses, repeats
 from upwell._worker.replay.outside import Request
 from upwell._worker.replay.spawning import here
 
@@ -394,6 +394,7 @@ def connect(frame: FrameType, sock: Any, address: Any) -> None:
     if not _open and not _unfollowed:
         drawn_sends.save_before_connecting(sock)
     past = recall(place := sites.at(frame, "connect", outside.describe(address)))
+    open_transactions.compare_deed(place)
     site = past[0] if past else record(place, _new_site())
     request, opening = Request(site), drawn_sends.Opening(sock, site, address)
     while request.is_logged and recall(site ^ _IS_VOID):
@@ -569,9 +570,10 @@ def follow(cls: Any) -> None:
         real = getattr(_raw, name)
 
         def ask(self: Any) -> Any:
+            address = it.fact(self, name, lambda: real(self)) if (it := of(self)) else real(self)
             if name == "getsockname" and process.actor and sites.is_by(sys._getframe(1), sites.Author.USER):
-                outside.has_asked_for_port = True
-            return it.fact(self, name, lambda: real(self)) if (it := of(self)) else real(self)
+                own_addresses.note(sys._getframe(1), self, address, is_followed=it is not None)
+            return address
 
         return ask
 

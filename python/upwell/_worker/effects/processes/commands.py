@@ -40,6 +40,7 @@ from upwell._worker.replay import (
     made,
     markers,
     notices,
+    open_transactions,
     outside,
     own_modules,
     owned,
@@ -286,6 +287,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
             return real(*args, **keywords)
         site, watch = _site_for(asker[0], options), _Watch(options)
         act = functools.partial(real, *map(locations.present_command, args[:1]), *args[1:], **keywords)
+        open_transactions.compare_deed(site)
         request = Request(site)
         in_cluster = cluster_children.Command(site, is_logged=request.is_logged)
         if request.is_logged:
@@ -299,8 +301,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
                 past[0].compare()
             elif past:
                 watch.imitate(past[0])
-            if not past or past[0].is_lasting:
-                request.note_lasting()
+            _note_effect(request, past[0] if past else None)
             return request.outcome()
 
         was_under_way, restores = request.was_begun, outside.restores
@@ -320,8 +321,7 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
                 trace = watch.end()
                 was_paused = Recorder.set_paused(False)
                 record(site ^ 1, trace)
-                if trace.is_lasting:
-                    request.note_lasting()
+                _note_effect(request, trace)
                 Recorder.set_paused(was_paused)
             room.require(_output_bytes(result))
             return result
@@ -338,6 +338,13 @@ def _once(real: Any, options_of: Callable[..., dict[str, Any]]) -> Any:
         return result
 
     return _run_command
+
+
+def _note_effect(request: Request, trace: _Trace | None) -> None:
+    if not trace or trace.is_lasting:
+        request.note_lasting()
+    elif not trace.changed:
+        request.note_harmless()
 
 
 def _tell_if_restored(options: dict[str, Any], restores: int) -> None:
@@ -393,6 +400,8 @@ class _Child:
             if "args" not in options or not (asker := outside.asker()):
                 return start(self, *args, **keywords)
             request, watch = Request(site := _site_for(asker[0], options)), _Watch(options)
+            if asker[1] is sites.Author.USER:
+                open_transactions.compare_deed(site)
             token = request.outcome() if request.is_logged else site_of(excused(entropy.real_urandom)(8))
             trace = past[0].put_back() if (past := recall(token)) else None
             child = _Child(token, watch, trace, cluster_children.Command(site, is_logged=request.is_logged))
@@ -400,8 +409,8 @@ class _Child:
                 options["stdin"] = options["stdin"].hand_to(child)
 
             child.request = request if asker[1] is sites.Author.USER else None
-            if child.request and request.is_logged and (not trace or trace.is_lasting):
-                request.note_lasting()
+            if child.request and request.is_logged:
+                _note_effect(request, trace)
             # A library's helper is only being brought back.
             was_under_way = request.was_begun and trace is None and asker[1] is sites.Author.USER
 
@@ -522,8 +531,8 @@ class _Child:
             changed = [each for trace in traces for each in trace.changed]
             for member, trace, status in zip(members, traces, statuses, strict=True):
                 member._has_ended = True
-                if member.request and trace.is_lasting:
-                    member.request.note_lasting()
+                if member.request:
+                    _note_effect(member.request, trace)
                 record(member.token, trace._replace(changed=changed, echo=(b"", b"", status) if status else None))
             outside.save()
             if any(member._is_in_snapshot for member in members):

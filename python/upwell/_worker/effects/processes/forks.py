@@ -38,6 +38,7 @@ from upwell._worker.replay import (
     lost_folders,
     made,
     markers,
+    open_transactions,
     outside,
     repeats,
 )
@@ -119,6 +120,8 @@ def _adapt_processes(module: Any) -> None:
         is_users = sites.is_by(sys._getframe(1), sites.Author.USER) and "run" not in vars(self)
         if not is_users or not (input_stream := input_streams.start("process")):
             return start_for_real(self)
+        if open_transactions.by_connection:
+            open_transactions.compare_deed(sites.at(sys._getframe(1), outside.describe(getattr(self, "_args", ()))))
         if input_streams.run_as(input_stream, recall, _HAS_JOINED_CLUSTER):
             repeats.doubt()  # The cut that followed its end may be in reserve.
         if input_streams.run_as(input_stream, recall, _HAS_LASTING):

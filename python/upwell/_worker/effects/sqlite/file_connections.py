@@ -20,7 +20,7 @@ from upwell._native import Borrowing, Recorder
 from upwell._worker.effects.sqlite import connections, open_databases, own_queries
 from upwell._worker.effects.sqlite.statements import ROWS_AT_A_TIME, Failure, Outcome, Session, Statement
 from upwell._worker.patching import sites
-from upwell._worker.replay import disks, lost_folders, made, notices, outside, owned
+from upwell._worker.replay import disks, lost_folders, made, notices, open_transactions, outside, owned
 
 _ATTRIBUTES = "row_factory", "text_factory"
 
@@ -300,6 +300,7 @@ class Connection(connections.Connection):
             super().close()
         session.address = 0
         session.held.clear()
+        open_transactions.end(id(session))
         return session.transaction.forget()
 
     def can_be_renewed(self) -> bool:

@@ -195,6 +195,8 @@ class Session:
         self._mark: frames.Mark | None = None
         """Of its commit to a WAL."""
         self._earlier_changes = 0
+        self._uncommitted = 0
+        """A checksum of what it has written during another connection's transaction."""
         self._last_skipped: Outcome | None = None
         self._private = PrivateState()
         self._batches: dict[int, Callable[[], None]] = {}
@@ -276,12 +278,14 @@ class Session:
             if frame and commits_itself and not disks.is_remade(self.path):  # That is a replay's scratch.
                 outside.save_news()
             self._has_written |= may_write
+            if frame and verb in ("commit", "end"):
+                open_transactions.compare_omissions(id(self))
             with native_reads.unseen():
                 outcome, cursor = self._run_once(connection, frame, statement, commits_itself, logged)
         if not outcome.in_transaction:
             self._has_written = self._has_defined = self.has_shown_row = self._has_conflict = False
-            self._transaction_id = b""
-            open_transactions.end(id(self))
+            self._transaction_id, self._uncommitted = b"", 0
+            open_transactions.end(id(self), has_failed=outcome.error is not None)
         elif frame:
             open_transactions.by_connection.setdefault(id(self), None)
         if outcome.error:
@@ -305,6 +309,8 @@ class Session:
             found, checksum = self._find(frame, statement.method, statement.text, parameters=statement.parameters)
         else:
             found, checksum = _CoveredRequest(self.path), 0
+        if frame and open_transactions.by_connection.keys() - {id(self)}:
+            self._compare_commit(statement, checksum, commits_itself)
         if isinstance(found, Outcome):
             with self.use:
                 self._skip(connection, statement, found)
@@ -332,6 +338,13 @@ class Session:
         if isinstance(found.intent, Intent):
             commits.end(self.files()[0], found.intent)
         return outcome, cursor
+
+    def _compare_commit(self, statement: Statement, checksum: int, commits_itself: bool) -> None:
+        """What this connection commits may rest on the rows of another's open transaction."""
+        if statement.verb in _OPENERS:
+            self._uncommitted = site_of(self._uncommitted, self.path, statement.text, checksum)
+        if self._uncommitted and (commits_itself or statement.verb in _COMMITS):
+            open_transactions.compare_deed(self._uncommitted)
 
     def _make_copy(self, connection: Any, statement: Statement, request: Request) -> Outcome | None:
         """None unless it is a `VACUUM INTO` a file."""
