@@ -551,3 +551,21 @@ def test_a_stream_has_each_item_once_in_whatever_order_a_rerun_yields(testbed, t
     (tmp_path / "read").touch()
     assert cards + [upwell.get(ref) for ref in stream] == [card * size for card in read]
     assert len(divergences(testbed)) == 1
+
+
+def test_a_constructor_may_send_a_pid_by_a_function_that_was_pickled(testbed, tmp_path):
+    from os import getpid
+
+    @upwell.remote
+    class Member:
+        def __init__(self, sink):
+            self.pid = getpid()
+            upwell.get(sink.add.remote(self.pid))
+            if is_first_run(tmp_path / "ran"):
+                crash()
+
+        def own_pid(self):
+            return self.pid
+
+    pid = upwell.get(Member.remote(sink := Sink.remote()).own_pid.remote())
+    assert upwell.get(sink.all.remote()) == [pid]

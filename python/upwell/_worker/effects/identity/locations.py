@@ -17,7 +17,12 @@ from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import owned
 
-_SOURCES = {"os": ("getpid", "getppid"), "socket": ("gethostname", "getfqdn"), "platform": ("node",)}
+_SOURCES = {
+    "os": ("getpid", "getppid"),
+    "posix": ("getpid", "getppid"),  # A driver pickles them by these names.
+    "socket": ("gethostname", "getfqdn"),
+    "platform": ("node",),
+}
 _PASS_IT_ON = ("multiprocessing.process", "ident"), ("email.utils", "make_msgid")
 """The functions of the standard library that give one to their callers."""
 _SCHEDULING = "getaffinity setaffinity getparam setparam getscheduler setscheduler rr_get_interval"
