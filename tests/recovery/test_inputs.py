@@ -5,6 +5,7 @@ import concurrent.futures
 import datetime
 import http.server
 import inspect
+import itertools
 import multiprocessing.pool
 import os
 import pathlib
@@ -990,10 +991,10 @@ def test_a_call_that_was_cut_short_adds_to_a_map_once_and_keeps_what_others_wrot
 def test_a_cancel_beside_unrecorded_leaves_the_worker_recording(idle_testbed, tmp_path):
     @upwell.remote
     def spin(path):
-        path.touch()
-        while True:
+        for number in itertools.count():
             with upwell.unrecorded(saves=False):
-                pass
+                if number == 100:
+                    path.touch()
 
     @upwell.remote
     def is_recording():
