@@ -34,8 +34,8 @@ The last row is any paged query whose rows have a time, so the patch was taken o
 ```python
 for step in range(4):
     stamps.append(time.time())
-    yield step, stamps[-1]    # Raises once, ahead of the third.
-yield "done"                  # Or: yield stamps
+    yield step, stamps[-1]  # Raises once, ahead of the third.
+yield "done"  # Or: yield stamps
 ```
 
 The two endings read and yield the very same until the reader has items of both tries. To go on is right for the first, and wrong for the second. A file's contents can stand for the clock.

@@ -43,3 +43,5 @@ That list is closed: [an output now waits, or its step fails](../no-wait-gives-u
 
 Only a connected socket's address is replaced. A listener's port in a file is how others find it, and the reserve has that port. An address that is packed into bytes is not recognised, so it costs the actor its connections, which is an error.
 To tell the replay its old port was rejected: the server sees the new one, and code may send it there.
+
+A second reading killed 16 constructors and calls that had sent a PID, a port or the like. One died: it had `os.getpid` from a pickle, which names it `posix.getpid`, and that had no stand-in. It now has one.
