@@ -11,9 +11,19 @@ These were run independently of the fixes, with nothing skipped, on 32 cores at 
 |---|---|---|---|---|---|---|---|
 | `00daf6f6` | 5801 | 7 | 11,497 | 87 | 62 | **B9** | One request out of retries, and one secret lost with every node |
 | `f267af09` | 5803 | 6 | 13,219 | 82 | 63 | **B9** | Two out of retries, and one such secret |
+| `5884bec0` | 5805 | 5 | 11,972 | 79 | 54 | **B5, B7, B9, D9, D20, D23, E5, E6, E9, E10** | One out of retries |
 
-Both breaches are [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you). Every node was killed, and node 1 stayed down. The others logged that they waited for that voter, and no client got anything done in 42 s.
+Each breach of B9 is [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you). Every node was killed, and node 1 stayed down. The others logged that they waited for that voter, and no client got anything done in 42 s.
 The first run had that fault once more, with node 5 down, and went on at once.
+
+The third run's other breaches come from four events. **Three are not traced** to a cause, or to anything that was given up.
+
+| Promises | What happened | Cause |
+|---|---|---|
+| B5, E5, E9 | A task stored native draws to a map. Its worker was killed, and its last step is there twice, with two draws. No warning was found | Not traced |
+| B5, D9, D23, E5, E6 | A threaded actor's child stored to a map in each of two calls, amid kills and a blackout. Both were answered, and the first store is missing. The only warning said that a replay reads the map as it is now | Not traced |
+| D20 | A node ended by SIGHUP, which the check had not sent. That was noticed while it and its workers were being held stopped | Not traced. The kernel sends that to an orphaned group of stopped processes |
+| B7, E10 | An actor counts the POSTs that it sends to its own server. After a kill the count was too high | One was under way, and was repeated with the warning of [an unknown outcome](../docs/replay.md#unknown-outcomes) |
 
 The *observer* records what tasks, actors and scripts show by files, prints and sockets while their node cannot save, and then loses that node in nine ways.
 
@@ -21,6 +31,7 @@ The *observer* records what tasks, actors and scripts show by files, prints and 
 |---|---|---|---|---|
 | `00daf6f6` | 5802 | 369 | 3,234 | Held |
 | `f267af09` | 5804 | 369 | 3,246 | Held |
+| `5884bec0` | 5806 | 369 | 3,251 | Held |
 
 It draws nothing natively. A program that does, and sends the key, was **wrong three times of three** on `00daf6f6`, and in its one run on 0.2.0 ([R3201](bugs/R3201-send-showed-a-lost-draw.md)).
 

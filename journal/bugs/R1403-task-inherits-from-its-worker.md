@@ -72,3 +72,5 @@ The main job does just that, so appends by `os.write` are not compared. Nor is a
 Names are not compared either, unless a draw was noticed.
 
 **Wrong turn.** To compare only writes that end at the same size missed every value of another length.
+
+A second reading of the comparing of writes killed 26 tasks that had written something harmless, such as an archive, a log's record or an address. Two raised, and had not before: those that wrote `os.getpid()` and `os.getloadavg()`.
