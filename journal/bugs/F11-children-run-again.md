@@ -63,3 +63,5 @@ So no rule by system calls is exact. To [raise ahead of any change that may show
 | Resumes from its own output | Right | Raises | | |
 
 Two wrong answers became errors, and so did all five right ones. A command's repeat stays an error that `max_retries=0` asks for.
+
+A second reading found the proof and the trial sound, and a pool's whole and renamed files right.

@@ -54,3 +54,8 @@ For the first that is a repeat, and it ends with five of four. For the second it
 
 **With no cluster, a bare fork's append, or an unjoined child's.** Such a child is started again by every replay. To [follow every fork there too](../patches/follow-forks-with-no-cluster.diff) was tried, and both then raised with one line in the file, where there had been four.
 But with no cluster there is no snapshot to go on from. So after one kill a task whose fork had refilled a folder raised too, which is right today. And a fork's 50,000 small writes took 0.72 to 0.76 s, against 0.04 to 0.07, with no failure at all.
+
+## A second reading
+
+It found the proofs sound, and six kinds of native append made once. One that came ahead of a look at a marker passed for resumable code's, and was made twice. That now raises.
+A native append to a file that the step had looked at first is still repeated, as Python's is: that is the increment's case, with the file's size as the count.

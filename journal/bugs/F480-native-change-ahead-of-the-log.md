@@ -86,3 +86,5 @@ Now a task or an open call raises. An actor that had answered dies ahead of a pl
 
 An answered call's `UPDATE` or upsert is still made again, with a warning. One that sets a drawn value brings the table back into line with the actor, and one that adds it counts twice. Either changes one row by the same log entry, and to leave it out or to end the actor would spoil the first.
 Inside a transaction the logged commit has always stood for the replay's, so no row came twice.
+
+A second reading found that `INSERT OR IGNORE`, an insert after `WITH` and a column named `ignore` had passed for upserts. Each now counts as a plain insert.

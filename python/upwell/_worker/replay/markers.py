@@ -200,7 +200,7 @@ def note_request(path: str, restores: int, *, is_logged: bool, asks: bool, chang
         step.first_looks.discard(os.path.normpath(path))
     elif changes and step.first_looks:
         note_replacement(path)
-    elif asks and not step.has_lasting:
+    elif asks and not (step.has_lasting or Recorder.has_native_appends()):
         step.first_looks.add(path)
         Recorder.note_first_look(path)
     if changes and not appends and path in step.changed:

@@ -62,7 +62,7 @@ _PYTHONS_VERB = re.compile(rf"(?:{_BLANK})*(\w*)" if sys.version_info >= (3, 11)
 _BESIDE_NAMES = re.compile(rf"{_BLANK}|[\ufeff'\"`[\]]", re.DOTALL)
 _LASTING_PRAGMAS = "user_version", "schema_version", "application_id"
 _UNBOUND = re.compile(r"Incorrect number of bindings supplied. The current statement uses (\d+)")
-_UPSERT = re.compile(r"\b(replace|conflict|ignore)\b", re.IGNORECASE)
+_INSERT = re.compile(r"\binsert\s+(or\s+(?!replace)\w+\s+)?into\b(?!.*\bdo\s+update\b)", re.IGNORECASE | re.DOTALL)
 _SETTING = re.compile(r";*pragma([\w.]+)[=(]")
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
@@ -138,7 +138,7 @@ _Found = tuple[Outcome | Request, int]
 
 
 def _is_plain_insert(text: str) -> bool:
-    return Statement("execute", text).verb == "insert" and not _UPSERT.search(text)
+    return Statement("execute", text).verb in ("insert", "with") and bool(_INSERT.search(text))
 
 
 class Failure:
