@@ -93,4 +93,6 @@ Nothing tells a call that reads from one that writes.
 
 **Not covered:** a child within `unrecorded()`, a command that is given neither `PATH` nor a variable of the engine's, and a command's own actor that looks up another by itself. A fork's own bare fork that comes back from a snapshot does not know its note, and a refusal is not seen by a parent that waits in another step, or never.
 
-A second reading ran the commands' fix again after its mends, and read the attempt for an answered call's child. Nobody else has checked the attempt for C's `system`.
+A second reading ran the commands' fix again after its mends, and read the attempt for an answered call's child. Another has read the attempt for C's `system`, and finds it real: nothing may be added to each call's path.
+
+A bare environment cannot be given the token: `run(["env"], env={})` is right today, and would print it.

@@ -28,6 +28,9 @@ A second reading found `chdir` and `readlink` silent, and that a folder of over 
 
 A child's openings are held by its supervisor, and one of a known name ends its parent's step likewise. **To count its other questions was tried, and given up.** The supervisor cannot tell native code from the child's own shims, which ask about the same names. So a fork that only computed `1 + 1` failed its step, and so did `lost_folder_fools_forks_and_defaults.py`.
 
+**So were its listings.** To count a child's opening of the folder itself made a fork's `opendir` raise. But an interpreter lists its working folder as it starts, so a spawned pool that computed `1 + 1` raised too, and one of a fork server hung. Both are right without that.
+An append that creates its file reads nothing, so it differs only by the bytes that went with the disk.
+
 **Test.** `moves/native_code_finds_a_lost_folder_empty.py`.
 
 ## Cloned volumes

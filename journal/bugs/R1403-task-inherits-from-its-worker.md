@@ -74,3 +74,5 @@ Names are not compared either, unless a draw was noticed.
 **Wrong turn.** To compare only writes that end at the same size missed every value of another length.
 
 A second reading of the comparing of writes killed 26 tasks that had written something harmless, such as an archive, a log's record or an address. Two raised, and had not before: those that wrote `os.getpid()` and `os.getloadavg()`.
+
+A second reading wrote 26 kinds of harmless thing through a kill. Two raised: a PID and the load average, each by a function that the driver had pickled under the name `posix`. Those are recorded now, and all 26 go on.

@@ -16,6 +16,7 @@ from upwell._worker.replay import native_reads, outside
 
 _GAUGES = {
     "os": "times getloadavg statvfs",
+    "posix": "times getloadavg statvfs",  # A driver pickles them by these names.
     "resource": "getrusage",
     "gc": "get_count get_stats",
     "sys": "getallocatedblocks",
