@@ -54,9 +54,11 @@ pub enum Verb {
     /// Its data stays on the others. But if they all restarted and are waiting for it, they go on from their own disks,
     /// and whatever only its disk has is lost. That is nothing, unless one of theirs is an old copy or empty.
     Forget(Forget),
-    /// Have a cluster whose disks may be old go on from them. Whatever was saved after them is lost
+    /// Have a job go on that has paused at an error. With no job, have a cluster go on from disks that may be old
     ///
-    /// `upwell status` says when a cluster waits for this. First start every node that can be started.
+    /// A job tries the failed task or call again. A cluster loses whatever was saved after its disks: `upwell status`
+    /// says when it waits for this, and you should first start every node that can be started.
+    #[command(after_help = "Example:\n  upwell resume ppo-3 --reload")]
     Resume(Resume),
     /// Run one node in the foreground, for real machines
     Node(Box<Node>),
@@ -172,6 +174,11 @@ pub struct Submit {
     /// How long the job's actors may stay busy once its script has ended, or `inf`
     #[arg(long, value_name = "SECONDS", default_value_t = 10.0, value_parser = linger_s)]
     pub linger_s: f64,
+    // Gains a run that outlasts a bug. Off because a job that nobody watches would then keep its cores, where it might
+    // have failed and made way. Turn it on for a long run. See journal/mending.md.
+    /// Wait for `upwell resume`, with the actors alive, at an error that the job's code does not catch
+    #[arg(long)]
+    pub pause_on_error: bool,
     /// Run a module, as `python -m` does. All that follows is its arguments
     #[arg(short, value_name = "MODULE", num_args = 1.., allow_hyphen_values = true, conflicts_with = "script")]
     pub module: Vec<OsString>,
@@ -210,6 +217,23 @@ pub struct Forget {
 
 #[derive(Args)]
 pub struct Resume {
+    /// Its name, or its ID
+    pub job: Option<String>,
+    /// First give the job's processes its files as they are now. What they could not take is refused
+    #[arg(long, requires = "job", group = "answer")]
+    pub reload: bool,
+    /// Carry over what can be, whatever cannot
+    #[arg(long, requires = "reload")]
+    pub force: bool,
+    /// Where the project is, if not where it was submitted from
+    #[arg(long, value_name = "FOLDER", requires = "reload")]
+    pub working_dir: Option<PathBuf>,
+    /// Run this file with the variables of what has raised, and stay paused
+    #[arg(long, value_name = "FILE", requires = "job", group = "answer")]
+    pub run: Option<PathBuf>,
+    /// Let the error take its course
+    #[arg(long, requires = "job", group = "answer")]
+    pub raise: bool,
     #[command(flatten)]
     pub target: Target,
 }

@@ -96,6 +96,8 @@ pub enum Error {
     NotSubmitted(String),
     #[error("the name {name} is taken. {job} Choose another name, or free this one with {cure}")]
     NameTaken { name: String, job: String, cure: String },
+    #[error("there is nothing to resume. {0}")]
+    NothingToResume(String),
     #[error("that job is still running; `upwell stop {0}` ends it")]
     StillRunning(String),
     #[error("the shard of node {0} does not answer, or no longer lists the job; `upwell status` shows what is down")]

@@ -12,7 +12,7 @@ use upwell_protocol::jobs::{Entry, JobReport, Origin, Stream};
 use upwell_protocol::{CallerId, ObjectId};
 use upwell_watch::{Line, jobs as listed};
 
-use crate::args::{Mode, Run, Submit, Wait};
+use crate::args::{Mode, Resume, Run, Submit, Wait};
 use crate::error::{At, Error};
 use crate::python::Python;
 use crate::target::{ADDRESS_VARIABLE, Target};
@@ -61,7 +61,7 @@ fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Python)
 }
 
 pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
-    let Submit { target, mode, wait, name, working_dir, exclude, env, linger_s, module, script } = args;
+    let Submit { target, mode, wait, name, working_dir, exclude, env, linger_s, pause_on_error, module, script } = args;
     if let Some(name) = name {
         refuse_if_taken(name, target)?;
     }
@@ -69,7 +69,7 @@ pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
     let linger_ms = linger_s.is_finite().then_some((linger_s * 1e3) as u64);
     let options = json!({
         "name": name, "working_dir": working_dir, "excludes": exclude, "variables": env, "linger_ms": linger_ms,
-        "is_module": !module.is_empty(),
+        "pause_on_error": pause_on_error, "is_module": !module.is_empty(),
     });
     // Not as an argument, which every user could read.
     let mut command = driver(python, if *wait { "run" } else { "submit" }, target)?;
@@ -99,6 +99,18 @@ pub fn wait(Wait { job: text, target }: &Wait, python: &Python) -> Result<(), Er
         (Err(error), _) => return Err(error.into()),
     };
     Err(driver(python, "wait", target)?.arg(id.to_string()).exec()).at(&python.executable)
+}
+
+pub fn resume(text: &str, args: &Resume, python: &Python) -> Result<(), Error> {
+    let job = listed::find(&mut watch::line(&args.target)?, text)?.ok_or_else(|| Error::NoSuchJob(text.into()))?;
+    if job.ending.is_some() {
+        return Err(Error::NothingToResume(listed::summary(&job)));
+    }
+    let verbs = [(args.force, "force"), (args.reload, "reload"), (args.run.is_some(), "run"), (args.raise, "raise")];
+    let verb = verbs.into_iter().find_map(|(is_asked, verb)| is_asked.then_some(verb)).unwrap_or("retry");
+    let mut command = driver(python, "resume", &args.target)?;
+    command.args([job.driver.to_string(), job.result.to_string()]).arg(verb);
+    Err(command.args(&args.run).args(&args.working_dir).exec()).at(&python.executable)
 }
 
 /// For a job whose result has expired.

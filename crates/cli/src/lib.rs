@@ -68,6 +68,7 @@ fn run(verb: Verb, python: &Python) -> Result<(), Error> {
         Verb::Retry(args) => operator::retry(&args),
         Verb::DeclareLost(args) => operator::declare_lost(&args),
         Verb::Forget(args) => operator::forget(&args),
+        Verb::Resume(ref args) if let Some(job) = &args.job => jobs::resume(job, args, python),
         Verb::Resume(args) => operator::resume(&args.target),
         Verb::Node(args) => node::node(*args, python),
         Verb::Slurm(args) => slurm::launch(&args, python),

@@ -149,6 +149,8 @@ pub struct JobReport {
     pub description: Description,
     pub submitted_ms: u64,
     pub is_stopped: bool,
+    /// Why it waits for `upwell resume`, if it does.
+    pub pause: Option<String>,
     pub ending: Option<Ending>,
     /// Some of its actors may be alive.
     pub may_have_actors: bool,

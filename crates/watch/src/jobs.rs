@@ -70,6 +70,7 @@ pub fn exit_status(job: &JobReport) -> Option<u8> {
 
 pub fn state(job: &JobReport) -> &'static str {
     match exit_status(job) {
+        None if job.pause.is_some() => "paused",
         None => "running",
         Some(0) => "ended",
         Some(_) if job.is_stopped => "stopped",
@@ -93,6 +94,9 @@ pub fn summary(job: &JobReport) -> String {
     let ago = |at_ms: u64| words::duration(((unix_s() * 1e3) as u64).saturating_sub(at_ms) * 1000);
     let (name, owner, command) = (name(job), &job.description.owner, &job.description.command);
     let begun = format!("The job {name} was submitted by {owner} {} ago, as `{command}`.", ago(job.submitted_ms));
+    if let Some(why) = &job.pause {
+        return format!("{begun} It waits for `upwell resume`, since {why}.");
+    }
     let (Some(ending), Some(status)) = (&job.ending, exit_status(job)) else { return begun };
     let verb = if state(job) == "stopped" { "was stopped" } else { state(job) };
     let why = mishap(job).filter(|_| !job.is_stopped).map_or(String::new(), |why| format!(": {why}"));

@@ -1,4 +1,4 @@
-"""`upwell submit`, `wait` and `stop`, once the command has checked its arguments."""
+"""`upwell submit`, `wait`, `stop` and `resume`, once the command has checked its arguments."""
 
 from __future__ import annotations
 
@@ -38,11 +38,16 @@ def submit(project: Project) -> str:
     session, program = attached()
     source, driver = project.source.encode(), session.caller_id
     texts = [source, *(os.fsencode(f'"{word}"') for word in project.argv[1:])]
-    storing.sources_for(attached(), [*texts, f"import {project.module}".encode()] if project.module else texts)
+    stored = storing.sources_for(attached(), [*texts, f"import {project.module}".encode()] if project.module else texts)
     sources = [source, *filter(None, map(importer.kept_source, importer.kept.files))]
     # A script that runs in a copy of its folder finds there whatever it goes on to name.
     submitter = None if project.folder else submitted_folders.send_folders(sources, project.path, attached())
-    process.attachment = Attachment(session, program.changed(mark=marks.mark_of(driver), submitter=submitter))
+    program = program.changed(mark=marks.mark_of(driver), submitter=submitter, may_pause=project.may_pause)
+    process.attachment = Attachment(session, program)
+    if project.may_pause:
+        from upwell._commands import resuming  # Its imports are slow.
+
+        resuming.leave_plan(project, stored)
     session.offer_source(driver, _IS_JOB, b"")
     try:
         host = script.new_host(project.name)
@@ -180,6 +185,10 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
                 return wait(arguments[0], follower)
             if verb == "stop":
                 return stop(sys.stdin.readlines())
+            if verb == "resume":
+                from upwell._commands import resuming
+
+                return resuming.resume(*arguments)
             if verb == "sweep":
                 return sweep(arguments[0])
             if verb == "children":

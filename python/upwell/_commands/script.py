@@ -446,6 +446,8 @@ def _execute(path: str, source: str, argv: list[str], entry: Entry | None, names
             raise
         except BaseException as error:
             _report(error)
+            if process.mender and isinstance(error, Exception):
+                process.mender.hold_script(error)
             return _SIGNALLED + signal.SIGINT if type(error) is KeyboardInterrupt else 1
     except SystemExit as request:
         if request.code is None or isinstance(request.code, int):

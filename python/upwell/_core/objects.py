@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar, overload
 from upwell._core.errors import value_of
 from upwell._core.generators import ObjectRefGenerator
 from upwell._core.ids import TaskID
-from upwell._core.process import attached
+from upwell._core.process import attached, process, thread
 from upwell._core.serialization import dumps, unpicklable
 from upwell._core.submission import note_put
 from upwell._native import ObjectRef, unpickle_all
@@ -43,6 +43,8 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     Raises the error of the first that failed, or `GetTimeoutError` after `timeout` seconds. It does not wait long for
     the rest once one has failed. A task gives up its CPU while it waits.
     """
+    if process.mender is not None and not thread.is_in_mender:
+        return process.mender.wait(lambda: get(object_refs, timeout=timeout))
     single = type(object_refs) is ObjectRef
     if single and timeout is None:
         return value_of(attached().session.get_one(object_refs))
@@ -70,6 +72,8 @@ def wait(
     Returns those that are ready, never more than `num_returns`, and the rest. Both keep the order given. Large values
     are fetched by `get`, whatever `fetch_local` says.
     """
+    if process.mender is not None and not thread.is_in_mender:
+        return process.mender.wait(lambda: wait(ray_waitables, num_returns=num_returns, timeout=timeout))
     if not isinstance(ray_waitables, list):
         raise TypeError(f"wait() expected a list of ObjectRefs, got {type(ray_waitables)}.")
     if timeout is not None:

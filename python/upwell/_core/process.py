@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from upwell._commands.script import Script
     from upwell._native import ObjectRef, Run, Session
     from upwell._worker.run.actors import ActorInstance
+    from upwell._worker.steps.mending import Mender
     from upwell.util._feasibility import Bundle
 
 RELOADED = ".upwell-reloaded/"
@@ -118,6 +119,8 @@ class Program(NamedTuple):
     """A program of the first release computed on one, and its replays must give the same sums."""
     base: str = ""
     """Its driver's versions of what every worker begins with. Only results that those have made are left to lineage."""
+    may_pause: bool = False
+    """Its job was submitted to pause at errors."""
 
     @property
     def is_of_first_release(self) -> bool:
@@ -132,7 +135,7 @@ class Program(NamedTuple):
     def __reduce__(self) -> tuple[Any, ...]:
         """A program of the first release may still have workers of that release, which were restored from images."""
         is_new = self.sources or self.submitter or self.edition or self.has_blas_threads
-        return Program, tuple(self) if is_new else self[: self._fields.index("sources")]
+        return Program, self[: None if self.may_pause else self._fields.index("may_pause" if is_new else "sources")]
 
     def refs(self) -> list[ObjectRef[Any]]:
         """Those of its files."""
@@ -185,6 +188,8 @@ class Process:
         self.is_worker = False
         self.script: Script | None = None
         """The submitted one that this worker runs, whose `init()` finds it connected already."""
+        self.mender: Mender | None = None
+        """Set in a worker of a job that pauses at errors."""
         self.has_shut_down = False
         """That script has called `shutdown()`, though its worker stays connected."""
         self.leftovers: list[Callable[[], None]] = []
@@ -219,6 +224,7 @@ class Thread(threading.local):
     label = ""
     function: Any = None
     classes_named: Counter[str] | None = None
+    is_in_mender = False
 
 
 process = Process()

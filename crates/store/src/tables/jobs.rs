@@ -141,6 +141,7 @@ pub fn report(tables: &Tables, driver: CallerId, is_saved: impl Fn(Lsn) -> bool)
         description: job.description.clone(),
         submitted_ms: job.submitted_ms,
         is_stopped: job.is_stopped,
+        pause: tables.sources.pause_of(driver).filter(|_| ending.is_none()).map(str::to_owned),
         ending,
         may_have_actors: orphan_sets::has_wards(tables, driver),
     })

@@ -13,6 +13,9 @@ use super::leases::Leases;
 const MAX_BYTES_PER_PROGRAM: usize = 16 << 20;
 /// `upwell submit` leaves this among its sources.
 const JOB_NOTE: &str = "<job>";
+/// The notes of a job that pauses at errors, as `_core/pauses.py` has them.
+const PAUSE_NOTE: &str = "<pause>";
+const ANSWER_NOTE: &str = "<answer>";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sources(BTreeMap<CallerId, ProgramSources>);
@@ -32,6 +35,15 @@ impl Sources {
 
     pub(super) fn is_submitter(&self, driver: CallerId) -> bool {
         self.0.get(&driver).is_some_and(|sources| sources.by_key.contains_key(JOB_NOTE))
+    }
+
+    /// Why the job waits for an answer, if it does.
+    pub(super) fn pause_of(&self, driver: CallerId) -> Option<&str> {
+        let notes = &self.0.get(&driver)?.by_key;
+        let keys_from = |prefix: &str| notes.range(prefix.to_owned()..).map(|(key, _)| key);
+        let answers = keys_from(ANSWER_NOTE).take_while(|key| key.starts_with(ANSWER_NOTE)).count();
+        let prefix = format!("{PAUSE_NOTE}{answers:06}");
+        keys_from(&prefix).next()?.strip_prefix(&prefix)
     }
 
     pub(super) fn age(&mut self, leases: &Leases) {

@@ -41,6 +41,11 @@ def is_unpacked(path: str) -> bool:
     return _UNPACKED.search(path) is not None
 
 
+def unpacked_folder(path: str) -> str | None:
+    """The one that has this file, if it is from a `runtime_env`."""
+    return path[: found.end() - 1] if (found := _UNPACKED.search(path)) else None
+
+
 def root_of(name: str, file: str) -> str | None:
     """The entry of the search path that leads to this module's file, unless it was found some other way."""
     stem = file.removesuffix(".py").removesuffix("/__init__")

@@ -22,6 +22,7 @@ from upwell._worker.run.surroundings import Outdated, Surroundings
 
 if TYPE_CHECKING:
     from upwell._native import Incoming, ObjectRef, Run, Session
+    from upwell._worker.steps.mending import Mender
 
 _CACHE_LIMIT = 256
 _TWINS_BYTES, _MIN_TWINS = 2 << 20, 2
@@ -95,6 +96,8 @@ class Library:
             likeness = self._make_room(parcel)
             unpack = functools.partial(_unpack_as_edited, parcel) if disks.is_debugging() else parcel.unpack
             code = classes.CodeClasses(heeds_arguments=bool(parcel.format)).load(unpack)
+            if parcel.program.may_pause and parcel.program.mark and not disks.is_debugging():
+                self._mender(attachment).note_definitions(code[1])
             has_refs = isinstance(payload, tuple) and not set(payload[3]) <= set(parcel.program.refs())
             captures = Captures(code) if has_refs else None
             inheritance = None if isinstance(code[0], type) else self._inheritance_of(*code[:2], has_refs)
@@ -104,6 +107,12 @@ class Library:
             self._enter(loaded.attachment, loaded.path)
             loaded.own_classes.enter()
         return loaded
+
+    def _mender(self, attachment: Attachment) -> Mender:
+        from upwell._worker.steps.mending import Mender  # Few jobs have a use for it.
+
+        process.mender = process.mender or Mender(attachment, self.give_up_worker)
+        return process.mender
 
     def _inheritance_of(self, function: Any, definitions: list[Any], has_refs: bool) -> Inheritance:
         """One that came by name is the same for every submitter, and finding what it reaches takes milliseconds."""

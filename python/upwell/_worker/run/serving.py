@@ -304,7 +304,7 @@ class Worker:
                 if "torch" in sys.modules:
                     randomness.begin_step()
                 _set_excuse(Excuse.NONE)
-                if run.manner is None:
+                if run.manner is None and process.mender is None:
                     positional, keywords = unpack(args, needed)
                     if begin:
                         begin(positional, keywords)
@@ -408,6 +408,8 @@ class Worker:
         gpus.keep_from_history(self._session)
         actor = self._become_actor(run, adopt(run.code_id), run.code())
         _set_excuse(Excuse.NONE)
+        if process.mender:
+            process.mender.begin(run)
         positional, keywords = unpack(args, needed)
         with self.snapshots.locked_files.constructing(actor):
             actor.construct(*positional, **keywords)

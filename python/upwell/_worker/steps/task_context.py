@@ -74,15 +74,18 @@ class TaskRun:
             ChildMaps.pass_input()
         if failed := next(filter(errors.is_error, [self._args, *self._needed]), None):
             return [errors.inherited(self.label, failed)] * self._returns, FAILED
-        retries = self.manner.retries
+        retries, begin, mender = self.manner.retries, self.begin, process.mender
+        if mender:
+            mender.begin(self._run)
         while True:
             try:
                 self._yielded = []
                 if maps.paths:
                     attached_segments.look()
                 positional, keywords = unpack(self._args, self._needed)
-                if self.begin and retries == self.manner.retries:
-                    self.begin(positional, keywords)
+                if begin:
+                    first, begin = begin, None
+                    first(positional, keywords)
                 results = await self._take(find_function()(*positional, **keywords))
                 return self.cancelled() if self.is_cancelled else (results, nondeterminism.shim_for(self._run, results))
             except SystemExit:
@@ -91,6 +94,9 @@ class TaskRun:
                 if self.is_cancelled or self._is_interruption(error):
                     return self.cancelled(error)
                 if not retries or not self._is_worth_retrying(error):
+                    # What a generator has yielded stands, so it could not begin again.
+                    if mender and not self.manner.yields and mender.holds(self._run, self.label, error):
+                        continue
                     return self._fail(failures.payload_of(self._session, self._run, self.label, error)), FAILED
             retries -= 1
 

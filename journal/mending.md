@@ -1,0 +1,26 @@
+# Pausing a job at an error, and mending it
+
+**The problem.** An `AttributeError` at update 15 ended a job and its actors, though a dead machine would not have.
+
+## Where to pause
+
+| Option | Why not |
+|---|---|
+| In the script's `get`, when nothing on its stack would catch the error, and then submit the call again | By then the actor has run later calls, and others have inherited the error through their arguments. In `examples/ppo`, the weights of an update that never happened would have been sent out. The new call would also take another place in its caller's order |
+| Replay the script from its start with the new code | Its history is dropped at each savepoint |
+| **In the step that has raised, before it has a result** | Chosen, as Temporal and Restate do. Nothing else has seen the error, the call keeps its place, and a retry is the same step going on, as with `retry_exceptions` |
+
+Only the last was built. Its price is that a step cannot know whether its caller would catch the error. So `upwell submit` reads the source for each `try` that gets results and neither raises again nor exits. An error of a class that it names goes through, from the functions that it names,
+or from any if it names none. A wrong guess changes no answer: the job pauses in vain and `--raise` ends that, or the script pauses in the step's place. Having each waiting `get` report its handlers would still miss `wait` followed by `get`.
+
+The failed attempt is not undone. To leave it out would take a restore and a replay of the actor, and could not take back the calls that it had made.
+
+## How edits reach processes
+
+Pauses and answers are notes among the driver's [sources](a-job-keeps-its-code.md), where the first with a key stands. So nothing new is stored, and of two people who answer at once, one is refused.
+
+A call to each actor would never reach one that loops, or a task's worker. So each step asks how many answers there are, as it begins and after each `get` or `wait`, and records that. A process believes its last answer for two seconds, and a resumed step waits as long, so all that follows it has the edit.
+A replay takes each edit at the same point, a pickled actor takes them again at its next call, and a task that had none is not replayed on a worker that has some. The result of a deterministic task that had an edit is copied, since its lineage has the old code.
+The asking goes to one shard, at half a question a second for each busy worker. That suits hundreds of workers, and not tens of thousands.
+
+Functions get their new code in place, by what [`upwell replay`](replay-under-a-debugger.md) uses. The script tells which of its functions it has waited in, and an edit of any of those is refused, since a running frame keeps its code.

@@ -1,0 +1,159 @@
+"""`upwell resume JOB`, and what `upwell submit --pause-on-error` leaves for it."""
+
+from __future__ import annotations
+
+import ast
+import io
+import os
+import re
+import sys
+import time
+import zipfile
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import upwell
+from upwell._commands import carrying_over, handled_errors
+from upwell._commands.projects import Project, Refusal
+from upwell._core import archives, pauses
+from upwell._core.pauses import Answer, Edit, Notes, Plan
+from upwell._core.process import Package, Sources, attached
+from upwell._core.sources import importer, layers, ownership
+from upwell._worker.steps import edited_file
+
+_POLL_S = 0.2
+_MAX_DATA_FILES_SHOWN = 5
+
+
+def leave_plan(project: Project, sources: Sources) -> None:
+    session, program = attached()
+    sent = {
+        key[0]: (it, key[2])
+        for key, it in (program.submitter.packages if program.submitter else {}).items()
+        if not key[1]
+    }
+    if project.folder and program.environment.working_dir:
+        sent[str(project.folder)] = program.environment.working_dir, tuple(project.runtime_env["excludes"])
+    texts = {file: source for file in importer.kept.files if (source := importer.kept_source(file))}
+    handlers = handled_errors.handlers_in(texts | {project.path: project.source.encode()})
+    for place in (place for place, handler in handlers.items() if handler == (None, None)):
+        print(f"upwell: {place} catches any error around a get, so no task or call will pause.", file=sys.stderr)
+    folders = {path: (package.archive.hex(), excludes) for path, (package, excludes) in sent.items()}
+    stored = [(package.digest, package.archive.hex()) for package in sources.layers]
+    plan = Plan(project.path, Path(project.path).read_bytes(), folders, stored, list(handlers.values()))
+    Notes(session, session.caller_id).plan(plan)
+
+
+def resume(driver: str, result: str, verb: str, argument: str = "") -> int:
+    """`verb` is an answer's, or "reload" or "force". `argument` is the file to run, or the folder to reload from."""
+    notes = Notes(attached().session, driver)
+    plan, answers = notes.plan(), notes.answers()
+    if plan is None:
+        raise Refusal("that job was not submitted with --pause-on-error")
+    if not (waiting := notes.pauses(len(answers))):
+        raise Refusal("that job is not paused")
+    if verb not in ("run", "raise") and any(why.startswith(pauses.SCRIPT) for why in waiting):
+        raise Refusal(
+            "the script itself has raised, and its functions cannot be entered again. `--run FILE` runs a file with "
+            "its variables, which can save what its actors have, and `--raise` ends it. The job stays paused"
+        )
+    if verb == "run":
+        answer = Answer(verb, code=(os.path.abspath(argument), source := Path(argument).read_bytes()))
+        ast.parse(source, argument)
+    elif verb in ("reload", "force"):
+        answer = Answer("retry", _edits(plan, answers, notes.waiters(), argument, is_forced=verb == "force"))
+    else:
+        answer = Answer(verb)
+    if (standing := notes.answer(len(answers) + 1, answer)) != answer:
+        why = "somebody else has just answered it" if standing else "its edits would come to more than 16 MB"
+        raise Refusal(f"the job has not been resumed, since {why}")
+    if verb == "run":
+        ending = upwell.ObjectRef.from_hex(result)
+        while not (notes.pauses(len(answers) + 1) or upwell.wait([ending], timeout=_POLL_S)[0]):
+            time.sleep(_POLL_S)
+        print("It has been run. `upwell logs` shows what it printed.")
+    else:
+        edits = f", with the edits of {', '.join(map(os.path.basename, answer.edits))}" if answer.edits else ""
+        print("The error has been let through." if verb == "raise" else f"The job goes on{edits}.")
+    return 0
+
+
+def _edits(
+    plan: Plan, answers: list[Answer], waiters: set[tuple[str, str]], folder: str, *, is_forced: bool
+) -> dict[str, Edit]:
+    place_of = _Places(plan, folder)
+    had = _as_submitted(plan) | {file: edit.source for answer in answers for file, edit in answer.edits.items()}
+    if not os.path.exists(place_of(plan.script)):
+        raise Refusal(f"{place_of(plan.script)} is not on this machine. Say where the project is by --working-dir")
+    new = {file for file in place_of.files() if file.endswith(".py")}
+    now = {file: data for file in sorted(had.keys() | new) if (data := importer.read(place_of(file))) is not None}
+    while named := set(place_of.named_by(now, had)) - now.keys():
+        now |= {file: importer.read(place_of(file)) or b"" for file in sorted(named)}
+    edits = {file: Edit(had.get(file, b""), data) for file, data in now.items() if data != had.get(file)}
+    data_files = [file for file in edits if not (file.endswith(".py") or file == plan.script)]
+    obstacles = [f"{file}: only Python's files are sent again" for file in data_files[:_MAX_DATA_FILES_SHOWN]]
+    edits = {file: edit for file, edit in edits.items() if file not in data_files}
+    for file, (before, source) in edits.items():
+        try:
+            compile(source, place_of(file), "exec", dont_inherit=True)
+        except SyntaxError as error:
+            raise Refusal(f"{place_of(file)} does not compile: {error}. The job stays paused") from None
+        if edited_file.parses(before):
+            running = {name for path, name in waiters if _is_copy_of(file, path, plan)}
+            found = carrying_over.obstacles_in(before, source, is_script=file == plan.script, running=running)
+            obstacles += [f"{file}: {it}" for it in found]
+    if edits:
+        code = {file: (had.get(file, b""), data) for file, data in now.items() if file.endswith(".py") or file in edits}
+        obstacles += edited_file.stale_uses(code)
+    if obstacles and not is_forced:
+        listed = "".join(f"\n  {it}" for it in obstacles)
+        raise Refusal(f"this cannot be carried over:{listed}\nThe job stays paused. --force carries over the rest.")
+    if not edits:
+        raise Refusal(
+            "none of the job's code has been edited. It stays paused; without --reload it tries again as it is"
+        )
+    return edits
+
+
+class _Places:
+    """Where the files are now that the submitter had."""
+
+    def __init__(self, plan: Plan, folder: str) -> None:
+        self._plan, self._top = plan, min(plan.folders, key=len, default=os.path.dirname(plan.script))
+        self._folder = os.path.abspath(folder) if folder else self._top
+
+    def __call__(self, file: str) -> str:
+        return self._folder + file.removeprefix(self._top) if f"{file}/".startswith(f"{self._top}/") else file
+
+    def files(self) -> Iterator[str]:
+        for folder, (_, excludes) in self._plan.folders.items():
+            for entry in archives.entries_of(here := Path(self(folder)), excludes):
+                yield os.path.join(folder, entry.relative_to(here))
+
+    def named_by(self, now: dict[str, bytes], had: dict[str, bytes]) -> Iterator[str]:
+        """The modules and packages beside the job's own that an edit may have come to import."""
+        edited = [data for file, data in now.items() if file.endswith(".py") and data != had.get(file)]
+        words = {os.fsdecode(word) for data in edited for word in re.findall(rb"\w+", data)}
+        for folder in {self._top, *map(os.path.dirname, now)} if not self._plan.folders else ():
+            for entry in Path(self(folder)).glob("*"):
+                if entry.stem in words and (entry.suffix == ".py" or (entry / "__init__.py").exists()):
+                    files = entry.rglob("*.py") if entry.is_dir() else [entry]
+                    yield from (os.path.join(folder, it.relative_to(entry.parent)) for it in files)
+
+
+def _as_submitted(plan: Plan) -> dict[str, bytes]:
+    files: dict[str, bytes] = {}
+    session = attached().session
+    for digest, value in plan.layers:
+        layer = layers.fetch(Package(digest, upwell.ObjectRef.from_hex(value)), session)
+        files |= {file: zlib.decompress(packed) for file, packed in layer.files.items()}
+    for folder, (value, _) in plan.folders.items():
+        with zipfile.ZipFile(io.BytesIO(upwell.get(upwell.ObjectRef.from_hex(value)))) as archive:
+            files |= {os.path.join(folder, it): archive.read(it) for it in archive.namelist() if not it.endswith("/")}
+    return files | {plan.script: plan.source}
+
+
+def _is_copy_of(file: str, path: str, plan: Plan) -> bool:
+    copy = ownership.unpacked_folder(path)
+    return file == path or (copy is not None and file in [it + path.removeprefix(copy) for it in plan.folders])

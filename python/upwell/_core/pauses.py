@@ -1,0 +1,100 @@
+"""The notes by which a job that pauses at errors, and `upwell resume`, hear of each other. See journal/mending.md.
+
+They are among its driver's sources, where the first note with a key stands for good. Answers are numbered from 1, and
+a pause lasts until the next. `crates/store/src/tables/sources.rs` reads both kinds, to list the job as paused.
+"""
+
+from __future__ import annotations
+
+import pickle
+import zlib
+from typing import Any, NamedTuple
+
+from upwell._core.errors import exception_of
+from upwell._native import Failure, Session
+
+SCRIPT = "the script"
+"""What has raised, if no task or call has."""
+_PLAN, _PAUSE, _ANSWER, _WAITER = "<plan>", "<pause>", "<answer>", "<waiter>"
+
+
+class Handler(NamedTuple):
+    """A `try` in the job's code that gets results, and goes on after an error."""
+
+    classes: frozenset[str] | None
+    """By their names. None is for any."""
+    callees: frozenset[str] | None
+    """The functions and methods whose results it gets. None if its source does not show that."""
+
+
+class Plan(NamedTuple):
+    """What was submitted."""
+
+    script: str
+    source: bytes
+    folders: dict[str, tuple[str, tuple[str, ...]]]
+    """For each that was sent, by its path: the ID of its archive, and what was left out."""
+    layers: list[tuple[str, str]]
+    """The digest and the ID of each layer of sources."""
+    handlers: list[Handler]
+
+
+class Edit(NamedTuple):
+    before: bytes
+    """Empty for a new file."""
+    source: bytes
+
+
+class Answer(NamedTuple):
+    verb: str
+    """"retry", "raise" or "run"."""
+    edits: dict[str, Edit] = {}  # noqa: RUF012
+    """By the paths that the submitter had."""
+    code: tuple[str, bytes] | None = None
+    """The name and the source of a file to run."""
+
+
+class Notes:
+    def __init__(self, session: Session, driver: str) -> None:
+        self._session, self._driver = session, driver
+
+    def plan(self, own: Plan | None = None) -> Plan | None:
+        return next(map(_unpacked, self._offer(_PLAN, own and _packed(own)).values()), None)
+
+    def answer(self, number: int, own: Answer | None = None) -> Answer | None:
+        """The one that stands."""
+        return next(map(_unpacked, self._offer(f"{_ANSWER}{number:06}", own and _packed(own)).values()), None)
+
+    def answers(self) -> list[Answer]:
+        return list(map(_unpacked, self._offer(_ANSWER, None).values()))
+
+    def pause(self, answers: int, why: str) -> None:
+        """All that have raised alike share a note."""
+        self._offer(f"{_PAUSE}{answers:06}{why}", b"")
+
+    def pauses(self, answers: int) -> list[str]:
+        """Why each is waiting that has had so many answers."""
+        prefix = f"{_PAUSE}{answers:06}"
+        return [key.removeprefix(prefix) for key in self._offer(prefix, None)]
+
+    def note_waiter(self, file: str, function: str) -> None:
+        """The script has waited in this function, and so may be in it at any pause."""
+        self._offer(f"{_WAITER}{file}\0{function}", b"")
+
+    def waiters(self) -> set[tuple[str, str]]:
+        keys = (key.removeprefix(_WAITER).partition("\0") for key in self._offer(_WAITER, None))
+        return {(file, function) for file, _, function in keys}
+
+    def _offer(self, key: str, data: bytes | None) -> dict[str, bytes]:
+        found = self._session.offer_source(self._driver, key.encode(errors="replace").decode(), data)
+        if isinstance(found, Failure):
+            raise exception_of(found)
+        return dict(found)
+
+
+def _packed(value: object) -> bytes:
+    return zlib.compress(pickle.dumps(value))
+
+
+def _unpacked(data: bytes) -> Any:
+    return pickle.loads(zlib.decompress(data))

@@ -1,0 +1,262 @@
+"""For a job that pauses at errors: holds a step that has raised, and gives this process the edits that have been sent.
+
+How many of the job's answers a step has heeded is an input, as it begins and after each `get`. So a replay takes each
+edit where the first run did.
+"""
+
+from __future__ import annotations
+
+import gc
+import os
+import sys
+import time
+import traceback
+import zlib
+from types import FrameType, FunctionType
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from upwell._core import errors, pauses
+from upwell._core.pauses import Answer, Edit, Notes, Plan
+from upwell._core.process import Attachment, process, thread
+from upwell._core.recording import excused, recall, record, replayed, site_of, unrecorded
+from upwell._core.sources import importer, ownership
+from upwell._native import Recorder, TaskContext
+from upwell._worker.steps.edited_file import EditedFile
+from upwell.exceptions import RayTaskError
+
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from upwell._native import Run
+
+T = TypeVar("T")
+
+_FRESH_FOR_S = 2.0
+"""A process asks for news no more often than this. So a step that is resumed with edits waits as long for the rest."""
+_POLL_S = 0.5
+_MAX_WHY_CHARS = 300
+_HEEDED, _AFTER_WAIT, _ANSWERED = site_of("answers heeded"), site_of("answers since"), site_of("answered")
+
+
+class Mender:
+    def __init__(self, attachment: Attachment, give_up_worker: Callable[[], None]) -> None:
+        self._session, program = attachment
+        assert program.sources is not None
+        self._driver, self._give_up_worker = program.sources.driver, give_up_worker
+        self._notes = Notes(self._session, self._driver)
+        self._answers: list[Answer] = []
+        self._asked_at_s = -_FRESH_FOR_S
+        self._heeded = 0
+        """Up to the last answer with edits that this process has."""
+        self._plan: Plan | None = None
+        self._sources: dict[str, bytes] = {}
+        """Of the edited files, by each path that they have here."""
+        self._waiters: set[tuple[str, str]] = set()
+        self._unmended: list[Any] = []
+        """Functions and classes that have come by value since this process last took an edit."""
+
+    def note_definitions(self, definitions: list[Any]) -> None:
+        if self._heeded:
+            self._unmended += definitions
+
+    def begin(self, run: Run) -> None:
+        if run.deterministic and run.kind != "task":
+            if not run.finished and self._latest():
+                self._warn("An actor that is declared deterministic takes no edits, since it records nothing.")
+            return
+        if run.is_rerun:  # Only a result of the first code is left to lineage.
+            count = 0
+        elif past := recall(_HEEDED) if Recorder.is_recording() else None:
+            count = past[0]
+        elif run.finished or (Recorder.is_recording() and Recorder.is_replaying()):
+            count = 0
+        elif (count := self._latest()) and Recorder.is_recording():
+            record(_HEEDED, count)
+        if run.kind == "task" and count < self._heeded:
+            self._give_up_worker()
+        definitions, self._unmended = self._unmended, []
+        for answer in self._answers[: self._heeded] if definitions else ():
+            self._apply(answer.edits, definitions, is_loaded=False)
+        self._heed(count)
+
+    def holds(self, run: Run, label: str, error: BaseException) -> bool:
+        """Waits for an answer, if this error is one to pause at. Returns whether the step is to be tried again."""
+        if run.is_rerun or (run.deterministic and run.kind != "task") or not isinstance(error, Exception):
+            return False
+        # Another step's has had its own pause.
+        if isinstance(error, RayTaskError) or not any(_is_users(frame) for frame in _frames_of(error)):
+            return False
+        return not self._is_handled(label, error) and self._pause(errors.full_name(label), error)
+
+    def hold_script(self, error: Exception) -> None:
+        """Its frames cannot be entered again, but its actors and its variables can still be reached."""
+        self._pause(pauses.SCRIPT, error)
+
+    def _pause(self, who: str, error: Exception) -> bool:
+        cause = traceback.format_exception_only(errors.root_cause(error))[-1].strip().partition("\n")[0]
+        why = f"{who} raised {cause}"[:_MAX_WHY_CHARS]
+        if thread.run and thread.run.deterministic:
+            TaskContext(self._session).report_unrepeatable()
+        while True:
+            number = replayed(_ANSWERED, lambda: self._await_answer(who, why, error))
+            self._heed(self._last_with_edits(number))
+            verb, _, code = self._answers[number - 1]
+            if code:
+                _run_beside(error, *code)
+            elif verb == "raise" or who != pauses.SCRIPT:
+                return verb == "retry"
+
+    def _await_answer(self, who: str, why: str, error: Exception) -> int:
+        """Returns its number. One with edits that this step had yet to hear of will do."""
+        if (latest := self._latest(is_forced=True)) > self._heeded and who != pauses.SCRIPT:
+            return latest
+        if Recorder.is_recording():
+            Recorder.save()  # So that a replay comes here too.
+        count = len(self._answers)
+        told = "" if who == pauses.SCRIPT else errors.user_traceback(error)  # A script has printed its own.
+        way = (
+            "--run FILE` runs a file with its variables"
+            if who == pauses.SCRIPT
+            else "--reload` goes on with your edits"
+        )
+        text = f"paused: {why}\n{told}Its actors are alive. `upwell resume {self._driver} {way}."
+        return self._sleep(count, why, text.encode(errors="replace").decode())
+
+    @excused
+    def _sleep(self, count: int, why: str, text: str) -> int:
+        with unrecorded():
+            self._session.warn_once(self._driver, f"paused:{count}:{site_of(why)}", text)
+            self._notes.pause(count, why)
+            while not self._hear(count + 1):
+                time.sleep(_POLL_S)
+            if self._answers[count].edits:
+                time.sleep(_FRESH_FOR_S)
+        return count + 1
+
+    def wait(self, get: Callable[[], T]) -> T:
+        """Stands around each `get` and `wait`."""
+        thread.is_in_mender, run = True, thread.run
+        try:
+            if process.is_script:
+                self._note_waiters()
+            result = get()
+            if run and not run.deterministic:
+                self._heed(replayed(_AFTER_WAIT, self._latest))
+            return result
+        finally:
+            thread.is_in_mender = False
+
+    def _note_waiters(self) -> None:
+        """The script's running functions can take no edit."""
+        frame: FrameType | None = sys._getframe()
+        while frame := frame and frame.f_back:
+            place = frame.f_code.co_filename, getattr(frame.f_code, "co_qualname", frame.f_code.co_name)
+            if place not in self._waiters:
+                self._waiters.add(place)
+                if _is_users(frame):
+                    excused(unrecorded()(self._notes.note_waiter))(*place)
+
+    @excused
+    def _latest(self, *, is_forced: bool = False) -> int:
+        with unrecorded():
+            if is_forced or abs(time.monotonic() - self._asked_at_s) >= _FRESH_FOR_S:
+                asked_at_s = time.monotonic()
+                while self._hear(len(self._answers) + 1):
+                    pass
+                self._asked_at_s = asked_at_s
+        return self._last_with_edits(len(self._answers))
+
+    def _last_with_edits(self, count: int) -> int:
+        self._hear(count)
+        return next((number for number in range(count, 0, -1) if self._answers[number - 1].edits), 0)
+
+    @excused
+    def _hear(self, count: int) -> bool:
+        """Returns whether there are so many answers."""
+        while (known := len(self._answers)) < count:
+            with unrecorded():
+                if not (answer := self._notes.answer(known + 1)):
+                    return False
+            self._answers[known : known + 1] = [answer]  # Another thread may have been quicker.
+        return True
+
+    @excused
+    def _the_plan(self) -> Plan:
+        if self._plan is None:
+            with unrecorded():
+                self._plan = self._notes.plan()
+        assert self._plan is not None
+        return self._plan
+
+    def _is_handled(self, label: str, error: Exception) -> bool:
+        names = {kind.__name__ for kind in type(error).__mro__}
+        return any(
+            (classes is None or not classes.isdisjoint(names)) and (callees is None or label in callees)
+            for classes, callees in self._the_plan().handlers
+        )
+
+    def _heed(self, count: int) -> None:
+        if count and thread.run and thread.run.deterministic:
+            TaskContext(self._session).report_unrepeatable()
+        if count > self._heeded:
+            self._hear(count)
+            answers, self._heeded = self._answers[self._heeded : count], count
+            for answer in (it for it in answers if it.edits):
+                gc.unfreeze()
+                definitions = [it for it in gc.get_objects() if issubclass(type(it), FunctionType | type)]
+                self._apply(answer.edits, definitions, is_loaded=True)
+
+    def _apply(self, edits: dict[str, Edit], definitions: list[Any], *, is_loaded: bool) -> None:
+        by_file: dict[str, list[FunctionType]] = {}
+        for function in (it for it in definitions if type(it) is FunctionType):
+            by_file.setdefault(function.__code__.co_filename, []).append(function)
+        copies = {ownership.unpacked_folder(it) for it in (*by_file, *(f"{it}/" for it in sys.path))} - {None}
+        here = {path: edit for file, edit in edits.items() for path in self._paths_of(file, copies)}
+        if is_loaded:
+            self._keep_for_imports({path: edit.source for path, edit in here.items()})
+        classes = [it for it in definitions if issubclass(type(it), type)]
+        for path, (before, source) in sorted(here.items()):
+            if before and (is_loaded or path in by_file):
+                edited = EditedFile(path, before, source, on_omission=self._warn if is_loaded else lambda _: None)
+                edited.apply(by_file.get(path, []), classes, is_loaded=is_loaded)
+
+    def _paths_of(self, file: str, copies: set[Any]) -> set[str]:
+        """A copy does not say which folder it was made of, but a name is hardly in two."""
+        insides = [os.path.relpath(file, it) for it in self._the_plan().folders if file.startswith(f"{it}/")]
+        return {file, *(os.path.join(copy, inside) for copy in copies for inside in insides)}
+
+    def _keep_for_imports(self, sources: dict[str, bytes]) -> None:
+        if not self._sources:
+            earlier = importer.choose
+            importer.choose = lambda name, file, how: self._sources.get(file, earlier and earlier(name, file, how))
+        self._sources |= sources
+        packed = {path: zlib.compress(source, 1) for path, source in sources.items()}
+        importer.add(importer.Layer(packed, {}, set(), {}))
+        importer.kept.files.update(packed)
+        importer.loaded.update({path: source for path, source in sources.items() if path in importer.loaded})
+
+    def _warn(self, text: str) -> None:
+        self._session.warn_once(self._driver, f"omitted:{self._heeded}:{site_of(text)}", text)
+
+
+def _frames_of(error: BaseException) -> list[FrameType]:
+    return [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+
+
+def _is_users(frame: FrameType) -> bool:
+    file = frame.f_code.co_filename
+    return not file.startswith("<") and (ownership.is_unpacked(file) or ownership.is_own(file, None))
+
+
+def _run_beside(error: Exception, name: str, source: bytes) -> None:
+    """With the variables of the user's frames that the error has left, of which the inner ones go first."""
+    frames = list(filter(_is_users, _frames_of(error)))
+    variables = {name: value for it in frames for name, value in it.f_globals.items()}
+    variables |= {name: value for it in frames for name, value in it.f_locals.items()}
+    if process.actor and not process.is_script and "self" in frames[0].f_locals:
+        variables["self"] = frames[0].f_locals["self"]
+    try:
+        exec(compile(source, name, "exec", dont_inherit=True), variables)
+    except Exception as second:
+        second.__context__ = None
+        print(errors.user_traceback(second), end="", file=sys.stderr)

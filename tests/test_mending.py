@@ -1,0 +1,267 @@
+"""A job that pauses at an error, and goes on with edits."""
+
+import subprocess
+import textwrap
+
+import pytest
+
+from support import until, write_files
+from upwell._commands.carrying_over import obstacles_in
+from upwell._commands.handled_errors import handlers_in
+
+PROJECT = {
+    "rules.py": "def reward(number):\n    return number\n\ndef label():\n    return 'old'\n",
+    "workers.py": """
+        import ray, rules
+
+        @ray.remote(num_cpus=0)
+        class Learner:
+            def __init__(self):
+                self.seen = []
+
+            def update(self, batch):
+                number = batch.pop()
+                scale = self.decay if number >= 3 else 1
+                self.seen.append(number * scale)
+                return len(self.seen)
+
+            def all(self):
+                return self.seen
+
+        @ray.remote(num_cpus=0)
+        class Simulator:
+            steps = 0
+
+            async def step(self):
+                self.steps += 1
+                return [rules.reward(self.steps)]
+
+        @ray.remote
+        def evaluate():
+            return rules.label()
+    """,
+    "train.py": """
+        import os, sys, time, ray, rules
+        from workers import Learner, Simulator, evaluate
+
+        def main():
+            learner, simulator = Learner.options(checkpoint=sys.argv[2]).remote(), Simulator.remote()
+            for _ in range(5):
+                updated, seen = learner.update.remote(simulator.step.remote()), learner.all.remote()
+                print(ray.get(updated), ray.get(seen), ray.get(evaluate.remote()), rules.label())
+            while not os.path.exists(sys.argv[1]):
+                time.sleep(0.05)
+            ray.get(learner.update.remote(simulator.step.remote()))
+            print(ray.get(learner.all.remote()), ray.get(evaluate.remote()), rules.label())
+
+        main()
+    """,
+}
+
+
+def edit(path, old, new):
+    text = path.read_text()
+    assert old in text
+    path.write_text(text.replace(old, new))
+
+
+def await_pause(cluster, name):
+    until(lambda: cluster.job(name)["state"] != "running")
+    assert cluster.job(name)["state"] == "paused", cluster.command("logs", name)
+
+
+@pytest.mark.parametrize(("flags", "checkpoint"), [(["--working-dir", "."], "auto"), ([], "pickle")])
+def test_a_job_is_mended_and_keeps_its_state_through_deaths_before_and_after(own_cluster, tmp_path, flags, checkpoint):
+    own_cluster.up(4, 1)
+    folder, gate = write_files(tmp_path / "project", PROJECT), tmp_path / "gate"
+    own_cluster.run("submit", "--name", "run", "--pause-on-error", *flags, "train.py", gate, checkpoint, cwd=folder)
+    await_pause(own_cluster, "run")
+    assert "Learner.update raised AttributeError" in own_cluster.command("explain", "run")
+    with subprocess.Popen(own_cluster.command_line("wait", "run"), stderr=subprocess.PIPE, text=True) as waiting:
+        first = waiting.stderr.readline()
+        waiting.kill()
+    assert "paused: Learner.update raised AttributeError" in first
+    own_cluster.kill(own_cluster.node_of("Learner"))
+    own_cluster.command("up")
+
+    assert "none of the job's code has been edited" in own_cluster.run("resume", "run", "--reload").stderr
+    edit(folder / "workers.py", "self.seen = []", "self.seen, self.decay = [], 10")
+    edit(folder / "train.py", "range(5)", "range(6)")
+    refusal = own_cluster.run("resume", "run", "--reload")
+    assert refusal.returncode == 1 and own_cluster.job("run")["state"] == "paused"
+    assert "Learner.__init__: it has run already" in refusal.stderr and "main: the script may be" in refusal.stderr
+
+    write_files(folder, PROJECT | {"scales.py": "DECAY = 10"})
+    edit(folder / "workers.py", "import ray, rules", "import ray, rules, scales")
+    edit(folder / "workers.py", "self.decay", "scales.DECAY")
+    edit(folder / "rules.py", "return number", "return -number")
+    edit(folder / "rules.py", "'old'", "'new'")
+    folder = folder.rename(tmp_path / "elsewhere")
+    assert "--working-dir" in own_cluster.run("resume", "run", "--reload").stderr
+    own_cluster.command("resume", "run", "--reload", "--working-dir", folder)
+    until(lambda: "\n5 [" in own_cluster.command("logs", "run"))
+    assert "not paused" in own_cluster.run("resume", "run").stderr
+    own_cluster.down()
+    own_cluster.command("up")
+    gate.touch()
+    assert own_cluster.command("wait", "run").splitlines() == [
+        "1 [1] old old",
+        "2 [1, 2] old old",
+        "3 [1, 2, 30] new new",
+        "4 [1, 2, 30, -4] new new",
+        "5 [1, 2, 30, -4, -5] new new",
+        "[1, 2, 30, -4, -5, -6] new new",
+    ]
+
+
+SCRIPT = """
+    import math, queue, ray
+    from ray.util.queue import Queue
+    LIMIT = 2
+
+    @ray.remote
+    def picky():
+        raise KeyError("expected")
+
+    @ray.remote
+    def root(number):
+        return number ** half
+
+    @ray.remote(OPTIONS)
+    class Server:
+        KIND def answer(self, number):
+            return 10 // number
+
+    try:
+        ray.get(picky.remote())
+    except Exception:
+        print("caught")
+    try:
+        Queue().get(block=False)
+    except queue.Empty:
+        print("empty")
+    print(ray.get([root.remote(number) for number in (1, 4, 9)]))
+    server = Server.remote()
+    print(ray.get([server.answer.remote(number) for number in (5, 0, 0)]))
+"""
+
+
+@pytest.mark.parametrize(("options", "kind"), [("num_cpus=0", "async "), ("max_concurrency=3", "")])
+def test_a_lone_script_is_mended_twice_and_what_it_catches_does_not_pause_it(shared_cluster, tmp_path, options, kind):
+    source, name = SCRIPT.replace("OPTIONS", options).replace("KIND ", kind), f"twice-{options}"
+    script = write_files(tmp_path, {"job.py": source}) / "job.py"
+    shared_cluster.command("submit", "--name", name, "--pause-on-error", script)
+    await_pause(shared_cluster, name)
+    edit(script, "number ** half", "math.sqrt(number")
+    assert "does not compile" in shared_cluster.run("resume", name, "--reload").stderr
+    edit(script, "math.sqrt(number", "min(math.sqrt(number), LIMIT)")
+    shared_cluster.command("resume", name, "--reload")
+    until(lambda: "Server.answer raised ZeroDivisionError" in shared_cluster.command("explain", name))
+    shared_cluster.command("resume", name)
+    until(lambda: shared_cluster.command("logs", name).count("paused: Server.answer") == 2)
+    edit(script, "10 // number", "10 // safe(number)")
+    edit(script, "LIMIT = 2\n", "LIMIT = 2\n\ndef safe(number):\n    return number or 1\n")
+    shared_cluster.command("resume", name, "--reload")
+    assert shared_cluster.command("wait", name) == "caught\nempty\n[1.0, 2.0, 2]\n[2, 10, 10]\n"
+
+
+def test_a_file_can_mend_an_actors_state_or_save_it_after_the_script_has_raised(shared_cluster, tmp_path):
+    source = """
+        import ray
+
+        @ray.remote
+        class Learner:
+            def step(self):
+                self.steps += 1
+                return self.steps
+
+        def main():
+            learner = Learner.remote()
+            print(ray.get(learner.step.remote()))
+            print(undefined)
+
+        main()
+    """
+    files = {"job.py": source, "mend.py": "self.steps = 6", "save.py": "print('saved', ray.get(learner.step.remote()))"}
+    write_files(tmp_path, files)
+    shared_cluster.command("submit", "--name", "rescue", "--pause-on-error", tmp_path / "job.py")
+    await_pause(shared_cluster, "rescue")
+    shared_cluster.command("resume", "rescue", "--run", tmp_path / "mend.py")
+    shared_cluster.command("resume", "rescue")
+    until(lambda: "the script raised NameError" in shared_cluster.command("explain", "rescue"))
+    assert "cannot be entered again" in shared_cluster.run("resume", "rescue", "--reload").stderr
+    assert "No such file" in shared_cluster.run("resume", "rescue", "--run", tmp_path / "missing.py").stderr
+    shared_cluster.command("resume", "rescue", "--run", tmp_path / "save.py")
+    assert shared_cluster.job("rescue")["state"] == "paused"
+    shared_cluster.command("resume", "rescue", "--raise")
+    done = shared_cluster.run("wait", "rescue")
+    assert (done.returncode, done.stdout) == (1, "7\nsaved 8\n")
+    assert "nothing to resume" in shared_cluster.run("resume", "rescue").stderr
+
+
+def test_a_paused_job_can_be_stopped_and_one_that_did_not_ask_never_pauses(shared_cluster, tmp_path):
+    script = write_files(tmp_path, {"job.py": "import ray\nray.get(ray.remote(lambda: 1 / 0).remote())"}) / "job.py"
+    assert shared_cluster.run("submit", "--wait", script).returncode == 1
+    shared_cluster.command("submit", "--name", "doomed", "--pause-on-error", script)
+    await_pause(shared_cluster, "doomed")
+    shared_cluster.command("stop", "doomed")
+    row = shared_cluster.job("doomed")
+    assert row["state"] == "stopped" and all(it["driver"] != row["driver"] for it in shared_cluster.listed("tasks"))
+
+
+@pytest.mark.parametrize(
+    ("guard", "body", "clause", "expected"),
+    [
+        ("KeyError", "ray.get(actor.step.remote())", "pass", [({"KeyError"}, {"step"})]),
+        (
+            "(Full, queue.Empty)",
+            "ray.get([f.options(num_cpus=1).remote() for _ in x])",
+            "pass",
+            [({"Full", "Empty"}, {"f"})],
+        ),
+        ("RayTaskError", "ray.get(ref)", "pass", [(None, None)]),
+        ("RETRIABLE", "await f.remote()", "pass", [(None, {"f"})]),
+        ("KeyError", "outer()", "pass", [({"KeyError"}, None)]),
+        ("KeyError", "table.get(key)", "pass", []),
+        ("Exception", "outer()", "log(); raise", []),
+        ("Exception", "outer()", "sys.exit(1)", []),
+    ],
+)
+def test_what_a_jobs_code_catches_is_read_from_its_source(guard, body, clause, expected):
+    source = f"def inner(): ray.get(x)\ndef outer(): inner()\ntry: {body}\nexcept {guard}: {clause}"
+    assert list(handlers_in({"job.py": source.encode()}).values()) == expected
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        ("return self.rate", "return self.rate * 2 + np.pi", []),
+        ("return self.rate", "yield self.rate", ["Learner.step: it has come to yield"]),
+        ("return self.rate", "return super().step()", ["Learner.step: it has come to use `super()`"]),
+        ("return self.rate", "return settings.rate", ["Learner.step: the script's settings was not sent"]),
+        ("step(self)", "step(self, batch)", ["Learner.step: its callers keep"]),
+        ("num_cpus=1", "num_cpus=2", ["Learner: its decorators"]),
+        ("class Learner:", "class Learner(Base):", ["Learner: its instances keep"]),
+        ("RATE = 0.1", "RATE = 0.2", ["RATE: Learner.__init__ has used"]),
+        ("settings = parse()", "settings = parse(1)", ["line 4: the script's own statements"]),
+        ("RATE = 0.1", "RATE = 0.1\nclass Other: pass", ["Other: a script can gain plain functions"]),
+    ],
+)
+def test_what_cannot_be_carried_over_is_named(old, new, expected):
+    before = textwrap.dedent("""
+        import numpy as np
+        RATE = 0.1
+        settings = parse()
+
+        @ray.remote(num_cpus=1)
+        class Learner:
+            def __init__(self):
+                self.rate = RATE
+
+            def step(self):
+                return self.rate
+    """)
+    source = before.replace(old, new)
+    assert source != before
+    found = obstacles_in(before.encode(), source.encode(), is_script=True, running=set())
+    assert len(found) == len(expected) and all(map(str.startswith, found, expected)), found
