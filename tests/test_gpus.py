@@ -54,6 +54,14 @@ def test_a_task_with_a_gpu_has_a_process_that_does_nothing_else():
     assert get(remote(num_gpus=1)(devices).remote()) == ([0], "0")
 
 
+def test_a_task_with_max_calls_keeps_its_worker_for_the_same_gpu_and_for_no_other_task():
+    upwell.init(num_cpus=2, num_gpus=2)
+    where = remote(num_gpus=1)(lambda: (os.getpid(), devices()[1]))
+    kept = set(get([where.options(max_calls=0).remote() for _ in range(40)]))
+    assert sorted(device for _, device in kept) == ["0", "1"] and len({pid for pid, _ in kept}) == 2
+    assert kept.isdisjoint(get([where.remote() for _ in range(4)]))
+
+
 def test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay():
     @remote(num_gpus=1)
     class Sums:

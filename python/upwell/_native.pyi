@@ -376,7 +376,7 @@ class Run:
 
     @property
     def gpus(self) -> list[int]:
-        """Indices among the node's GPUs. A process that is given any has run nothing before."""
+        """Indices among the node's GPUs. A process is never given others than its first."""
 
     @property
     def manner(self) -> bytes | None:

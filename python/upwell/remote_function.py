@@ -83,7 +83,7 @@ class RemoteFunction(Remote):
             self._code.fingerprint_in(placed.attachment),
             placed.resources,
             placed.wishes,
-            environments.tenant_of(placed.attachment.program),
+            environments.tenant_of(placed.attachment.program, keeps_gpus=extras.keeps_gpu_worker(options)),
             options.get("max_retries", option_parsing.DEFAULT_RETRIES),
             options.get("on_divergence", attachment.program.on_divergence),
             options.get("deterministic", False),

@@ -84,11 +84,12 @@ def extend(
     return extended._replace(key=_key_of(sorted(extended.describe().items())))
 
 
-def tenant_of(program: Program) -> tuple[int, int]:
+def tenant_of(program: Program, *, keeps_gpus: bool = False) -> tuple[int, int]:
     """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
     variables = program.environment.env_vars
     traits = program.job, program.environment.key, program.mark, program.cores  # Libraries count their cores once.
     tenant = _key_of((*traits, program.edition) if program.edition else traits)
+    tenant = _key_of((tenant, "keeps GPUs")) if keeps_gpus else tenant
     return tenant, _key_of(sorted(variables.items())) if variables else 0
 
 

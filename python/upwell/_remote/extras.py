@@ -32,6 +32,7 @@ class Manner(NamedTuple):
     """For a generator: "streaming", "dynamic", or "fixed" if it has a number of returns."""
     backpressure: int | None = None
     max_calls: int = 0
+    """-1 is for no limit, even with a GPU."""
     group: str = DEFAULT_GROUP
     saves_every_output: bool = False
     """Only a task has it. An actor may run an earlier release, which takes no more fields than the others."""
@@ -82,9 +83,16 @@ def returns_of(options: Options, generator: bool) -> int:
     return 1
 
 
+def keeps_gpu_worker(options: Options) -> bool:
+    """Otherwise a worker ends with its task, since only so does a process give back its memory on a GPU."""
+    return bool(options.get("num_gpus")) and "max_calls" in options
+
+
 def for_task(recipe: Recipe, options: Options, generator: bool) -> Recipe:
     manner = _manner(portable(options), generator, options.get("max_retries", DEFAULT_RETRIES))
     manner = manner._replace(saves_every_output=options.get("checkpoint") == "every_output")
+    if keeps_gpu_worker(options):
+        manner = manner._replace(max_calls=manner.max_calls or _UNLIMITED)
     return recipe.with_extra_options(manner=manner.encode(), is_paced=_is_paced(manner))
 
 

@@ -35,9 +35,10 @@ _order: list[int] = []
 
 
 def use(indices: list[int]) -> None:
-    """The process ends with this work item."""
-    _given[:] = _indices[:] = indices
-    process.gpu_ids = _names(indices)
+    """A process has the same for life."""
+    if indices != _given:
+        _given[:] = _indices[:] = indices
+        process.gpu_ids = _names(indices)
 
 
 def _names(indices: list[int]) -> list[int | str]:

@@ -35,6 +35,7 @@ from upwell._native import (
     run_c_exit_handlers,
     watch_cache_fills,
 )
+from upwell._remote.extras import Manner
 from upwell._remote.interface import ActorExit
 from upwell._worker import drill
 from upwell._worker.checkpoint.image import restoring
@@ -259,6 +260,8 @@ class Worker:
         kind, digest_of, checkpoint, captures, begin = run.kind, None, None, None, None
         if run.gpus:
             gpus.use(run.gpus)
+            if kind == "task" and not Manner.decode(run.manner).max_calls:
+                self._task_context.retire()
         results: list[Outgoing | Failure]
         try:
             failed = None
@@ -397,7 +400,7 @@ class Worker:
             actor.has_turned_to_cuts = actor.has_cuts_for_call = False
 
     def _count_call(self, function: object, max_calls: int) -> None:
-        if max_calls:
+        if max_calls > 0:
             self._limited_calls[id(function)] += 1
             if self._limited_calls[id(function)] >= max_calls:
                 self._task_context.retire()

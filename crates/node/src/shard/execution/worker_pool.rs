@@ -2,6 +2,7 @@
 
 use upwell_protocol::{GroupId, Map, Resources, SessionId, TaskId, Tenant, Time, UNIT, Variables, earliest};
 use upwell_scheduler::{Local, Pool};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::attempt::Attempt;
 use crate::shard::log::ShardLog;
@@ -17,7 +18,7 @@ pub(crate) struct WorkerPool {
     fetching: Map<TaskId, bool>,
     /// Work items that may have only a worker that was forked after this.
     new_since: Map<TaskId, Time>,
-    /// Workers whose tasks had GPUs. Only by ending does a process give back its memory on them.
+    /// Workers that are to be ended.
     spent: Vec<SessionId>,
 }
 
@@ -140,9 +141,10 @@ impl WorkerPool {
         tenant: Tenant,
         must_be_cold: bool,
     ) -> Option<(SessionId, bool)> {
-        if !self.local.gpus_of(work_item).is_empty() {
-            return Some((self.claim_unused(work_item, tenant)?, false));
-        }
+        // Such a worker retires after one task, and so gives back its memory on them, unless it was asked to stay.
+        let of_gpu = |program: u64, gpu: u32| xxh3_64_with_seed(&gpu.to_le_bytes(), program);
+        let tenant =
+            Tenant { program: self.local.gpus_of(work_item).into_iter().fold(tenant.program, of_gpu), ..tenant };
         let since = self.new_since.get(&work_item).copied();
         let warm = if must_be_cold || since.is_some() { None } else { self.pool.claim_warm(tenant) };
         let worker = warm.or_else(|| self.pool.claim_cold(tenant, since.unwrap_or_default()))?;
@@ -157,7 +159,6 @@ impl WorkerPool {
 
     pub fn finish(&mut self, now: Time, worker: SessionId, task: TaskId) {
         self.pool.finish(now, worker);
-        self.spent.extend(self.local.gpus_of(task).first().map(|_| worker));
         self.local.note_finished(now, task);
         self.release(task);
     }
