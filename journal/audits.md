@@ -751,3 +751,7 @@ Others found more between `4111625` and `3082ff7`, by reading, by denser simulat
 | A stream that had diverged seemed only to have been cancelled | `a1e37fb` |
 | Moving a task with three million calls got nodes declared dead | `f8b5af8` |
 | A broken link stalled work for as long as it lasted | `59c8d7a` |
+
+## What `make chaos` expects to fail
+
+Three checks are expected to fail (`XFAIL` R2, R8 and R9), each only for a program that hides its randomness with `unrecorded(saves=False)`. Those labels name past bugs with the same symptoms, not open ones. P5 has a test that is expected to fail too.

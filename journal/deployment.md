@@ -25,3 +25,9 @@ wheels of 5 MB took 3.4 minutes to build and try, on twelve busy cores. Zig link
 
 `make test-deployment` runs these commands, a preemption and a kill under Debian's Slurm 22.05, with five hosts in network
 namespaces. It has not been tried with NFS, GPUs, Slurm's cgroup plugins or the loss of a whole machine.
+
+## What was tested of Kubernetes
+
+`make test-deployment` checks the manifests against the API's schemas, and then runs their command, variables and probes on four hosts in network namespaces. An actor keeps its state through a rolling restart, and through all four being killed and returning at other addresses. The image has been built once, with Buildah.
+
+Not run: Docker, an API server, a kubelet, cluster DNS, real volumes, `kustomize`, and cgroups of version 2.
