@@ -28,6 +28,8 @@ The first try looked only at commits, rollbacks and `close`. A connection that i
 
 A second reading found that `echo 0 > out` had passed for harmless, since it would not show twice, and that forks were not compared. Both are mended.
 
-**Still open,** with no attempt yet: a write by native code that the second run leaves out, and, by reading, omissions by a concurrent actor's call that drops its connection.
+## Native writes, and concurrent calls
+
+While a transaction is open, each change that native code makes to a file is logged too, with a checksum of its path or bytes (`files/transactions.rs`). The second run raises ahead of its commit if one differs or is left out. The first form had only paths, and let other bytes pass. A concurrent actor's call now looks at its end for the connections that it has dropped, and leaves those of other calls alone.
 
 An ordinary snapshot that a replay takes inside the transaction also keeps it from going back. Its commit then raises.

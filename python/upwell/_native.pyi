@@ -795,6 +795,14 @@ class OwnFiles:
         """Whether native code's uses of files are in the input log of the calling thread's step."""
 
     @staticmethod
+    def set_in_transaction(is_open: bool) -> None:
+        """While a database's is open, native code's changes are logged in their order."""
+
+    @staticmethod
+    def has_omitted_changes() -> bool:
+        """As one ends: whether an earlier attempt had made a change in it that this one has not."""
+
+    @staticmethod
     def suspend_logging() -> None:
         """As a claim does. It may wait for a cut."""
 

@@ -1,6 +1,7 @@
 """A transaction that is run afresh, since another process has changed its rows, must do to the outside what it had."""
 
 import contextlib
+import ctypes
 import http.server
 import multiprocessing
 import os
@@ -45,7 +46,15 @@ def fork(*args):
     child.join()
 
 
+def write_natively(folder, _port, text):
+    c = ctypes.CDLL(None)
+    descriptor = c.open(bytes(folder / "out"), os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+    c.write(descriptor, text.encode(), len(text))
+    c.close(descriptor)
+
+
 DEEDS = {
+    "native": write_natively,
     "fork": fork,
     "redirect": lambda folder, _, text: subprocess.run(f"echo {text} > {folder}/out", shell=True, check=True),
     "append": append,
@@ -69,7 +78,6 @@ def run_afresh(idle_testbed, tmp_path, monkeypatch):
             self.send_response(200)
             self.end_headers()
 
-    @upwell.remote
     def take(act, port, ending):
         db = sqlite3.connect(tmp_path / "counts.db", isolation_level=None, timeout=60)
         db.execute("begin immediate")
@@ -85,8 +93,17 @@ def run_afresh(idle_testbed, tmp_path, monkeypatch):
             db.close()
         return count
 
-    def run(act, ending="commit"):
-        result = take.remote(act, server.server_port, ending)
+    class Threaded:
+        def take(self, *args):
+            return take(*args)
+
+    class Async:
+        async def take(self, *args):
+            return take(*args)
+
+    def run(act, ending="commit", kind=None):
+        actor = kind and upwell.remote(max_concurrency=2)({"threaded": Threaded, "async": Async}[kind]).remote()
+        result = (actor.take if kind else upwell.remote(take)).remote(act, server.server_port, ending)
         until((tmp_path / "pid").is_symlink)
         node = psutil.Process(idle_testbed.cluster.nodes()[0]["pid"])
         node.suspend()
@@ -127,6 +144,12 @@ def test_it_raises_if_it_leaves_out_or_alters_a_side_effect(run_afresh, tmp_path
 def test_so_it_does_if_it_commits_nothing(run_afresh, tmp_path, ending):
     with pytest.raises(NondeterminismError, match=r"counts\.db"):
         run_afresh(lambda count, port: None if count else DEEDS["run"](tmp_path, port, "0"), ending)
+
+
+@pytest.mark.parametrize("kind", ["threaded", "async"])
+def test_so_does_a_concurrent_call_that_drops_its_connection(run_afresh, tmp_path, kind):
+    with pytest.raises(NondeterminismError, match=r"counts\.db"):
+        run_afresh(lambda count, port: None if count else DEEDS["run"](tmp_path, port, "0"), "drop", kind)
 
 
 def test_so_it_does_if_it_writes_fewer_lines(run_afresh, tmp_path):

@@ -51,6 +51,7 @@ mod sessions;
 pub mod shared_mutexes;
 #[cfg(target_arch = "x86_64")]
 mod stopwatch;
+mod transactions;
 #[cfg(target_arch = "x86_64")]
 mod unlogged;
 pub mod watched;
@@ -317,6 +318,16 @@ impl OwnFiles {
     #[staticmethod]
     fn is_logging() -> bool {
         native::is_logging()
+    }
+
+    #[staticmethod]
+    fn set_in_transaction(is_open: bool) {
+        transactions::set_open(is_open);
+    }
+
+    #[staticmethod]
+    fn has_omitted_changes() -> bool {
+        transactions::has_omissions()
     }
 
     #[staticmethod]

@@ -22,6 +22,7 @@ impl Observer for Files {
         if let Some(result) = is_stand_ins.then(|| super::journals::handle(call)).flatten() {
             return Verdict::Answer(result);
         }
+        (!is_stand_ins).then(|| super::transactions::note(call));
         let by_path = calls::by_path(call);
         let unnamed = by_path
             .filter(|(kind, _)| matches!(kind, ByPath::Remove | ByPath::Move) && !upwell_interpose::is_in_handler());

@@ -14,7 +14,7 @@ from upwell._native import TaskContext
 from upwell._remote.interface import ActorExit
 from upwell._worker.concurrency.lulls import Lulls
 from upwell._worker.effects.files import maps
-from upwell._worker.replay import markers, unwinding
+from upwell._worker.replay import markers, open_transactions, unwinding
 from upwell._worker.replay.spawning import here
 from upwell._worker.steps.task_context import TaskRun
 
@@ -100,6 +100,8 @@ class Overlap(abc.ABC):
             self.cancel(run.id)
 
     def _end(self, call: Call, outcome: Outcome) -> None:
+        if open_transactions.by_connection:
+            open_transactions.end_step(call.id)
         if here.logical_thread:
             here.logical_thread.pin_reply()
         maps.end_call()

@@ -7,13 +7,26 @@ Its rows may then be others, while files and servers keep what they were given t
 from __future__ import annotations
 
 from upwell._core.recording import replayed_aside, site_of
+from upwell._native import OwnFiles, Recorder
 from upwell._worker.replay import notices
 
 _CHANGE, _DEED = site_of("a change in a transaction"), site_of("a deed in a transaction")
 
 by_connection: dict[int, str | None] = {}
 """With the database's path if the transaction is being run afresh."""
+_afresh_in: dict[int, bytes | None] = {}
+"""The steps of those."""
 _changes: set[int] = set()
+
+
+def begin(connection: int) -> None:
+    by_connection.setdefault(connection, None)
+    OwnFiles.set_in_transaction(True)
+
+
+def begin_afresh(connection: int, path: str) -> None:
+    by_connection[connection] = path
+    _afresh_in[connection] = input_stream.step if (input_stream := Recorder.input_stream()) else None
 
 
 def end(connection: int, *, has_failed: bool = False) -> None:
@@ -21,14 +34,17 @@ def end(connection: int, *, has_failed: bool = False) -> None:
     if not has_failed:
         compare_omissions(connection)
     by_connection.pop(connection, None)
+    _afresh_in.pop(connection, None)
     if not by_connection:
         _changes.clear()
+        OwnFiles.set_in_transaction(False)
 
 
-def end_step() -> None:
+def end_step(step: bytes) -> None:
     """A connection that has been dropped stays open until the collector finds it."""
-    for connection in list(by_connection):
-        compare_omissions(connection)
+    for connection, its_step in _afresh_in.copy().items():
+        if its_step == step:
+            compare_omissions(connection)
 
 
 def compare_omissions(connection: int) -> None:
@@ -38,6 +54,8 @@ def compare_omissions(connection: int) -> None:
             _compare(site, None)
         while compare_deed(None):
             pass
+        if OwnFiles.has_omitted_changes():
+            refuse_if_afresh()
         by_connection[connection] = None
 
 

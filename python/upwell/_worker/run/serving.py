@@ -344,7 +344,7 @@ class Worker:
         if unwinding.halts:
             unwinding.end()
         if open_transactions.by_connection:
-            open_transactions.end_step()
+            open_transactions.end_step(run.id)
         actor = process.actor
         maps.end_call()
         if measures.of_steps:

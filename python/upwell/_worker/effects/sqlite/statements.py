@@ -287,7 +287,7 @@ class Session:
             self._transaction_id, self._uncommitted = b"", 0
             open_transactions.end(id(self), has_failed=outcome.error is not None)
         elif frame:
-            open_transactions.by_connection.setdefault(id(self), None)
+            open_transactions.begin(id(self))
         if outcome.error:
             raise outcome.error
         return outcome, cursor
@@ -651,7 +651,7 @@ class Session:
                 with unrecorded():
                     commits.end(self.files()[0], request.intent)
             if self._is_void((outcome := request.outcome()).transaction_id):
-                open_transactions.by_connection[id(self)] = self.path
+                open_transactions.begin_afresh(id(self), self.path)
                 continue
             if outcome.checksum == checksum:
                 return outcome, checksum
