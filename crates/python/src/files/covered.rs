@@ -184,7 +184,7 @@ impl Change {
 }
 
 /// Whether a replay could come to other changes.
-fn may_differ() -> bool {
+pub fn may_differ() -> bool {
     use crate::nondeterminism::{output_gate, races::Races};
     output_gate::has_drawn() || Races::has_any() || unlogged::has_read()
 }

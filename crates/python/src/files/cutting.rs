@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use pyo3::{ffi, prelude::*};
-use upwell_client::{Error, Gate, Host, Recorder};
+use rustix::process::{Signal, getpid, kill_process};
+use upwell_client::{Ending, Error, Gate, Host, Recorder};
 
 pub use super::loans::without_interpreter;
 
@@ -114,7 +115,17 @@ pub fn take() -> Outcome {
     match outcome {
         Ok(true) => (REFUSALS.store(0, SeqCst), Outcome::Taken).1,
         Ok(false) | Err(Error::Interrupted(_)) => Outcome::Refused,
-        Err(_) => Outcome::Superseded,
+        Err(_) => (end_if_orphaned(), Outcome::Superseded).1,
+    }
+}
+
+/// A worker outlives its node by a moment, in which each wait for a save ends at once. A store or a send that had waited
+/// cannot be failed, so the process ends here, as it was about to.
+pub fn end_if_orphaned() {
+    if let Some(Err(Error::Ended(ending))) = gate().map(Gate::may_cut)
+        && !matches!(ending, Ending::Closed | Ending::Forked)
+    {
+        _ = upwell_interpose::exempt(|| kill_process(getpid(), Signal::KILL));
     }
 }
 

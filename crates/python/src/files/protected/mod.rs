@@ -40,7 +40,7 @@ pub use self::segments::carry;
 use super::cutting::{self, Outcome::Taken};
 use super::input_log::{InputLog, fill};
 use super::stopwatch::Stopwatch;
-use super::{children, held, loans, repeats};
+use super::{children, covered, held, loans, repeats};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Blocks stay open for so long after a cut, or for so many times as long as that took.
@@ -258,7 +258,8 @@ fn save_and_open(wanted: &Range<usize>) {
         input_logs().for_each(|input_log| {
             _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save_by_next_change())
         });
-        needs_cut.then(held::note_changes);
+        // A replay would leave out its stores of the past, and so not notice that they differ.
+        (needs_cut || covered::may_differ()).then(held::note_changes);
         segments::await_makers();
         let lends = loans::would_lend();
         let outcome = cutting::without_interpreter(|| {
@@ -276,6 +277,7 @@ fn save_and_open(wanted: &Range<usize>) {
         input_logs()
             .for_each(|input_log| _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save()));
     }
+    cutting::end_if_orphaned();
     if !write_lease::is_held() {
         cutting::without_interpreter(fence::await_lease);
     }
