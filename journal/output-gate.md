@@ -60,7 +60,7 @@ A private node saves nothing, so there the inputs are only sent ahead of a print
 - A print whose cut has been obstructed for 20 s. To fail a task for it, as for an output, would end programs that only log their progress.
 - A step's inputs, from a change to a file under `unrecorded`. That is meant to be made in every attempt.
 - A clock that a child process has read. Its random numbers follow from a seed that is saved, and so come again.
-- Stores to memory that is shared with a child, and the handlers of signals that cannot be postponed.
+- Stores to memory that is shared with a child, though [its sends wait](bugs/R3201-send-showed-a-lost-draw.md#memory-shared-with-a-child), and the handlers of signals that cannot be postponed.
 
 ### To run ahead behind it
 

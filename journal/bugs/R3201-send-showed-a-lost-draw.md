@@ -33,6 +33,25 @@ A socket that has been bound gets neither: a second reading saw its recovery sta
 
 **Cost.** Nothing without a draw, and one savepoint for a draw before connecting. A draw between connecting and the first answer begins cuts: 150 sends of the time of day by a task of 160 MB then took 11 ms each, for about 2.5.
 
+## Memory shared with a child
+
+A task stored a new UUID in a `RawArray`, and its child sent that to a server. The UUID was in no saved log, so the recovery sent another (`promises/childs_send_shows_a_lost_store.py`).
+
+A first attempt had every child's send wait for its parent's inputs, and beside a parent that polls each took 1.1 ms for 0.055. Now one waits only if both of these hold:
+
+- **They may share data.** The net lists the worker's writable shared maps (`interpose/src/x86_64/sharing.rs`). Semaphores do not count, so locks, queues and pools alone cost nothing.
+- **It may reach a server.** Its socket is of a network, or the child has connected one. So the pipes of `AsyncVectorEnv` and a `DataLoader`'s descriptors never wait.
+
+It covers `write`, `sendto`, `sendmsg` and their like. The wait is for the log alone, and outside the turn to pause, so inputs that wait for a cut still pass, as they do on standard error.
+
+| A child's request and its answer, in µs (one run each, on a crowded machine) | Before | Its parent waits | Its parent reads the clock each ms |
+|---|---|---|---|
+| Nothing shared | 39 | 98 | 121 |
+| A lock | 39 | 125 | 140 |
+| A `Value` | 35 | 363 | 3,263, which is one save |
+
+The first two rows pay for the supervisor's look at each send, as each `write` always has. A step of `AsyncVectorEnv` took 4.9 ms, and 6.9 in 0.2.0.
+
 ## Given up
 
 [A patch](../patches/hold-every-channel.diff), for `b17c3e88`, has each attempt behind a variable, and the program that ran them. Each figure is of one run, on a crowded machine.
@@ -43,9 +62,8 @@ A socket that has been bound gets neither: a second reading saw its recovery sta
 | One on a socket that is not followed: native code's, an async actor's, or one that threads share | Go on from the cut ahead of the send | A task that logs in by a nonce raised `ConnectionResetError`, where it logs in again. Native TLS always has such a nonce |
 | A native draw on standard error, or in a print that precedes a crash | A cut ahead of the write | The key was right. But each process that goes on from that cut crashes again. Of 30 tasks that abort on half of their draws, 14 failed for 5 with one retry, and 4 for 1 with three. A line after a draw took 14 ms for 0.15 |
 | A child's own clock or native draw (`promises/childs_send_shows_a_lost_time.py`) | A cut ahead of each of its sends | A child that only asks a server was restored with its connection reset, and ended with status 1. Today it starts again, and is right |
-| Memory shared with a child, which sends what it finds | Each of its sends waits for its parent's inputs | The key was right. But nothing tells which sends rest on a store: beside a parent that polls, each took 1.1 ms for 0.055 |
+| A native draw in memory shared with a child, which sends what it finds | A cut ahead of the child's first send after the draw, only if they share memory | The key was right, but the child was restored with its connection reset, and ended with status 1. So did one that only downloads, beside a `Value` and a draw that it never reads. That one is right today |
 | A write under `unrecorded` | It waits for the step's inputs | 1.4 ms for 0.046. To spare that is why users ask for it, and the manual says that it costs nothing |
 | A print whose cut is obstructed for 20 s | Treat it as an output | `test_a_print_waits_for_an_obstacle_but_fails_no_task` fails: a task that only logs is ended |
 
-**A second reading** ran 25 programs against the fix, and read the attempts. It accepted all but that for shared memory, **which so has no end yet**: 1.1 ms is what a task's own send pays after a read, and the wait might be limited to parents that have a shared writable map.
-That was not tried. The attempt holds only `send`, not `write` or `sendmsg`, and it waits for the log while it keeps cuts from pausing the process.
+**A second reading** ran 25 programs against the fix, and read the attempts. It accepted all but the first for shared memory, which the section above replaces.

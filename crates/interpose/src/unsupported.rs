@@ -75,6 +75,10 @@ pub fn sends_to_client(_: &crate::Syscall) -> Option<bool> {
     None
 }
 
+pub fn shares_data() -> bool {
+    true
+}
+
 pub fn take_look() -> bool {
     false
 }

@@ -15,6 +15,7 @@ mod postponed;
 mod prompts;
 mod secrets;
 mod servers;
+mod sharing;
 mod side_stack;
 mod signals;
 mod stubs;
@@ -31,6 +32,7 @@ pub use self::lease::call_if;
 pub use self::prompts::prompt;
 pub use self::secrets::{note_secret, suspend_watch, take_look, take_secret, watch_for_secrets};
 pub use self::servers::sends_to_client;
+pub use self::sharing::shares_data;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 

@@ -10,7 +10,8 @@ use super::stubs::{
 use super::thread::Thread;
 use super::threads::{self, Start};
 use super::{
-    children, deadlines, descriptors, interruptions, lead, lease, outputs, side_stack, signals, table, transfers,
+    children, deadlines, descriptors, interruptions, lead, lease, outputs, sharing, side_stack, signals, table,
+    transfers,
 };
 use crate::hooks::{BEFORE_NEW_TRAP_ACTION, OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
@@ -48,7 +49,13 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
     let this = next - SYSCALL.len();
     // SAFETY: the thread has just run an instruction of two bytes there. The other such one is `int 0x80`.
     let is_native = unsafe { *std::ptr::with_exposed_provenance::<[u8; 2]>(this) } == SYSCALL;
-    let outcome = if is_native { begin(&call, stack, context) } else { Outcome::Escape };
+    let is_shared_map = is_native && sharing::look_at(&call);
+    let mut outcome = if is_native { begin(&call, stack, context) } else { Outcome::Escape };
+    match &mut outcome {
+        Outcome::Done(result) if is_shared_map => sharing::finish(&call, *result),
+        Outcome::Stub(_, duties) if is_shared_map => *duties |= CORRECT,
+        _ => {}
+    }
     let registers = &mut context.uc_mcontext.gregs;
     match outcome {
         Outcome::Done(result) => registers[REG_RAX as usize] = result,
@@ -216,6 +223,7 @@ fn correct(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
 
 /// The call has returned to its stub.
 fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
+    let is_shared_map = call.number == libc::SYS_mmap && sharing::is_map(&call);
     if frame.duties & CORRECT != 0 {
         let was_changed = frame.replaced[0].is_some();
         for (argument, value) in std::mem::take(&mut frame.replaced).into_iter().enumerate() {
@@ -246,5 +254,8 @@ fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) 
             Some(result) => frame.result = result,
             None => report::note(&call),
         }
+    }
+    if is_shared_map {
+        sharing::finish(&call, frame.result);
     }
 }

@@ -26,6 +26,7 @@ pub enum Condition {
     Always,
     HasAnyBit(usize, u32),
     Equals(usize, u32),
+    Differs(usize, u32),
     /// It is never held, and fails as though the kernel lacked it.
     Refused,
 }
@@ -36,9 +37,15 @@ impl Filter {
     /// No call is held that has this in the upper half of its fifth argument. It is for those that a tracer asks for.
     pub const PASS: u32 = 0xd1b5_4a32;
 
-    /// It holds the [`WRITERS`](super::WRITERS), the [`SIGNALLERS`](super::SIGNALLERS) and these calls.
+    /// It holds the [`WRITERS`](super::WRITERS), the [`SENDERS`](super::SENDERS), the
+    /// [`SIGNALLERS`](super::SIGNALLERS) and these calls.
     pub fn new(calls: impl Iterator<Item = (c_long, Condition)>) -> Self {
-        Self::for_signals_and(super::WRITERS.iter().map(|(number, _)| (*number, Condition::Always)).chain(calls))
+        let outputs = super::WRITERS.iter().map(|(number, _)| *number).chain(super::SENDERS);
+        let condition = |number| match number {
+            libc::SYS_sendmsg => Condition::Differs(2, super::OWN_FLAGS.bits()),
+            _ => Condition::Always,
+        };
+        Self::for_signals_and(outputs.map(|number| (number, condition(number))).chain(calls))
     }
 
     pub fn for_signals() -> Self {
@@ -62,6 +69,11 @@ impl Filter {
                 Condition::Refused => vec![REFUSE],
                 Condition::HasAnyBit(argument, bits) => ask(argument, BPF_JSET, bits),
                 Condition::Equals(argument, value) => ask(argument, BPF_JEQ, value),
+                Condition::Differs(argument, value) => {
+                    let mut test = ask(argument, BPF_JEQ, value);
+                    test.swap(2, 3);
+                    test
+                }
             };
             code.push(instruction(BPF_JMP | BPF_JEQ, number as u32, verdict.len() as u8));
             code.extend(verdict);

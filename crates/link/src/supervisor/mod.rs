@@ -37,10 +37,17 @@ pub const WRITERS: [(libc::c_long, usize); 10] = [
     (libc::SYS_fallocate, 0),
 ];
 
+/// The other calls that send on a socket. Each has that as its first argument.
+pub const SENDERS: [libc::c_long; 3] = [libc::SYS_sendto, libc::SYS_sendmsg, libc::SYS_sendmmsg];
+
+/// No filter holds a `sendmsg` that has just these, since a child passes on its listener by one. The last means nothing
+/// on a local socket.
+const OWN_FLAGS: SendFlags = SendFlags::NOSIGNAL.union(SendFlags::CONFIRM);
+
 /// The first word is one of the kinds below.
 type Message = [u64; 11];
 
-/// With a listener, and the number of its command.
+/// With a listener, the number of its command, and 2 if it shares data or else 1. An older worker says 0.
 const LISTEN: u64 = 1;
 /// Asks for one `CALL`, if possible that of this thread. The first comes unasked.
 const NEXT: u64 = 2;
@@ -67,6 +74,22 @@ pub struct HeldCall {
     pub arguments: [usize; 6],
 }
 
+impl HeldCall {
+    /// That which it sends on or writes to, under `/proc`.
+    fn descriptor(&self) -> Option<String> {
+        let written = WRITERS.iter().find(|(number, _)| *number == self.number).map(|(_, place)| *place);
+        let place = written.or(SENDERS.contains(&self.number).then_some(0))?;
+        Some(format!("/proc/{}/fd/{}", self.thread, self.arguments[place] as i32))
+    }
+
+    /// Whether its socket is the machine's own. `None` if it sends on none.
+    pub fn sends_locally(&self) -> Option<bool> {
+        let mut name = [0; 32];
+        rustix::fs::getxattr(self.descriptor()?, "system.sockprotoname", &mut name).ok()?;
+        Some(name.starts_with(b"UNIX"))
+    }
+}
+
 pub enum Answer {
     /// The thread makes the call.
     Pass,
@@ -86,8 +109,10 @@ impl Link<'_> {
     }
 
     /// For a new process, which may share its parent's memory. It makes only system calls.
-    pub fn enrol(self, filter: &Filter, command: u64) -> io::Result<()> {
-        send(self.0, &[LISTEN, command], Some(filter.install()?.as_fd()))
+    ///
+    /// The worker is shown its sends to servers if it `shares_data` with it, or once it maps any for itself.
+    pub fn enrol(self, filter: &Filter, command: u64, shares_data: bool) -> io::Result<()> {
+        send(self.0, &[LISTEN, command, 1 + u64::from(shares_data)], Some(filter.install()?.as_fd()))
     }
 
     /// From now on that process, and those that it starts, run only while the lease in this `memory` lasts. That holds
@@ -139,7 +164,7 @@ fn send(socket: BorrowedFd, words: &[u64], enclosed: Option<BorrowedFd>) -> io::
     let (bytes, mut room) = (message.map(u64::to_ne_bytes), [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
     let mut control = SendAncillaryBuffer::new(&mut room);
     enclosed.is_some().then(|| control.push(SendAncillaryMessage::ScmRights(enclosed.as_slice())));
-    retry_on_intr(|| sendmsg(socket, &[IoSlice::new(bytes.as_flattened())], &mut control, SendFlags::NOSIGNAL))?;
+    retry_on_intr(|| sendmsg(socket, &[IoSlice::new(bytes.as_flattened())], &mut control, OWN_FLAGS))?;
     Ok(())
 }
 

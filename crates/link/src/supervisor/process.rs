@@ -1,6 +1,8 @@
 //! The supervisor itself.
 
+use std::cell::Cell;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 use std::{fs, io, mem};
@@ -10,7 +12,7 @@ use rustix::net::RecvFlags;
 use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
 
 use super::fence::{self, Fence};
-use super::{CALL, DONE, FENCE, GIVE, HeldCall, LISTEN, NEXT, PASS, RESTART, RETURN, WRITERS, receive, send};
+use super::{CALL, DONE, FENCE, GIVE, HeldCall, LISTEN, NEXT, PASS, RESTART, RETURN, SENDERS, receive, send};
 use crate::{leftovers, write_lease};
 
 /// `ERESTARTNOINTR`: a thread that is about to be stopped makes its call again afterwards.
@@ -24,6 +26,9 @@ const KCMP_VM: usize = 1;
 struct Listener {
     descriptor: OwnedFd,
     command: u64,
+    /// Whether its processes may read memory that the worker stores to. `None` if that is too old to ask.
+    shares_data: Cell<Option<bool>>,
+    has_connected: Cell<bool>,
 }
 
 struct Supervisor {
@@ -93,7 +98,7 @@ impl Supervisor {
 
     fn handle_call(&mut self, listener: &Rc<Listener>, call: HeldCall) {
         let is_signal = super::SIGNALLERS.iter().any(|(number, _)| *number == call.number);
-        match Pid::from_raw(call.thread).filter(|_| may_be_on_file(&call)) {
+        match Pid::from_raw(call.thread).filter(|_| listener.concerns_worker(&call)) {
             Some(thread) if self.link.is_some() && (is_signal || can_be_cut(thread, self.worker)) => {
                 self.held.push((listener.clone(), call));
             }
@@ -109,10 +114,11 @@ impl Supervisor {
         match receive(socket, RecvFlags::DONTWAIT) {
             // That comes once, ahead of what is queued, if it has left a message unread.
             Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
-            Ok(([LISTEN, command, ..], Some(descriptor))) => {
+            Ok(([LISTEN, command, sharing, ..], Some(descriptor))) => {
                 // SAFETY: it touches no memory.
                 unsafe { libc::ioctl(descriptor.as_raw_fd(), SET_FLAGS, 1_u64) };
-                self.listeners.push(Listener { descriptor, command }.into());
+                let (shares_data, has_connected) = ((sharing > 0).then_some(sharing > 1).into(), false.into());
+                self.listeners.push(Listener { descriptor, command, shares_data, has_connected }.into());
             }
             Ok(([FENCE, process, may_kill, ..], Some(memory))) => {
                 let fence = self.fence.take().map(|(it, _)| it).or_else(|| Fence::new(self.worker, memory).ok());
@@ -157,6 +163,20 @@ impl Supervisor {
 }
 
 impl Listener {
+    fn concerns_worker(&self, call: &HeldCall) -> bool {
+        match call.number {
+            libc::SYS_connect => self.has_connected.set(true),
+            libc::SYS_mmap if maps_data(call) => self.shares_data.update(|it| it.map(|_| true)),
+            libc::SYS_sendto if call.arguments[5] as u32 != 0 => return true,
+            _ => {}
+        }
+        // Until one has connected, a local socket is taken to lead to its relatives.
+        let may_reach_server = || call.sends_locally().is_some_and(|is_local| !is_local || self.has_connected.get());
+        let is_on_file = |link| fs::read_link(link).is_ok_and(|it| is_file(&it));
+        call.descriptor().is_none_or(|link| !SENDERS.contains(&call.number) && is_on_file(link))
+            || (self.shares_data.get() == Some(true) && may_reach_server())
+    }
+
     fn take(&self) -> Option<HeldCall> {
         // SAFETY: it holds only numbers, and the kernel fills it in.
         let notice = unsafe {
@@ -191,14 +211,16 @@ impl Listener {
     }
 }
 
-/// A new fork writes to its own `/proc/PID/mem`. No cut can be taken while it has that open, so that write must not wait
-/// behind another child's, which waits for a cut.
-fn may_be_on_file(call: &HeldCall) -> bool {
-    let Some((_, argument)) = WRITERS.iter().find(|(number, _)| *number == call.number) else { return true };
-    let path = fs::read_link(format!("/proc/{}/fd/{}", call.thread, call.arguments[*argument] as i32));
-    path.is_ok_and(|it| {
-        it.is_absolute() && !it.starts_with("/proc") && (!it.starts_with("/dev") || it.starts_with("/dev/shm"))
-    })
+fn is_file(path: &Path) -> bool {
+    path.is_absolute() && !path.starts_with("/proc") && (!path.starts_with("/dev") || path.starts_with("/dev/shm"))
+}
+
+/// For an `mmap` that is shared. The C library maps its tables so, and its semaphores.
+fn maps_data(call: &HeldCall) -> bool {
+    let [_, size_bytes, access, _, descriptor, _] = call.arguments;
+    let is_systems = |path: PathBuf| path.starts_with("/usr") || path.starts_with("/lib");
+    let path = || fs::read_link(format!("/proc/{}/fd/{}", call.thread, descriptor as i32));
+    size_bytes != size_of::<libc::sem_t>() && (access as i32 & libc::PROT_WRITE != 0 || !path().is_ok_and(is_systems))
 }
 
 /// Whether a cut of the worker could hold this thread where it is. The parent of a `vfork` cannot be stopped.

@@ -136,7 +136,6 @@ pub static FILTERS: LazyLock<[Filter; 3]> = LazyLock::new(|| {
         // Nothing sees what a ring does. Programs do without, as they must in most containers.
         (SYS_io_uring_setup, Condition::Refused),
         (SYS_connect, Condition::Always),
-        (SYS_sendto, Condition::HasAnyBit(5, u32::MAX)),
         (SYS_ioctl, Condition::Equals(1, TIOCSPGRP as u32)),
     ];
     let probes = BY_PROCESS.iter().filter_map(|(number, arguments)| {
@@ -171,7 +170,7 @@ pub fn translate_group(call: &HeldCall) -> Option<usize> {
 pub fn connects(call: &HeldCall) -> bool {
     let place = match call.number {
         SYS_connect => 1,
-        SYS_sendto => 4,
+        SYS_sendto if call.arguments[5] as u32 != 0 => 4,
         _ => return false,
     };
     let (address, family) = (call.arguments[place], (AF_UNIX as sa_family_t).to_ne_bytes());

@@ -121,7 +121,8 @@ fn start_thread() -> io::Result<()> {
 
 fn enrol(command: u64) {
     let holds_all = MAY_BE_DISPLACED.load(SeqCst) || displaced::has_any() || super::lost::has_any();
-    _ = socket().enrol(&calls::FILTERS[if SAVES_NOTHING.load(SeqCst) { 2 } else { holds_all.into() }], command);
+    let filter = &calls::FILTERS[if SAVES_NOTHING.load(SeqCst) { 2 } else { holds_all.into() }];
+    _ = socket().enrol(filter, command, command == RESTORED || upwell_interpose::shares_data());
 }
 
 /// Where the work item's file of this name is, or is to be.

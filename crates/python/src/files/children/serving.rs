@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use upwell_client::write_lease;
+use upwell_client::{Worker, write_lease};
 use upwell_link::supervisor::{Answer, HeldCall, Link};
 use upwell_snapshot::incarnation;
 
@@ -181,6 +181,10 @@ pub fn serve() {
                 super::signals::expect(&call, signal, || _ = super::has_changes().then(leave_to_history));
                 _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &send_signal(&call))));
             }
+            Ok(Step::Sends(call)) => {
+                crate::inputs::session().inspect(|session| Worker(session).catch_up_with_inputs());
+                _ = with_state(|_| (life == incarnation()).then(|| link.answer(&call, &Answer::Pass)));
+            }
             Ok(Step::Maps(call, subject)) => {
                 let give =
                     |answer| with_state(|_| life == incarnation() && link.answer(&call, &answer).unwrap_or(false));
@@ -209,6 +213,8 @@ enum Step {
     /// A copier's files have gone without a cut for long enough.
     Overdue,
     Signals(HeldCall, i32),
+    /// It may show what the worker has stored in memory that they share.
+    Sends(HeldCall),
     Maps(HeldCall, Subject),
 }
 
@@ -308,6 +314,12 @@ impl State {
         // No cut from before that may be the last, or a restore would not know that it may have.
         if calls::connects(call) && !super::HAVE_CONNECTED.swap(true, SeqCst) && super::has_changes() {
             return Ok(Step::NeedsCut(call.thread));
+        }
+        if call.sends_locally().is_some() {
+            return match upwell_interpose::shares_data() {
+                true => Ok(Step::Sends(*call)),
+                false => link.answer(call, &Answer::Pass).map(|_| Step::Answered),
+            };
         }
         if let Some(subject) = Subject::of(call) {
             return Ok(Step::Maps(*call, subject));
