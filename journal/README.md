@@ -235,6 +235,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F2850](bugs/F2850-append-passes-for-anothers.md): an appended line was lost if another's had the same bytes.
 - [F2851](bugs/F2851-equal-line-in-the-write.md): an equal line passes for one whose write was cut short. **Still open, in whole or in part.**
 - [F4304](bugs/F4304-threads-append-twice.md): an actor's threads that shared an open file doubled lines, and lost others.
+- [F4700](bugs/F4700-first-store-lost-in-a-replay.md): a threaded actor's replay gave a fork a private map, and so lost its store.
 - [F4305](bugs/F4305-appended-script-is-busy.md): a script that had just been appended to was "text file busy".
 - [F4650, F4651](bugs/F4650-orphan-stores-with-no-cut.md): a map had draws that its task did not return.
 - [F3400](bugs/F3400-power-cut-loses-appended-lines.md): a power cut lost appended lines that had been acknowledged.

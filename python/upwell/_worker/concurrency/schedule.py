@@ -33,6 +33,10 @@ _RESTART = 8
 """A replay kept only this many of the entries before."""
 FINALIZED = 9
 """A finalizer made the call that has this digest."""
+_STORES = 10
+"""The actor, or a child of its, may have stored to a map."""
+_TELLS_OF_STORES = b"stores"
+"""The name in an anchor. A script whose anchor lacks it has no such entries, whatever was stored."""
 
 Point = tuple[int, int]
 """How often a logical thread's own code has asked to synchronise, and how far into the latest request the logical
@@ -69,7 +73,7 @@ class Script:
         self.total_bytes = self.recorded_bytes
         """Whatever the checkpoints."""
         self._clock_offset_s = 0.0
-        self._is_anchored = False
+        self._is_anchored = self.may_have_stored = False
         self.turns: collections.deque[Entry] = collections.deque()
         """Those of earlier runs that are still to be repeated."""
         self.parts: dict[bytes, Part] = collections.defaultdict(Part)
@@ -95,6 +99,8 @@ class Script:
                 names, ready, _, passed = entry.detail[:4]
                 marks += [(mark, entry.at) for mark in (*passed, *((it, BEGUN) for it in names if is_call(it)))]
                 self.has_raw_input |= bool(ready)
+            if entry.kind == _STORES or (entry.kind == _ANCHOR and entry.logical_thread != _TELLS_OF_STORES):
+                self.may_have_stored = True
             if entry.kind == _RESTART:
                 del entries[entry.detail :]
                 self.has_gaps = True
@@ -155,7 +161,7 @@ class Script:
         """Returns the time. The entry goes ahead of whatever the worker sends next."""
         if not self._is_anchored:
             self._is_anchored = True
-            self.record(_ANCHOR, b"", (0, 0), Recorder.save_timeline())
+            self.record(_ANCHOR, _TELLS_OF_STORES, (0, 0), Recorder.save_timeline())
         at = self.now()
         if self._is_recorded:
             encoded = marshal.dumps((kind, logical_thread, point, at, detail))
@@ -164,9 +170,14 @@ class Script:
             self.total_bytes += len(encoded)
         return at
 
+    def note_stores(self) -> None:
+        if not self.may_have_stored:
+            self.may_have_stored = True
+            self.record(_STORES, b"", (0, 0))
+
     def start_afresh(self) -> None:
         """A checkpoint has been taken, so nothing before it needs replaying."""
-        self.recorded_bytes, self._is_anchored = 0, False
+        self.recorded_bytes, self._is_anchored, self.may_have_stored = 0, False, False
 
 
 def _entries(past: list[PastTurns]) -> Iterator[Entry]:

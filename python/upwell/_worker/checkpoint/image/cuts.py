@@ -366,6 +366,8 @@ class Cuts:
         finally:
             HeldFiles.end()
             thread.attachment = thread.run = None
+            if CoveredChanges.has_any() or ChildChanges.has_lasting():
+                maps.overlapping.note_stores()
 
     def _check_leave(self) -> None:
         """Also once it has been taken, since the other threads have run on in between."""

@@ -528,7 +528,7 @@ class _Overlapping:
     """
 
     def __init__(self) -> None:
-        self.is_in_use = False
+        self.is_in_use = self._is_sparing = False
         self._link = 0
         self._addresses: dict[tuple[str, int], int] = {}
 
@@ -547,11 +547,15 @@ class _Overlapping:
         try:
             if logical_thread:
                 logical_thread.is_pinned = True
+            is_answered = not is_background and run and run.finished
             if past := recall(site):
                 self._look_again(*past[0])
-            elif (is_background or not (run and run.finished)) and not (point and self._is_scripted()):
+            elif not is_answered and not (point and self._is_scripted()):
                 self._look_now(site)
-            elif not (_views or _private or point):
+            elif not is_answered:
+                if not self._turns().script.may_have_stored:  # Whatever this turn leads to is yet to be stored.
+                    _share_again()
+            elif not (_views or _private) and (self._is_sparing or not point):
                 self._spare_files()
             ProtectedMaps.note_copies([self._addresses[key] for key in _saved.keys() & self._addresses.keys()])
         finally:
@@ -575,6 +579,7 @@ class _Overlapping:
 
     def _spare_files(self) -> None:
         """This call's stores were left to cuts, none of which could be restored. They are in the files already."""
+        self._is_sparing = True
         regions = [it for it in _all_mapped() if it.path not in put_back]
         for region in regions:
             if [it.path for it in regions].count(region.path) == 1:
@@ -587,6 +592,8 @@ class _Overlapping:
         made."""
         _end_views(is_news=True)
         _share_again()
+        if not may_have_cuts():
+            self.note_stores()
         if can_protect() or not (mapped := self._list()):
             return _saved.clear()
         if not Recorder.input_stream() and any(it.size_bytes > Recorder.room_bytes() for it in _unsaved(mapped)):
@@ -600,6 +607,11 @@ class _Overlapping:
         record(site, (previous, self._link, entries))
         _sync(mapped)
         outside.save("")
+
+    def note_stores(self) -> None:
+        """Just behind a cut that may let some through, or ahead of a turn whose stores wait for none."""
+        if turns := paths and self._turns():
+            turns.script.note_stores()
 
     def publish(self) -> None:
         """The file has all that was written before the last turn in the log."""
@@ -622,6 +634,7 @@ class _Overlapping:
             _end_views(is_news=True)
             _share_again()
             _saved.clear()
+            self._is_sparing = False
 
     def _is_scripted(self) -> bool:
         turns = self._turns()
