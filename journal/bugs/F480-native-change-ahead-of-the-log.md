@@ -84,7 +84,15 @@ A task or a call in progress now [raises](../raising-on-divergence.md) where it 
 That missed a statement which commits by itself, since nothing had been written ahead of it. A task or an answered call added each such row again, with no warning (`listed/answered_call_adds_another_row.py`).
 Now a task or an open call raises. An actor that had answered dies ahead of a plain `INSERT`, as for any other difference. With a GPU or `on_divergence="warn"` the logged statement stands for it, so the row is there once.
 
-An answered call's `UPDATE` or upsert is still made again, with a warning. One that sets a drawn value brings the table back into line with the actor, and one that adds it counts twice. Either changes one row by the same log entry, and to leave it out or to end the actor would spoil the first.
+An answered call's `UPDATE` or upsert was still made again, with a warning. One that sets a drawn value brings the table back into line with the actor, and one that adds it counts twice. A second reading tried each rule (`listed/answered_call_adds_to_a_row_again.py`).
+
+| Made again | `total = ?` | `total = total + ?`, as an update, an upsert and with a GPU |
+|---|---|---|
+| Always, as before | Right | Twice, in all three |
+| Never | A right actor dies | Once. The actors with no GPU die |
+| **Unless its text computes a column from itself** | Right | Once. The actors with no GPU die |
+
+So the text does tell the usual two apart. Any other update is still made again, with a warning: one that adds by a function, a subquery or a trigger, or whose `WHERE` finds another row the second time. To leave those out is the second rule.
 Inside a transaction the logged commit has always stood for the replay's, so no row came twice.
 
 A second reading found that `INSERT OR IGNORE`, an insert after `WITH` and a column named `ignore` had passed for upserts. Each now counts as a plain insert.

@@ -63,6 +63,7 @@ _BESIDE_NAMES = re.compile(rf"{_BLANK}|[\ufeff'\"`[\]]", re.DOTALL)
 _LASTING_PRAGMAS = "user_version", "schema_version", "application_id"
 _UNBOUND = re.compile(r"Incorrect number of bindings supplied. The current statement uses (\d+)")
 _INSERT = re.compile(r"\binsert\s+(or\s+(?!replace)\w+\s+)?into\b(?!.*\bdo\s+update\b)", re.IGNORECASE | re.DOTALL)
+_INCREMENT = re.compile(r"(?:\bset\s|,)\s*(\w+)\s*=(?:[\w\s.?:@$]+[-+*])?\s*(?:(?!excluded)\w+\.)?\1\b", re.IGNORECASE)
 _SETTING = re.compile(r";*pragma([\w.]+)[=(]")
 
 _ahead: dict[tuple[Any, ...], collections.deque[Outcome]] = {}
@@ -137,8 +138,11 @@ class Outcome(NamedTuple):
 _Found = tuple[Outcome | Request, int]
 
 
-def _is_plain_insert(text: str) -> bool:
-    return Statement("execute", text).verb in ("insert", "with") and bool(_INSERT.search(text))
+def _would_show_twice(text: str) -> bool:
+    """Whether it adds a row, or adds to a column's own value."""
+    if Statement("execute", text).verb not in ("insert", "update", "with"):
+        return False
+    return bool(_INSERT.search(text) or _INCREMENT.search(_BESIDE_NAMES.sub(" ", text)))
 
 
 class Failure:
@@ -666,7 +670,7 @@ class Session:
         is_second = _commits_ahead.get(track) or (has_differed and self._has_written and Recorder.has_changes_ahead())
         if is_second and Nondeterminism.has_drawn():
             notices.refuse(self.path, reason := f"it came to other rows than those which it had added to {self.path}")
-            if _commits_ahead.get(track) and _is_plain_insert(str(what[-1])):
+            if _commits_ahead.get(track) and _would_show_twice(str(what[-1])):
                 notices.diverge(reason)  # Work that goes on from here has the logged statement stand for this one.
                 return _ahead[(*track, _commits_ahead[track].popleft())].popleft(), checksum
         return request, checksum
