@@ -41,6 +41,7 @@ use super::cutting::{self, Outcome::Taken};
 use super::input_log::{InputLog, fill};
 use super::stopwatch::Stopwatch;
 use super::{children, covered, held, loans, repeats};
+use crate::nondeterminism::Nondeterminism;
 
 const TICK: Duration = Duration::from_millis(20);
 /// Blocks stay open for so long after a cut, or for so many times as long as that took.
@@ -259,7 +260,7 @@ fn save_and_open(wanted: &Range<usize>) {
             _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save_by_next_change())
         });
         // A replay would leave out its stores of the past, and so not notice that they differ.
-        (needs_cut || covered::may_differ()).then(held::note_changes);
+        (needs_cut || covered::may_differ() || Nondeterminism::must_read_afresh()).then(held::note_changes);
         segments::await_makers();
         let lends = loans::would_lend();
         let outcome = cutting::without_interpreter(|| {
