@@ -29,6 +29,13 @@ pub const LONGEST_USUAL: Duration = Duration::from_micros(LEAST_MOVE_TIME.as_mic
 /// A work item that moves gets its result home about this many saves later than one that starts at once.
 const SAVES_PER_MOVE: u32 = 3;
 
+/// What one of several transfers gets of an ordinary link.
+const FETCHED_BYTES_PER_US: u64 = 200;
+
+pub fn fetch_time(size_bytes: u64) -> Duration {
+    Duration::from_micros(size_bytes / FETCHED_BYTES_PER_US)
+}
+
 /// The costs that are measured as a shard runs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {

@@ -33,11 +33,10 @@ use self::shares::{Grant, Shares};
 use self::spill_targets::SpillTargets;
 use self::spillback::SpillbackMeter;
 use crate::RunTime;
-use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
+use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME, fetch_time};
 use crate::gpus::Gpus;
 
-/// Work items that have been passed on twice stay, unless none has started for this long.
-/// They must not starve beside idle cores.
+/// A work item that has been passed on twice waits this long for each further move, and goes only to an idle core.
 const RELUCTANCE: Duration = Duration::from_secs(1);
 /// A report lists what tasks hold once they have run for this long.
 pub(crate) const LASTING: Duration = Duration::from_millis(50);
@@ -197,9 +196,10 @@ impl Local {
     }
 
     fn enqueue(&mut self, now: Time, arrival: Arrival, mobility: Mobility, is_forwarded_task: bool) {
-        let Arrival { work_item, program, shape, function, depth, run_time } = arrival;
+        let Arrival { work_item, program, shape, function, depth, run_time, fetched_bytes } = arrival;
         let queue = self.queues.entry((shape, mobility, program)).or_insert_with(|| Queue::new(now, run_time));
         queue.has_forwarded_tasks = is_forwarded_task;
+        queue.refetch_time = fetch_time(fetched_bytes).min(RELUCTANCE);
         queue.note_run_time(run_time);
         queue.admit(depth).push(now, work_item, function);
         self.load.queued += 1;
@@ -396,17 +396,16 @@ impl Local {
     fn movable(&self) -> impl Iterator<Item = (&Key, &Queue, Time)> {
         self.queues.iter().filter_map(|(key @ (shape, mobility, _), queue)| {
             let since = queue.shallowest_since();
-            match mobility {
-                Mobility::Pinned => None,
-                Mobility::OversubscribedTask => Some((key, queue, since + LEAST_MOVE_TIME)),
-                _ if !self.load.capacity.covers(&shape.resources) => Some((key, queue, since)),
-                Mobility::Settled => None,
-                Mobility::Reluctant => Some((key, queue, since.max(queue.served_at) + RELUCTANCE)),
-                Mobility::ForwardedTask => Some((key, queue, queue.visit_ends_at(self.costs, self.task_cores()))),
-                Mobility::Free => {
-                    Some((key, queue, self.asks_at(key, queue, queue.overflows_at(self.costs, self.task_cores()))))
-                }
-            }
+            let at = match mobility {
+                Mobility::Pinned => return None,
+                Mobility::OversubscribedTask => since + LEAST_MOVE_TIME,
+                _ if !self.load.capacity.covers(&shape.resources) => return Some((key, queue, since)),
+                Mobility::Settled => return None,
+                Mobility::Reluctant => since + RELUCTANCE,
+                Mobility::ForwardedTask => queue.visit_ends_at(self.costs, self.task_cores()),
+                Mobility::Free => self.asks_at(key, queue, queue.overflows_at(self.costs, self.task_cores())),
+            };
+            Some((key, queue, at.max(since + queue.refetch_time)))
         })
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Queue {
     pub run_time: Duration,
     /// The same by [`RunTime::quick`].
     quick_time: Duration,
+    /// What it would take another node to fetch the arguments that were fetched here for the latest work item.
+    pub refetch_time: Duration,
     pub began_at: Time,
     pub served_at: Time,
     /// It has been overtaken: see [`super::saving`].
@@ -41,6 +43,8 @@ pub struct Arrival {
     pub function: Function,
     pub depth: u16,
     pub run_time: RunTime,
+    /// Of its large arguments, if it has waited here for them.
+    pub fetched_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]

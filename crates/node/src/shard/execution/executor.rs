@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::{DISPATCH_BATCH_LIFETIME, Finish, NativeAppend, Reply};
 use upwell_protocol::{Duration, Failure, Map, ObjectId, Resources, SessionId, Set, TaskId, Time, Value, earliest};
-use upwell_scheduler::{Mobility, RunTime, RunTimes};
+use upwell_scheduler::{Arrival, Mobility, RunTime, RunTimes};
 use upwell_store::tables::{Crash, During, MoveReason, Progress, Reach, Record, StepId, WorkItem};
 
 use super::actor::ActorInstance;
@@ -108,8 +108,12 @@ impl Executor {
     }
 
     pub fn enqueue(&mut self, now: Time, work_item: &WorkItem, mobility: Mobility) {
+        self.enqueue_fetched(now, work_item, mobility, 0);
+    }
+
+    fn enqueue_fetched(&mut self, now: Time, work_item: &WorkItem, mobility: Mobility, fetched_bytes: u64) {
         let code = work_item.spec().code();
-        let arrival = arrival_of(work_item, self.run_times.estimate(code));
+        let arrival = Arrival { fetched_bytes, ..arrival_of(work_item, self.run_times.estimate(code)) };
         let is_shut_out = mobility == Mobility::Free && self.worker_pool.local.shuts_out(&arrival.shape);
         let is_oversubscribed_task =
             is_shut_out && code.is_some_and(|code| self.run_times.welcomes_oversubscribed_task(code));
@@ -417,9 +421,11 @@ impl Executor {
             return;
         }
         if let Some(task) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_none()) {
-            // Its arguments are here now, so here is best. Only this node knows what an evicted task has printed.
-            let at_most = if self.evicted.contains_key(&id) { Mobility::Settled } else { Mobility::Reluctant };
-            self.enqueue(cx.now, task, mobility_of(task, shard_log.shard).min(at_most));
+            // Only this node knows what an evicted task has printed.
+            let at_most = if self.evicted.contains_key(&id) { Mobility::Settled } else { Mobility::Free };
+            let blobs = task.spec().needs.iter().filter_map(|id| shard_log.tables().objects().value(*id)?.0.blob());
+            let fetched_bytes = blobs.map(|blob| blob.size_bytes).fold(0, u64::saturating_add);
+            self.enqueue_fetched(cx.now, task, mobility_of(task, shard_log.shard).min(at_most), fetched_bytes);
         } else {
             self.evicted.remove(&id);
         }

@@ -42,6 +42,7 @@ pub(crate) fn arrival_of(work_item: &WorkItem, run_time: RunTime) -> Arrival {
         function,
         depth: work_item.depth,
         run_time,
+        fetched_bytes: 0,
     }
 }
 

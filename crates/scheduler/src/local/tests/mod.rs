@@ -10,7 +10,8 @@ use crate::OVERDUE;
 const PROGRAM: CallerId = CallerId { shard: ShardId(1), epoch: Epoch(1), serial: 1 };
 
 fn arrival(work_item: TaskId, shape: Shape, depth: u16, takes: Duration) -> Arrival {
-    Arrival { work_item, program: PROGRAM, shape, function: Function::default(), depth, run_time: takes.into() }
+    let (function, run_time) = (Function::default(), takes.into());
+    Arrival { work_item, program: PROGRAM, shape, function, depth, run_time, fetched_bytes: 0 }
 }
 
 fn work_item(position: u64) -> TaskId {
@@ -78,6 +79,27 @@ fn a_reluctant_work_item_leaves_only_after_a_long_wait() {
     assert_eq!(local.surrender(Time(0) + LEAST_MOVE_TIME, &want(&shape, false), PROGRAM), None);
     assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, true), PROGRAM), None);
     assert_eq!(local.surrender(local.surplus_at().unwrap(), &want(&shape, false), PROGRAM), Some(work_item(0)));
+}
+
+#[test]
+fn a_reluctant_work_item_leaves_though_those_ahead_of_it_keep_starting() {
+    let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
+    for position in 0..2 {
+        local.push(Time(0), arrival(work_item(position), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Reluctant);
+    }
+    local.start(Time(0) + RELUCTANCE / 2);
+    assert_eq!(local.surplus_at(), Some(Time(0) + RELUCTANCE));
+}
+
+#[test]
+fn a_task_stays_by_its_arguments_for_as_long_as_they_would_take_to_follow_it() {
+    let leaves_after = |fetched_bytes| {
+        let mut local = Local::new(Resources::cpus(1));
+        let task = Arrival { fetched_bytes, ..arrival(work_item(0), one_cpu(Class::Task), 0, LEAST_MOVE_TIME) };
+        local.push(Time(0), task, Mobility::Free);
+        local.surplus_at().unwrap() - Time(0)
+    };
+    assert_eq!([0, 4_000_000, 1 << 40].map(leaves_after), [LEAST_MOVE_TIME, Duration::from_millis(20), RELUCTANCE]);
 }
 
 #[test]

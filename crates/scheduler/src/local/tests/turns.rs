@@ -65,7 +65,7 @@ impl Bench {
             let (Work { program, shape, function, takes }, work_item) =
                 (self.kinds[kind].clone(), work_item(self.made.len() as u64));
             self.made.push(kind);
-            let arrival = Arrival { work_item, program, shape, function, depth: 0, run_time: takes.into() };
+            let arrival = Arrival { program, function, ..arrival(work_item, shape, 0, takes) };
             self.local.push(self.now, arrival, Mobility::Free);
         }
     }
