@@ -755,3 +755,7 @@ Others found more between `4111625` and `3082ff7`, by reading, by denser simulat
 ## What `make chaos` expects to fail
 
 Three checks are expected to fail (`XFAIL` R2, R8 and R9), each only for a program that hides its randomness with `unrecorded(saves=False)`. Those labels name past bugs with the same symptoms, not open ones. P5 has a test that is expected to fail too.
+
+## What `make chaos` does
+
+Seven nodes run in private namespaces, each with its own ext4 disk. Five drivers record every request and answer, while faults strike in overlapping storms: kills, freezes, partitions, lossy and narrow links, short memory, power cuts, and disks that are empty, old, torn, corrupt, full or slow. After each storm the cluster has 60 s to recover. A seed fixes the order of faults, but not their timing.

@@ -31,3 +31,15 @@ namespaces. It has not been tried with NFS, GPUs, Slurm's cgroup plugins or the 
 `make test-deployment` checks the manifests against the API's schemas, and then runs their command, variables and probes on four hosts in network namespaces. An actor keeps its state through a rolling restart, and through all four being killed and returning at other addresses. The image has been built once, with Buildah.
 
 Not run: Docker, an API server, a kubelet, cluster DNS, real volumes, `kustomize`, and cgroups of version 2.
+
+## Slurm's signals and failures
+
+Prefer USR1 or USR2, which their child processes ignore too. Work whose children another signal ends is recovered, as is all work after ABRT.
+Do not send a fault's signal, such as SEGV, or those numbered 37 to 42, 63 and 64, which are Upwell's own.
+
+If the script's machine dies: The other nodes cannot tell that from a job
+that is suspended, so they stay until Slurm ends them: with `--no-kill`, use `scancel`. A job that is killed
+outright leaves its folders in the scratch space, and two small files in `~/.upwell`.
+
+Work on a lent machine that has not moved in time is recovered as after a crash. So is, at once,
+a task or an actor that has running child processes, since Slurm's SIGTERM ends those.

@@ -64,3 +64,5 @@ How long a node's loop pauses to copy a recording at the limit of 100,000 entrie
 ## Limits
 
 A recording is limited to 512 MB of values, 100,000 calls and 16 MB of inputs. Long work starts from its last snapshot, which needs the node's libraries and ignores `--step`. After eight failures in a row at one line, a worker records only one a minute. A crash keeps only the inputs read before its last call. Actors with `recovery="restart"` are not recorded.
+
+The node that saw the failure keeps them for a day, up to 1,000 files and 2 GB, under `failures` in its folder. A private node uses `upwell-failures-UID` in the temporary folder.

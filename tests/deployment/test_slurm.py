@@ -43,6 +43,7 @@ NodeName=host[1-5] NodeAddr={SUBNET}.[1-5] CPUs=2 RealMemory=4000
 PartitionName=steady Nodes=host[1-3] PriorityTier=2 Default=YES
 PartitionName=spare Nodes=host[4-5] PriorityTier=1 GraceTime=60
 PartitionName=urgent Nodes=host[4-5] PriorityTier=2
+PartitionName=long Nodes=host[1-5] PriorityTier=1 PreemptMode=REQUEUE
 """
 
 
@@ -269,3 +270,47 @@ def test_a_signal_by_scancel_reaches_the_script_once_and_spares_its_actors(srun)
     for name in "HUP", "INT", "ALRM":
         sh("scancel", f"--signal={name}", job.stdout.readline().strip())
     assert (job.communicate(timeout=PATIENCE_S)[0].split(), job.returncode) == (["2", "2", "2", "1", "2", "14"], 0)
+
+
+@pytest.mark.timeout(600)
+def test_a_job_is_requeued_at_a_preemption_and_at_its_time_limit_and_goes_on_elsewhere(tmp_path):
+    source = """
+        import os, time, ray
+        from support import Counter
+
+        counters = [Counter.options(scheduling_strategy="SPREAD").remote() for _ in range(3)]
+        while not os.path.exists("gate"):
+            counts = ray.get([counter.add.remote() for counter in counters])
+            with open("counts", "a") as file:
+                print(*counts, *sorted(it["NodeManagerHostname"] for it in ray.nodes() if it["Alive"]), file=file)
+            time.sleep(0.1)
+        print("ended")
+    """
+    (tmp_path / "main.py").write_text(textwrap.dedent(source))
+    (counts := tmp_path / "counts").touch()
+    line = f"PYTHONPATH={TESTS} srun {UPWELL} slurm --resume run --network {SUBNET}.0/24 main.py"
+    flags = "--requeue --partition=long --nodes=2-3 --exclusive --time=10 --output=output"
+    job = output("sbatch", "--parsable", *flags.split(), f"--chdir={tmp_path}", "--wrap", line)
+
+    def go_on(minutes):
+        """Slurm would have a requeued job wait for two minutes."""
+        until(lambda: output("squeue", "--noheader", "--format=%t", f"--jobs={job}") == "PD")
+        sh("scontrol", "update", f"JobId={job}", "StartTime=now", f"TimeLimit={minutes}")
+
+    try:
+        until(lambda: "host1 host2 host3" in counts.read_text())
+        sh("sbatch", "--nodelist=host[1-3]", "--exclusive", "--output=/dev/null", "--wrap", "sleep 600")
+        go_on(minutes=1)
+        until(lambda: "host4 host5" in counts.read_text())
+        go_on(minutes=10)
+        before = counts.read_text()
+        until(lambda: counts.read_text().count("\n") > before.count("\n") + 5)
+        (tmp_path / "gate").touch()
+        until(lambda: not output("squeue", "--noheader", f"--jobs={job}"))
+        assert all(it in output("scontrol", "show", "job", job) for it in ("Restarts=2", "JobState=COMPLETED"))
+    finally:
+        sh("scancel", "--user=root")
+        until(lambda: not output("squeue", "--noheader"))
+    rows = [line.split()[:3] for line in counts.read_text().splitlines()]
+    assert rows == [[str(number)] * 3 for number in range(1, len(rows) + 1)]
+    assert (tmp_path / "run/output.log").read_text().splitlines()[-1] == "ended"

@@ -262,6 +262,9 @@ pub struct Node {
     /// [default: this machine's address, and the first free port from 7733]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
+    /// Have "this machine's address" be the one on this interface or subnet, such as ib0 or 10.1.0.0/16
+    #[arg(long)]
+    pub network: Option<String>,
     /// Where other machines reach this node, if not where it listens
     #[arg(long, value_name = "IP:PORT")]
     pub advertise: Option<SocketAddr>,
@@ -416,7 +419,7 @@ fn amounts(text: &str) -> Result<Amounts, String> {
 
 const MAX_NAME_BYTES: usize = 100;
 
-fn job_name(text: &str) -> Result<String, String> {
+pub fn job_name(text: &str) -> Result<String, String> {
     let is_plain = text.chars().all(|it| it.is_alphanumeric() || "-_.=+,@:/".contains(it));
     if text.parse::<ObjectId>().is_ok() || text.parse::<CallerId>().is_ok() {
         Err("it would be taken for an ID".into())

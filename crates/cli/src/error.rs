@@ -26,6 +26,8 @@ pub enum Error {
         "no worker could run here, since `pidfd_open` fails: {0}. It needs Linux 5.3, and a sandbox that allows it"
     )]
     NoPidfds(io::Error),
+    #[error("{host} has no IPv4 address on the network {network}. It has {had}")]
+    NoSuchNetwork { network: String, host: String, had: String },
     #[error("this machine has too few free ports for {0} more nodes")]
     NoPorts(usize),
     #[error("node {number} exited while starting. The end of its log:\n{log}")]

@@ -10,7 +10,7 @@ use upwell_link::memory;
 use upwell_protocol::{Resources, UNIT};
 
 use crate::args::{Amounts, Size};
-use crate::slurm;
+use crate::{error::Error, slurm};
 
 /// The upper end is what the store's allocator can address.
 pub const STORE_BYTES: RangeInclusive<u64> = 1 << 20..=200 << 30;
@@ -74,6 +74,37 @@ pub fn host_name() -> String {
 pub fn own_ip(contact: Option<SocketAddr>) -> IpAddr {
     let by_name = || (host_name(), 0).to_socket_addrs().ok()?.map(|found| found.ip()).find(IpAddr::is_ipv4);
     source_ip(contact.unwrap_or(FAR_AWAY)).or_else(by_name).unwrap_or(Ipv4Addr::LOCALHOST.into())
+}
+
+/// This machine's address on the interface with this name, or in this subnet.
+pub fn ip_on(network: &str) -> Result<IpAddr, Error> {
+    let all = interfaces();
+    let subnet =
+        network.split_once('/').and_then(|(ip, bits)| Some((ip.parse::<Ipv4Addr>().ok()?, bits.parse().ok()?)));
+    let prefix = |ip: Ipv4Addr, bits: u32| u64::from(ip.to_bits()) >> 32_u32.saturating_sub(bits);
+    let is_in = |ip| subnet.is_some_and(|(base, bits)| prefix(base, bits) == prefix(ip, bits));
+    all.iter().find(|(name, ip)| name == network || is_in(*ip)).map(|(_, ip)| (*ip).into()).ok_or_else(|| {
+        let had = Vec::from_iter(all.iter().map(|(name, ip)| format!("{name} ({ip})"))).join(", ");
+        Error::NoSuchNetwork { network: network.into(), host: host_name(), had }
+    })
+}
+
+fn interfaces() -> Vec<(String, Ipv4Addr)> {
+    let (mut first, mut all) = (std::ptr::null_mut(), Vec::new());
+    // SAFETY: the list is read only until it is freed, and an address only as the kind that it says it is.
+    unsafe {
+        if libc::getifaddrs(&mut first) != 0 {
+            return all;
+        }
+        for entry in std::iter::successors(first.as_ref(), |entry| entry.ifa_next.as_ref()) {
+            if entry.ifa_addr.as_ref().is_some_and(|address| i32::from(address.sa_family) == libc::AF_INET) {
+                let ip = u32::from_be(entry.ifa_addr.cast::<libc::sockaddr_in>().read_unaligned().sin_addr.s_addr);
+                all.push((std::ffi::CStr::from_ptr(entry.ifa_name).to_string_lossy().into_owned(), ip.into()));
+            }
+        }
+        libc::freeifaddrs(first);
+    }
+    all
 }
 
 /// Connecting a UDP socket consults the routing table, and sends nothing.

@@ -42,7 +42,8 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     }
     crate::abilities::warn_of_lacks();
     let mut contacts = args.join.as_ref().map(Address::resolve).transpose()?.unwrap_or_default();
-    let own_ip = || machine::own_ip(contacts.first().copied());
+    let chosen_ip = args.network.as_deref().map(machine::ip_on).transpose()?;
+    let own_ip = || chosen_ip.unwrap_or_else(|| machine::own_ip(contacts.first().copied()));
     let (listen, _claim) = match args.listen {
         Some(listen) => (listen, None),
         None => ports::for_lone_node(own_ip()).map(|claim| (claim.endpoint, Some(claim)))?,

@@ -4,10 +4,10 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::{env, ffi::OsString};
 
-use clap::Args;
+use clap::{Args, Parser};
 use serde::Serialize;
 
-use crate::args::Durability;
+use crate::args::{Command, Durability, job_name};
 use crate::error::{At, Error};
 use crate::machine;
 use crate::python::Python;
@@ -23,10 +23,41 @@ pub struct Slurm {
     /// When a submission counts as saved [default: disk]
     #[arg(long)]
     durability: Option<Durability>,
+    /// Keep the cluster's data in this folder, which all machines share, and run the script as a job. The same command
+    /// then goes on with it in a later allocation
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["join", "scratch"])]
+    resume: Option<PathBuf>,
+    /// That job's name [default: the folder's]
+    #[arg(long, requires = "resume", value_parser = job_name)]
+    name: Option<String>,
+    /// As for `upwell submit`
+    #[arg(long, requires = "resume")]
+    pause_on_error: bool,
+    /// The interface or the subnet that the nodes are to use, such as ib0 or 10.1.0.0/16
+    #[arg(long)]
+    network: Option<String>,
+    /// For each `upwell node`, as one word: --node-flag=--http=0.0.0.0:7734. It may be repeated
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true, value_parser = node_flag)]
+    node_flag: Vec<String>,
     /// What would follow `python`: a file or `-m MODULE`, and its arguments
     #[arg(required_unless_present = "join", trailing_var_arg = true, allow_hyphen_values = true)]
     #[serde(skip)]
     script: Vec<OsString>,
+}
+
+/// The rest are this command's to choose.
+const NODE_FLAGS: [&str; 9] =
+    ["cpus", "gpus", "resources", "labels", "rack", "store-bytes", "http", "failure-timeout-s", "longest-timeout-s"];
+
+fn node_flag(text: &str) -> Result<String, String> {
+    let name = text.strip_prefix("--").and_then(|flag| flag.split_once('=')).map(|(name, _)| name);
+    if !name.is_some_and(|name| NODE_FLAGS.contains(&name)) {
+        return Err(format!("expected --NAME=VALUE, for one of {}", NODE_FLAGS.join(", ")));
+    }
+    let parsed = Command::try_parse_from(["upwell", "node", text]);
+    parsed
+        .map(|_| text.into())
+        .map_err(|error| error.to_string().lines().next().unwrap_or_default().replace("error: ", ""))
 }
 
 #[derive(Serialize)]
@@ -38,6 +69,7 @@ struct Options<'a> {
 
 /// This process becomes the Python module that looks after the node and the script.
 pub fn launch(args: &Slurm, python: &Python) -> Result<(), Error> {
+    args.network.as_deref().map(machine::ip_on).transpose()?;
     let options = serde_json::to_string(&Options { args, part: own_part() });
     let options = options.at(args.scratch.as_deref().unwrap_or(&python.executable))?;
     let mut command = python.command("upwell._commands.slurm");

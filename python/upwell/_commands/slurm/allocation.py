@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import re
 import subprocess
@@ -57,11 +58,27 @@ def export_memory(part: int | None) -> None:
 
 def has_ended(job: int) -> bool:
     """Only if Slurm says so."""
-    # The user's own defaults, such as a partition, could hide it.
+    asked = _ask("squeue", "--all", "--noheader", f"--jobs={job}")
+    return not asked.stdout.strip() if asked.returncode == 0 else "Invalid job id" in asked.stderr
+
+
+def time_left_s() -> float:
+    """It is infinite also if Slurm does not say."""
+    asked = _ask("squeue", "--all", "--noheader", "--format=%L", f"--jobs={os.environ['SLURM_JOB_ID']}")
+    if not (left := re.match(r"(?:(\d+)-)?(?:(\d+):)?(\d+):(\d+)", asked.stdout)):
+        return math.inf
+    return sum(int(part or 0) * unit_s for part, unit_s in zip(left.groups(), (86400, 3600, 60, 1), strict=True))
+
+
+def requeue() -> bool:
+    """Returns whether Slurm has agreed, which it does only for a batch job that allows it."""
+    return _ask("scontrol", "requeue", os.environ["SLURM_JOB_ID"]).returncode == 0
+
+
+def _ask(*command: str) -> subprocess.CompletedProcess[str]:
+    # The user's own defaults, such as a partition, could hide a job.
     variables = {name: value for name, value in os.environ.items() if not name.startswith("SQUEUE_")}
     try:
-        command = ["squeue", "--all", "--noheader", f"--jobs={job}"]
-        asked = subprocess.run(command, env=variables, capture_output=True, text=True)
-    except OSError:
-        return False
-    return not asked.stdout.strip() if asked.returncode == 0 else "Invalid job id" in asked.stderr
+        return subprocess.run(command, env=variables, capture_output=True, text=True)
+    except OSError as error:
+        return subprocess.CompletedProcess(command, 1, "", str(error))

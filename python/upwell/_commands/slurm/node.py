@@ -10,24 +10,24 @@ import tempfile
 from collections.abc import Iterator
 
 from upwell import _launch
-from upwell._commands.slurm import LaunchError, signals
+from upwell._commands.slurm import LaunchError, Options, signals
 
 UPWELL = _launch.command("upwell")
 
 
 class Node:
-    def __init__(self, folder: str, flags: tuple[str, ...]) -> None:
-        self._folder, self._is_draining = folder, False
-        self._join = [flag for flag in flags if flag.startswith("--join=")]
-        self._lasting = [flag for flag in flags if flag == "--spot"]
+    def __init__(self, folder: str, first: list[str], lasting: list[str], machine: str) -> None:
+        """`first` has the flags for its first start alone."""
+        self._lasting = [f"--dir={folder}", f"--machine={machine}", f"--die-with={os.getpid()}", *lasting]
+        self._join = [flag for flag in first if flag.startswith("--join=")]
+        self._is_draining = False
         self._listen: list[str] = []
-        self._start(*flags)
+        self._start(*first)
 
     def _start(self, *flags: str) -> None:
-        own = [f"--dir={self._folder}", f"--machine={os.environ['SLURMD_NODENAME']}", f"--die-with={os.getpid()}"]
         with signals.blocked(signals.ALL):
             self._process = subprocess.Popen(
-                [*UPWELL, "node", *own, *flags],
+                [*UPWELL, "node", *self._lasting, *flags],
                 preexec_fn=signals.shield_node,
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
@@ -56,7 +56,7 @@ class Node:
         if self._process.returncode == 0 or self._is_draining or cannot_start:
             return False
         self._join = [f"--join={address}"] if address else self._join
-        self._start(*self._join, *self._listen, *self._lasting)
+        self._start(*self._join, *self._listen)
         return True
 
     def drain(self) -> None:
@@ -69,10 +69,10 @@ class Node:
 
 
 @contextlib.contextmanager
-def running_node(scratch: str | None, *flags: str) -> Iterator[Node]:
+def running_node(options: Options, first: list[str], *lasting: str) -> Iterator[Node]:
     """Afterwards the node is gone, and so is its data."""
-    with tempfile.TemporaryDirectory(prefix="upwell-", dir=scratch) as folder:
-        node = Node(folder, flags)
+    with tempfile.TemporaryDirectory(prefix="upwell-", dir=options.scratch) as folder:
+        node = Node(folder, first, [*options.lasting_flags(), *lasting], os.environ["SLURMD_NODENAME"])
         try:
             yield node
         finally:

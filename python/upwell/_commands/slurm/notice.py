@@ -12,6 +12,9 @@ from pathlib import Path
 
 
 class Notice:
+    OVER = "over"
+    """In place of an address: the first machine will start no cluster."""
+
     def __init__(self, path: Path) -> None:
         self.path = path
 

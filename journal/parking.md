@@ -1,0 +1,19 @@
+# A run that outlives its allocation
+
+**The problem.** `upwell slurm` removed its nodes' data with the allocation, so a time limit ended a run that no dead machine could.
+
+| Where the data is | Why not |
+|---|---|
+| On each machine's disk, copied to the shared folder at a signal | Slurm gives 30 s by default, and nothing at all when a machine fails. Gigabytes would not be copied in time, and the run would go back to its last copy, though its files had gone on |
+| One node in the shared folder that keeps a copy of everything, as with spot machines | Every save would still wait for that folder, and for one machine's link |
+| **Every node's folder in the shared folder** | Chosen. To park is then `upwell down`, and to resume is `upwell up` at other addresses, both of which recovery already covers |
+
+Only the last was built. It has not been run on NFS or Lustre, where a sync may take several times as long as on a local disk. All three copies go to the one file system.
+
+**Another number of machines.** Every folder is started again, since a missing one would leave the cluster waiting for a person. Those beyond the number of machines share them, with no cores, and are drained one by one while the job runs. A folder is removed only after `upwell drain` has succeeded.
+There are always three nodes, so the number of copies that the cluster was founded with suits any later size. The first node is started without `--join`, and the others dial it.
+
+**The time limit.** Slurm requeues a preempted job by itself, but not one whose time is up, and by then that cannot be told from `scancel`. So the first machine asks how long is left, and calls `scontrol requeue` 30 s ahead.
+
+**What was run.** `tests/test_parking.py` takes a job through allocations of 2, 5, 1 and 4 machines, which end by SIGTERM and SIGKILL. It also takes `examples/ppo` through a dead node, a preemption onto fewer machines and a planted bug, and finds each fragment learnt once and each point logged once.
+`tests/deployment/test_slurm.py` has Slurm 22.05 preempt a job onto other hosts, which then meets its time limit.
