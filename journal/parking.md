@@ -11,7 +11,10 @@
 Only the last was built. It has not been run on NFS or Lustre, where a sync may take several times as long as on a local disk. All three copies go to the one file system.
 
 **Another number of machines.** Every folder is started again, since a missing one would leave the cluster waiting for a person. Those beyond the number of machines share them, with no cores, and are drained one by one while the job runs. A folder is removed only after `upwell drain` has succeeded.
-There are always three nodes, so the number of copies that the cluster was founded with suits any later size. The first node is started without `--join`, and the others dial it.
+There are always three nodes, so the number of copies that the cluster was founded with suits any later size.
+
+**Other addresses.** At first every node dialled the first one. But if that had died before the rest, it had lost its vote, and the voters never heard of each other: one run of two under a real Slurm hung so.
+Now each node says where it will listen (`upwell node --gather`), and none starts until it has been told of all.
 
 **The time limit.** Slurm requeues a preempted job by itself, but not one whose time is up, and by then that cannot be told from `scancel`. So the first machine asks how long is left, and calls `scontrol requeue` 30 s ahead.
 

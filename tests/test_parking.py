@@ -1,11 +1,13 @@
 """`upwell slurm --resume`, with its tasks started by hand. deployment/test_slurm.py has it under a real Slurm."""
 
+import contextlib
 import itertools
 import json
 import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -89,7 +91,7 @@ def test_a_job_goes_on_through_allocations_of_other_sizes_however_each_ends(allo
         until(lambda: "has a cluster at" in output())  # noqa: B023
         (tmp_path / f"gate-{stage - 1}").touch()
         until(lambda: f"stage {stage} {machines}.0" in output())  # noqa: B023
-        until(lambda: len(list((tmp_path / "run/nodes").iterdir())) == max(3, machines))  # noqa: B023
+        until(lambda: len(list((tmp_path / "run/nodes").glob("[0-9]"))) == max(3, machines))  # noqa: B023
         if stage == 0:
             rivals, said = allocate(2, *words)
             assert statuses_of(rivals) == [1, 0] and "another allocation" in said()
@@ -108,6 +110,30 @@ def test_a_job_goes_on_through_allocations_of_other_sizes_however_each_ends(allo
     tasks, output = allocate(2, *words)
     assert statuses_of(tasks) == [5, 0] and "has ended already" in output()
     assert json.loads((tmp_path / "run/run.json").read_text())["name"] == "run"
+
+
+def test_machines_find_each_other_anew_though_the_first_had_died_before_the_rest(allocate, tmp_path):
+    write_files(tmp_path, {"train.py": TRAINING})
+    tasks, output = allocate(3, "train.py")
+    until(lambda: "stage 0" in output())
+    signal_all(tasks[:1], signal.SIGKILL)
+    (tmp_path / "gate-0").touch()
+    until(lambda: "199" in (tmp_path / "steps").read_text().split())
+    signal_all(tasks, signal.SIGKILL)
+    statuses_of(tasks)
+    with contextlib.ExitStack() as taken:
+        for port in re.findall(r":(\d+)", (tmp_path / "run/address").read_text()):
+            until(lambda: not is_taken(int(port)))  # noqa: B023
+            taken.enter_context(socket.create_server(("127.0.0.1", int(port))))
+        for stage in 1, 2, 3:
+            (tmp_path / f"gate-{stage}").touch()
+        tasks, output = allocate(2, "train.py")
+        assert statuses_of(tasks) == [5, 0], output()
+    assert (tmp_path / "steps").read_text().split() == list(map(str, range(400)))
+
+
+def is_taken(port):
+    return any(it.laddr.port == port and it.status == psutil.CONN_LISTEN for it in psutil.net_connections("tcp"))
 
 
 @pytest.mark.parametrize(

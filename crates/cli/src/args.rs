@@ -314,6 +314,9 @@ pub struct Node {
     /// Ends when this process does
     #[arg(long, hide = true, value_name = "PID")]
     pub die_with: Option<u32>,
+    /// Says where it will listen, and reads from stdin an address with more nodes to join
+    #[arg(long, hide = true)]
+    pub gather: bool,
 }
 
 pub type Labels = BTreeMap<String, String>;

@@ -11,7 +11,7 @@ use upwell_runtime::{Listening, Options};
 use upwell_watch::Site;
 
 use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
-use crate::error::Error;
+use crate::error::{At, Error};
 use crate::machine::{self, Share};
 use crate::python::Python;
 use crate::{ports, rotation, say, target, watch};
@@ -67,6 +67,9 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
     if let Some(log) = &args.log {
         rotation::keep_short(log.clone());
     }
+    if args.gather {
+        contacts.extend(gather(listen)?);
+    }
     let options = Options {
         dir: Some(dir.clone()),
         listen,
@@ -105,6 +108,14 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
             });
         }
     })?)
+}
+
+/// When all nodes move at once, each must be told of all, since any of them may have lost its vote.
+fn gather(listen: SocketAddr) -> Result<Vec<SocketAddr>, Error> {
+    say(format_args!("This node listens on {listen} once it has been told of the others"));
+    let mut line = String::new();
+    std::io::stdin().read_line(&mut line).at(Path::new("/dev/stdin"))?;
+    Ok(line.trim().parse::<Address>()?.resolve()?.into_iter().filter(|other| *other != listen).collect())
 }
 
 /// Until the cluster is on the disk, a founder that is started again must still be able to found it.

@@ -13,6 +13,8 @@ from upwell import _launch
 from upwell._commands.slurm import LaunchError, Options, signals
 
 UPWELL = _launch.command("upwell")
+GATHER = "--gather"
+"""A node that is started with this waits for `Node.introduce`."""
 
 
 class Node:
@@ -29,12 +31,22 @@ class Node:
             self._process = subprocess.Popen(
                 [*UPWELL, "node", *self._lasting, *flags],
                 preexec_fn=signals.shield_node,
-                stdin=subprocess.DEVNULL,
+                stdin=subprocess.PIPE if GATHER in flags else subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 text=True,
             )
         if endpoint := self._await_word("listens on"):
             self._listen = [f"--listen={endpoint}"]
+
+    def endpoint(self) -> str:
+        if not self._listen:
+            raise LaunchError("a node could not start")
+        return self._listen[0].partition("=")[2]
+
+    def introduce(self, address: str) -> None:
+        assert self._process.stdin
+        with contextlib.suppress(BrokenPipeError), self._process.stdin as pipe:
+            print(address, file=pipe)
 
     def founded_address(self) -> str:
         if address := self._await_word("Address:"):

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import functools
 import json
 import os
 import shutil
@@ -20,7 +21,7 @@ from pathlib import Path
 from typing import Any
 
 from upwell._commands.slurm import LaunchError, Options, allocation, signals, waiting
-from upwell._commands.slurm.node import UPWELL, Node
+from upwell._commands.slurm.node import GATHER, UPWELL, Node
 from upwell._commands.slurm.notice import Notice
 
 PARKED = os.EX_TEMPFAIL
@@ -29,6 +30,8 @@ _MIN_NODES = 3
 _SPARE_STORE_BYTES = 256 << 20
 _REQUEUE_AHEAD_S = 30
 _ASK_SLURM_EVERY_S = 300
+_CALL = "gathering at "
+"""In the notice, ahead of the first node's address: the others are to say where they will listen."""
 _WARNINGS = signal.SIGUSR1, signal.SIGUSR2
 
 
@@ -38,6 +41,7 @@ class Run:
     def __init__(self, folder: str) -> None:
         self.folder = Path(folder).absolute()
         self.key, self.nodes = self.folder / "cluster.key", self.folder / "nodes"
+        self.endpoints = self.nodes / "endpoints"
 
     def facts(self) -> dict[str, Any]:
         with contextlib.suppress(FileNotFoundError):
@@ -109,16 +113,26 @@ def _lead(run: Run, home: Path, notice: Notice, options: Options, machines: int,
     slots, heard = run.slots(machines), _hear_signals()
     os.environ["UPWELL_KEY_FILE"] = str(run.key)
     with contextlib.ExitStack() as stack:
-        nodes = [_start(stack, run, options, 0, machines, f"--durability={options.durability or 'disk'}")]
-        notice.post(address := nodes[0].founded_address())
-        fingerprint = address.partition("/")[2]
-        nodes += [
-            _start(stack, run, options, it, machines, f"--join={address}") for it in slots[1:] if not it % machines
-        ]
+        start = functools.partial(_start, stack, run, options, machines)
+        own = [slot for slot in slots[1:] if not slot % machines]
+        if fingerprint := run.facts().get("cluster"):
+            shutil.rmtree(run.endpoints, ignore_errors=True)
+            run.endpoints.mkdir()
+            nodes = [start(0, GATHER)]
+            notice.post(_CALL + (address := f"{nodes[0].endpoint()}/{fingerprint}"))
+            nodes += [start(slot, f"--join={address}", GATHER) for slot in own]
+            address = f"{','.join(_endpoints(run, len(slots), heard))}/{fingerprint}"
+            for node in nodes:
+                node.introduce(address)
+        else:
+            nodes = [start(0, f"--durability={options.durability or 'disk'}")]
+            fingerprint = (address := nodes[0].founded_address()).partition("/")[2]
+            nodes += [start(slot, f"--join={address}") for slot in own]
+        notice.post(address)
 
         def gathered() -> list[dict[str, Any]] | None:
             for node in nodes:
-                node.keep_running(address if node is not nodes[0] else None)
+                node.keep_running(address if node is not nodes[0] or run.facts() else None)
             return [] if heard else waiting.ready_nodes(address, len(slots))
 
         ready = waiting.until(gathered, f"not all {len(slots)} nodes have joined; all machines must share {run.folder}")
@@ -129,7 +143,7 @@ def _lead(run: Run, home: Path, notice: Notice, options: Options, machines: int,
         notice.post(address)
         (run.folder / "address").write_text(address)
         name = run.facts().get("name") or options.name or _name_of(run.folder)
-        run.note(name=name)
+        run.note(name=name, cluster=fingerprint)
         print(f"upwell: the job {name} has a cluster at {address}", file=sys.stderr, flush=True)
         threading.Thread(target=_drain, args=(run, address, spare), daemon=True).start()
         if "script" not in run.facts():
@@ -154,11 +168,27 @@ def follow(home: Path, options: Options, machines: int) -> None:
         return
     heard, own = _hear_signals(), [slot for slot in run.slots(machines) if slot % machines == rank]
     with contextlib.ExitStack() as stack:
-        nodes = [_start(stack, run, options, slot, machines, f"--join={address}") for slot in own]
+        is_called = address.startswith(_CALL)
+        first = f"--join={address.removeprefix(_CALL)}", *[GATHER] * is_called
+        nodes = [_start(stack, run, options, machines, slot, *first) for slot in own]
         while not heard and notice.stands() and (latest := notice.address()) != Notice.OVER:
-            for node in nodes:
+            if is_called and latest not in (None, address):
+                for node in nodes:
+                    node.introduce(str(latest))
+                is_called = False
+            for node in () if is_called else nodes:
                 node.keep_running(latest)
             time.sleep(waiting.WATCH_POLL_S / 4)
+
+
+def _endpoints(run: Run, count: int, heard: list[int]) -> list[str]:
+    """Of all nodes, unless a signal comes first."""
+
+    def posted() -> list[str] | None:
+        endpoints = os.listdir(run.endpoints)
+        return endpoints if heard or len(endpoints) >= count else None
+
+    return waiting.until(posted, f"not all {count} nodes have started; all machines must share {run.folder}")
 
 
 def _hear_signals() -> list[int]:
@@ -167,15 +197,17 @@ def _hear_signals() -> list[int]:
     return heard
 
 
-def _start(stack: contextlib.ExitStack, run: Run, options: Options, slot: int, machines: int, first: str) -> Node:
+def _start(stack: contextlib.ExitStack, run: Run, options: Options, machines: int, slot: int, *first: str) -> Node:
     """A machine's further nodes run no work. Their data is no more at its mercy than any other's."""
     machine, flags = os.environ["SLURMD_NODENAME"], options.lasting_flags()
     if slot >= machines:
         flags = [it for it in flags if it.startswith(("--network", "--failure-timeout-s", "--longest-timeout-s"))]
         machine, flags = f"{machine}+{slot}", [*flags, "--storage-only", f"--store-bytes={_SPARE_STORE_BYTES}"]
     run.nodes.mkdir(mode=0o700, exist_ok=True)
-    node = Node(str(run.nodes / str(slot)), [first], [*flags, f"--key-file={run.key}"], machine)
+    node = Node(str(run.nodes / str(slot)), list(first), [*flags, f"--key-file={run.key}"], machine)
     stack.callback(node.kill)
+    if GATHER in first:
+        (run.endpoints / node.endpoint()).touch()
     return node
 
 
