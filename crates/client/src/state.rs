@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use upwell_link::Spinner;
-use upwell_protocol::session::{Op, Request};
+use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, Time};
 use upwell_session::{self as session, CaptureStage, Fault, Output, Role, Staged, Urgency};
@@ -23,6 +23,7 @@ use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
 use crate::worker::footprint::Footprint;
+use crate::worker::lead;
 use crate::worker::pool::Pool;
 
 /// The submissions of a burst share writes, within these two limits.
@@ -293,6 +294,9 @@ impl State {
         while let Some(heard) = self.connection.as_mut().map_or(Ok(None), Connection::hear)? {
             match heard {
                 Heard::Reply(reply, deliveries) => {
+                    if matches!(reply, Reply::Unsaved) {
+                        self.session.set_exposed(lead::is_exposed());
+                    }
                     if let Err(fault) = self.session.handle_reply(now, reply, deliveries) {
                         self.handle_fault(fault);
                     }

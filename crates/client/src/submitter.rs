@@ -130,6 +130,7 @@ impl Submitter {
             state = self.exchange.wait(host, Want::Room, None)?;
         }
         let session = state.speak();
+        session.set_exposed(crate::lead::is_exposed());
         let op = op(session.next_id(), session.program_for(context));
         // A confirmation would be taken to cover the requests that it has overtaken.
         let purpose = match purpose {

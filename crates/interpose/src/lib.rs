@@ -30,10 +30,10 @@ pub use self::identity::set_identifier;
 pub use self::platform::is_in_installation;
 pub use self::platform::{
     POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, call_if, disarm, exempt, has_postponed_signals,
-    hold_handlers, is_accounted_for, is_claimed, is_exempt, is_in_handler, is_installed, is_recorded_caller,
-    is_rewritten, is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded, may_use_engine, note_secret,
-    obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client, set_claimed, set_excuse, shares_data, start,
-    suspend_watch, take_look, take_secret, watch_for_secrets,
+    hold_handlers, is_accounted_for, is_claimed, is_exempt, is_exposed, is_in_handler, is_installed,
+    is_recorded_caller, is_rewritten, is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded,
+    may_use_engine, note_secret, obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client, set_claimed,
+    set_excuse, shares_data, start, suspend_watch, take_look, take_secret, watch_for_secrets,
 };
 pub use self::report::{Cause, cause, count, note, set_listener, take, take_draw, take_threads};
 
@@ -81,6 +81,8 @@ pub enum Showing {
     Send,
     /// In any other way.
     Change,
+    /// Perhaps before the gate is asked again, or by no call at all.
+    Early,
 }
 
 /// How much of what a thread does is somebody else's to account for, whether or not it is claimed.

@@ -75,6 +75,10 @@ pub fn sends_to_client(_: &crate::Syscall) -> Option<bool> {
     None
 }
 
+pub fn is_exposed() -> bool {
+    true
+}
+
 pub fn shares_data() -> bool {
     true
 }

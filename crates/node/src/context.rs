@@ -28,6 +28,7 @@ pub(crate) struct Commons {
     pub outbox: Outbox,
     pub event_buffer: EventBuffer,
     pub replays_go_first: bool,
+    pub workers_run_ahead: bool,
     pub memory_pressure: MemoryPressure,
     pub hook: Option<Hook>,
 }
@@ -51,6 +52,7 @@ impl Commons {
             event_buffer,
             hook,
             replays_go_first,
+            workers_run_ahead,
             memory_pressure,
             freshness,
         } = self;
@@ -65,6 +67,7 @@ impl Commons {
             event_buffer,
             hook,
             replays_go_first: *replays_go_first,
+            workers_run_ahead: *workers_run_ahead && view.as_ref()?.cluster_config.durability != Durability::None,
             memory_pressure: *memory_pressure,
         })
     }
@@ -84,6 +87,7 @@ pub(crate) struct Context<'a> {
     pub outbox: &'a mut Outbox,
     pub event_buffer: &'a mut EventBuffer,
     pub replays_go_first: bool,
+    pub workers_run_ahead: bool,
     memory_pressure: MemoryPressure,
     pub hook: &'a Option<Hook>,
 }

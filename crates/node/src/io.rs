@@ -23,6 +23,8 @@ pub struct Config {
     pub limits: Limits,
     /// Whether a worker that is replaying can be put ahead of the others on its machine.
     pub replays_go_first: bool,
+    /// Its workers submit and read with no wait for the log, behind their output gates.
+    pub workers_run_ahead: bool,
 }
 
 #[derive(Debug)]

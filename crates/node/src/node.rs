@@ -52,7 +52,7 @@ enum Stage {
 
 impl Node {
     pub fn new(config: Config, disk: DiskImage, now: Time) -> Self {
-        let Config { info, found, mut contacts, seed, limits, replays_go_first } = config;
+        let Config { info, found, mut contacts, seed, limits, replays_go_first, workers_run_ahead } = config;
         let me = info.peer;
         // Whatever is there belongs to a cluster, even if the record of which has gone.
         let found = found.filter(|_| disk.log.is_empty() && disk.blobs.is_empty());
@@ -83,6 +83,7 @@ impl Node {
                 outbox,
                 event_buffer: EventBuffer::default(),
                 replays_go_first,
+                workers_run_ahead,
                 hook: None,
             },
             watermarks,

@@ -26,7 +26,15 @@ impl Pair {
             let (machine, resources, labels) = (index.to_string(), Resources::cpus(1), Default::default());
             let info = NodeInfo { peer: peer(index), machine, rack: None, resources, labels };
             let (found, contacts) = ((index == 0).then_some(cluster_config), vec![peer(0).address]);
-            let config = Config { info, found, contacts, seed: 1, limits: Limits::default(), replays_go_first: false };
+            let config = Config {
+                info,
+                found,
+                contacts,
+                seed: 1,
+                limits: Limits::default(),
+                replays_go_first: false,
+                workers_run_ahead: false,
+            };
             Node::new(config, DiskImage::default(), Time(1))
         });
         let mut pair = Pair { nodes, now: Time(1) };

@@ -281,6 +281,8 @@ pub enum Op {
     WillAppend(NativeAppend),
     /// It has done so, or its replay has passed over that.
     HasAppended(NativeAppend),
+    /// Follows each [`Op::Restored`] of an engine that knows [`Reply::Unsaved`]. An image may hold an older one.
+    KnowsLead,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -457,6 +459,7 @@ impl Op {
             | Op::Append(_)
             | Op::Synced(_)
             | Op::AwaitSave
+            | Op::KnowsLead
             | Op::Disown
             | Op::LetGo(_)
             | Op::Decline
@@ -676,6 +679,10 @@ pub enum Reply {
         number: u64,
         outcome: Appended,
     },
+    /// The worker may run ahead of the log, behind its output gate. It follows the welcome, and [`Op::KnowsLead`].
+    MayRunAhead,
+    /// What follows may show what is not saved. Nothing outside may learn of it before an [`Op::AwaitSave`] is answered.
+    Unsaved,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,8 +36,10 @@ pub fn require(condition: bool, otherwise: Invalid) -> Result<(), Invalid> {
 impl Request {
     pub fn validate(&self, caller: CallerId, is_driver: bool) -> Result<(), Invalid> {
         // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
-        let is_a_workers =
-            matches!(self.op, Op::Retire | Op::Follow(_) | Op::Outdated | Op::Cut(_) | Op::Append(_) | Op::Synced(_));
+        let is_a_workers = matches!(
+            self.op,
+            Op::KnowsLead | Op::Retire | Op::Follow(_) | Op::Outdated | Op::Cut(_) | Op::Append(_) | Op::Synced(_)
+        );
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && !id.is_farewell(), Invalid::ForeignId(id));
         match &self.op {

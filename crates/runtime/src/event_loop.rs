@@ -205,6 +205,7 @@ impl<C: Core> EventLoop<C> {
                 ..Limits::default()
             },
             replays_go_first: threads::may_raise_priority(),
+            workers_run_ahead: workers_run_ahead()?,
         };
         let tcp = host.tcp.as_ref().map(|tcp| tcp.try_clone()).transpose()?;
         let voucher = tcp.as_ref().map(|_| Voucher::start(peer, host.tls.clone(), options.timeouts)).transpose()?;
@@ -625,6 +626,15 @@ impl<C: Core> EventLoop<C> {
 fn writer(volumes: &mut Option<[VolumeWriter; 2]>, volume: Volume) -> &mut VolumeWriter {
     let [log, coordinator] = volumes.as_mut().expect("the node has a disk");
     if volume == Volume::Log { log } else { coordinator }
+}
+
+/// It spares a task each wait for a save. It is off until it has passed the checks in journal/workers-run-ahead.md.
+fn workers_run_ahead() -> io::Result<bool> {
+    match std::env::var("UPWELL_WORKERS_WAIT").unwrap_or_default().as_str() {
+        "0" => Ok(true),
+        "" | "1" => Ok(false),
+        other => Err(io::Error::other(format!("UPWELL_WORKERS_WAIT must be 0 or 1, not {other:?}"))),
+    }
 }
 
 /// The usual number is for every 32 cores.

@@ -60,6 +60,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         | Op::Uncover
         | Op::Inexact(_)
         | Op::Obstructed(_)
+        | Op::KnowsLead
         | Op::AwaitSave => Class::Free,
         _ => Class::Follower,
     }
@@ -669,7 +670,9 @@ impl<I: RecordedInputs> Session<I> {
         self.write_by = None;
         self.work.go_on_from_cut();
         self.inputs.go_on_from_cut(&self.work.begun());
+        self.lead.go_on_from_cut();
         self.requests.send(&mut self.outputs, None, false, Op::Restored, Vec::new());
+        self.requests.send(&mut self.outputs, None, false, Op::KnowsLead, Vec::new());
         self.requests.send(&mut self.outputs, None, false, Op::Hold(holds), Vec::new());
         for step in self.work.begun() {
             let input_stream = self.work.input_stream_of(Some(step));

@@ -2,33 +2,100 @@
 //!
 //! The log is saved in order, and a session is served in order. So a number says it all: that of the first request
 //! whose confirmation would cover everything so far.
+//!
+//! A worker that *runs ahead* waits for no save as it submits or reads, since its output gate waits in their place. One
+//! that is *exposed* can show things with no call that a gate could hold, so it is told nothing until that is saved.
 
-use upwell_protocol::session::Op;
+use std::collections::VecDeque;
 
-use crate::{RecordedInputs, Session, Urgency, Want};
+use upwell_protocol::Time;
+use upwell_protocol::session::{Op, Reply};
+
+use crate::{Delivery, Fault, RecordedInputs, Session, Urgency, Want};
 
 #[derive(Clone, Default)]
 pub(crate) struct Lead {
-    /// Covers what the process knows of.
+    /// Covers its orders, and its batches. A program that has chosen to run ahead does not wait for this.
     known: u64,
+    /// Covers what it has read or made by running ahead.
+    ahead: u64,
     /// The last [`Op::AwaitSave`], and the last that has been answered.
     asked: u64,
     answered: u64,
     /// Its node will answer no more, and its libraries have files to finish.
     is_over: bool,
+    is_allowed: bool,
+    is_exposed: bool,
+    /// Replies are withheld until this is answered.
+    withholds_until: u64,
+    /// Each with the answer that it waits for.
+    withheld: VecDeque<(u64, Reply, Vec<Delivery>)>,
 }
 
 impl Lead {
-    pub fn handle_answer(&mut self, number: u64) {
-        self.answered = self.answered.max(number);
-    }
-
     pub fn end(&mut self) {
         self.is_over = true;
     }
+
+    /// In a process that now speaks to another node, which will say again whatever it is to know.
+    pub fn go_on_from_cut(&mut self) {
+        (self.is_allowed, self.withholds_until, self.withheld) = Default::default();
+    }
+}
+
+/// Whether it tells the program nothing new, and so may overtake what is withheld.
+fn only_confirms(reply: &Reply) -> bool {
+    use Reply::*;
+    matches!(reply, Replicated(_) | Saved(_) | Refused { .. } | Appended { .. } | Terminated(_) | Redirect(_))
 }
 
 impl<I: RecordedInputs> Session<I> {
+    /// Call it ahead of each reply and each proposal, unless the process never is. One that becomes so must
+    /// [`Session::catch_up`] first.
+    pub fn set_exposed(&mut self, is_exposed: bool) {
+        self.lead.is_exposed = is_exposed;
+    }
+
+    /// Whether its submissions go on with no wait just now. One that waits for a cut could not be caught up with.
+    pub fn runs_behind_gate(&self) -> bool {
+        self.lead.is_allowed && !self.must_not_lead() && !self.is_gated()
+    }
+
+    /// The workers of a program that has chosen to run ahead have no gate.
+    fn must_not_lead(&self) -> bool {
+        self.lead.is_exposed || self.work.program_ahead.is_some()
+    }
+
+    /// `deliveries` has one for each of [`Reply::values`].
+    pub fn handle_reply(&mut self, now: Time, reply: Reply, deliveries: Vec<Delivery>) -> Result<(), Fault> {
+        match reply {
+            Reply::MayRunAhead => self.lead.is_allowed = true,
+            Reply::Unsaved => {
+                self.lead.ahead = self.requests.last_number + 1;
+                if self.must_not_lead() && self.catch_up_ahead().is_some() {
+                    self.lead.withholds_until = self.lead.ahead;
+                }
+            }
+            Reply::SavedAsOf(number) => {
+                self.lead.answered = self.lead.answered.max(number);
+                while let Some((_, reply, deliveries)) = self.lead.withheld.pop_front_if(|it| it.0 <= number) {
+                    self.pass_on(now, reply, deliveries)?;
+                }
+            }
+            _ if self.lead.answered < self.lead.withholds_until && !only_confirms(&reply) => {
+                self.lead.withheld.push_back((self.lead.withholds_until, reply, deliveries));
+            }
+            _ => self.pass_on(now, reply, deliveries)?,
+        }
+        Ok(())
+    }
+
+    /// Says that a checkpoint has been loaded.
+    pub fn report_restored(&mut self) {
+        self.queue(None, Op::Restored);
+        self.tell(None, Op::KnowsLead);
+    }
+
     /// The process is about to learn of something that may not be saved, or to rely on its next request.
     pub fn note_lead(&mut self) {
         self.lead.known = self.requests.last_number + 1;
@@ -37,6 +104,11 @@ impl<I: RecordedInputs> Session<I> {
     /// The same for a request that has been sent.
     pub(crate) fn note_lead_to(&mut self, number: u64) {
         self.lead.known = self.lead.known.max(number);
+    }
+
+    /// The same, if it is by running ahead that nobody waits for that.
+    pub(crate) fn note_ahead_to(&mut self, number: u64) {
+        self.lead.ahead = self.lead.ahead.max(number);
     }
 
     pub(crate) fn is_saved_as_of(&self, number: u64) -> bool {
@@ -50,15 +122,20 @@ impl<I: RecordedInputs> Session<I> {
 
     /// What to wait for, unless all that the process knows of is saved. It never calls for a cut.
     pub fn catch_up(&mut self) -> Option<Want> {
-        self.await_save(self.lead.known)
+        self.await_save(self.lead.known.max(self.lead.ahead))
     }
 
-    /// The same, and for the inputs that have been sent, unless they wait for a cut.
+    /// The same, for no more than a worker that waits would have waited for by now.
+    pub fn catch_up_ahead(&mut self) -> Option<Want> {
+        self.await_save(self.lead.ahead)
+    }
+
+    /// The same as the first, and for the inputs that have been sent, unless they wait for a cut.
     pub fn catch_up_with_inputs(&mut self) -> Option<Want> {
-        self.await_save(self.lead.known.max(self.requests.last_inputs))
+        self.await_save(self.lead.known.max(self.lead.ahead).max(self.requests.last_inputs))
     }
 
-    /// Whether all of that is saved, together with any cut that it has waited for.
+    /// Whether its orders and its inputs are saved, together with any cut that they have waited for.
     pub fn is_past_confirmed(&self) -> bool {
         self.requests.is_replicated(self.lead.known.max(self.requests.last_inputs))
     }

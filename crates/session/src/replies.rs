@@ -6,8 +6,7 @@ use upwell_protocol::session::Reply;
 use crate::{Answer, CaptureStage, Delivery, Fault, Order, Output, RecordedInputs, Session};
 
 impl<I: RecordedInputs> Session<I> {
-    /// `deliveries` has one for each of [`Reply::values`].
-    pub fn handle_reply(&mut self, now: Time, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), Fault> {
+    pub(crate) fn pass_on(&mut self, now: Time, reply: Reply, mut deliveries: Vec<Delivery>) -> Result<(), Fault> {
         // A later step must read through the node, which then holds what it has read for its replays.
         if matches!(reply, Reply::Run(_) | Reply::DispatchBatch(_)) {
             self.readiness.handle_previews(Vec::new());
@@ -17,7 +16,7 @@ impl<I: RecordedInputs> Session<I> {
             Reply::Terminated(reason) => return Err(Fault::Terminated(reason)),
             Reply::Refused { id, failure } => self.requests.handle_refused(id, failure),
             Reply::Replicated(number) => self.requests.handle_replicated(number),
-            Reply::SavedAsOf(number) => self.lead.handle_answer(number),
+            Reply::SavedAsOf(_) | Reply::MayRunAhead | Reply::Unsaved => unreachable!("those are about the lead"),
             Reply::Saved(number) => self.requests.handle_saved(number),
             Reply::Identity { number, id, replaying } => {
                 if !replaying && let Some(step) = self.requests.end_replay(number) {

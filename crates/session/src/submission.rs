@@ -225,7 +225,10 @@ impl<I: RecordedInputs> Session<I> {
         };
         let step = if matches!(purpose, Purpose::Code | Purpose::Backlog) { None } else { self.speak_for(context) };
         let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.derivable);
-        let needs_save = self.saves && purpose == Purpose::Shown && !is_excused;
+        let is_owed_save = self.saves && purpose == Purpose::Shown && !is_excused;
+        // What no step makes may be refused, and its maker is told that. Declared code has rules of its own.
+        let is_ahead = is_owed_save && step.is_some_and(|step| !step.deterministic) && self.runs_behind_gate();
+        let needs_save = is_owed_save && !is_ahead;
         let (within, is_replaying) = (step.map(|step| step.id), step.is_some_and(|step| step.replaying));
         let is_call = matches!(&op, Op::Submit { spec, .. } if spec.callee().is_some());
         if let Some((starter, _)) = context.input_stream.filter(|_| is_call && within.is_none()) {
@@ -233,7 +236,9 @@ impl<I: RecordedInputs> Session<I> {
         }
         let confirm = needs_save && !is_replaying && context.open_batches == 0;
         let number = self.send(within, confirm, op, blobs);
-        if needs_save && !confirm {
+        if is_ahead {
+            self.note_ahead_to(number);
+        } else if needs_save && !confirm {
             self.note_lead_to(number);
         }
         let ticket = within.filter(|_| is_replaying).map(|step| self.requests.expect_identity(number, step));

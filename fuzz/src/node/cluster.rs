@@ -69,6 +69,7 @@ fn config(node: usize) -> Config {
         seed: 0,
         limits,
         replays_go_first: true,
+        workers_run_ahead: true,
     }
 }
 

@@ -152,7 +152,7 @@ impl Capturer<'_> {
         let Context { open_batches, input_stream, .. } = submitter.contexts.get();
         let mut state = submitter.exchange.open()?;
         state.session.inputs.resume_at(step, cursor).map_err(|_| Error::BadPayload)?;
-        state.speak().tell(None, Op::Restored);
+        state.speak().report_restored();
         drop(state);
         let Order::Run(run, _) = Worker(self.0).next_order(host)? else { return Ok(None) };
         submitter.contexts.set(Context { open_batches, input_stream, ..submitter.contexts.get() });

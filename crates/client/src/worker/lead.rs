@@ -3,6 +3,7 @@
 //! A step may begin before its submission is saved, and a recovery could then give it other arguments, or not have it
 //! at all. Nor would it repeat what any of the work item's threads has read since its last output.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use upwell_protocol::session::Notice;
@@ -18,6 +19,17 @@ use crate::{Error, Host, Plain, Recorder, Worker};
 /// thread.
 const MAX_RIDING_BYTES: usize = 4 << 20;
 const PRINT_PAUSE: Duration = Duration::from_secs(1);
+
+/// A signal's handler may have interrupted the holder of the session's lock.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// For a process that has an output gate. It says whether that could be bypassed just now, and is called with the
+/// session's lock held.
+pub static IS_EXPOSED: OnceLock<fn() -> bool> = OnceLock::new();
+
+pub fn is_exposed() -> bool {
+    IS_EXPOSED.get().is_none_or(|is_exposed| is_exposed())
+}
 
 /// Those that are running, unanswered, and have inputs that are yet to be logged.
 fn steps_with_news(state: &State, with_native_clocks: bool) -> impl Iterator<Item = TaskId> {
@@ -51,7 +63,22 @@ impl<'a> Worker<'a> {
         self.await_log(&Plain, self.behind_gate().and_then(|mut state| state.session.catch_up()));
     }
 
-    /// The same, and for what it has read, unless that waits for a cut.
+    /// The same for what it has learnt by running ahead, whichever program it works for now.
+    pub fn catch_up_ahead(self) {
+        self.catch_up_ahead_in(self.0.submitter.exchange.lock().ok());
+    }
+
+    /// The same for a handler that may have interrupted anything.
+    pub fn catch_up_in_handler(self) {
+        self.catch_up_ahead_in(self.0.submitter.exchange.try_lock_for(LOCK_TIMEOUT));
+    }
+
+    fn catch_up_ahead_in(self, state: Option<Locked>) {
+        let want = state.filter(|state| !state.pool.is_suspended).and_then(|mut it| it.session.catch_up_ahead());
+        self.await_log(&Plain, want);
+    }
+
+    /// The same as the first, and for what it has read, unless that waits for a cut.
     pub fn catch_up_with_inputs(self) {
         let want = self.behind_gate().and_then(|mut state| {
             send_news(&mut state);

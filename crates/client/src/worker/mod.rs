@@ -5,7 +5,7 @@ pub mod effort;
 pub mod footprint;
 pub mod gate;
 pub mod last_words;
-mod lead;
+pub mod lead;
 mod long_steps;
 pub mod nudge;
 mod peers;

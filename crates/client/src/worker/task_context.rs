@@ -143,7 +143,8 @@ impl TaskContext<'_> {
     }
 
     pub fn report_restored(self) -> Result<(), Error> {
-        self.say(Op::Restored)
+        self.0.submitter.exchange.open()?.speak().report_restored();
+        Ok(())
     }
 
     pub fn report_unsure(self) -> Result<(), Error> {

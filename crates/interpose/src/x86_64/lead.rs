@@ -4,7 +4,7 @@
 
 use libc::*;
 
-use super::{descriptors, libraries, outputs, servers, sys};
+use super::{descriptors, lease, libraries, outputs, servers, sharing, sys};
 use crate::hooks::LEAD_GATE;
 use crate::{Effect, Showing, Syscall};
 
@@ -15,13 +15,32 @@ pub fn pass(call: &Syscall, effect: Effect, is_accounted: bool) {
     }
 }
 
+/// Ahead of the observer, which may make a change to a file or take a lock by itself.
+pub fn pass_early(call: &Syscall, effect: Effect) {
+    if super::threads::Start::of(call).is_some_and(|it| !it.is_thread()) {
+        sharing::expect_child();
+    }
+    let is_lock = [SYS_flock, SYS_fcntl].contains(&call.number);
+    if effect == Effect::Change
+        && (is_lock || lease::may_change_file(call))
+        && showing_of(call, false) == Some(Showing::Change)
+    {
+        pass_ahead();
+    }
+}
+
+pub fn pass_ahead() {
+    LEAD_GATE.get().inspect(|hold| hold(Showing::Early));
+}
+
 /// By the time of its system call, glibc has locked the heap.
 pub fn pass_fork() {
+    sharing::expect_child();
     LEAD_GATE.get().inspect(|hold| hold(Showing::Change));
 }
 
 fn showing_of(call: &Syscall, is_accounted: bool) -> Option<Showing> {
-    let is_send = [SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg].contains(&call.number);
+    let is_send = call.number == SYS_connect || sharing::is_send(call);
     match outputs::written_descriptor(call).or(is_send.then_some(call.arguments[0])) {
         Some(descriptor) if descriptors::stays_here(descriptor) => None,
         Some(_) if is_c_librarys_complaint(call) => None,

@@ -44,7 +44,7 @@ fn await_lease() {
     }
 }
 
-fn may_change_file(call: &Syscall) -> bool {
+pub fn may_change_file(call: &Syscall) -> bool {
     outputs::written_descriptor(call).is_some()
         || outputs::begun_file(call).is_some()
         || outputs::changes_metadata(call)

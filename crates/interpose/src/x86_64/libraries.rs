@@ -46,6 +46,12 @@ pub fn is_c_librarys_own(caller: usize) -> bool {
     get().c.code.contains(&caller) && !get().any_call.contains(&caller)
 }
 
+/// Whether the code there is neither the engine's, the interpreter's nor the C library's.
+pub fn is_programs(address: usize) -> bool {
+    let Libraries { engine, interpreter, c, .. } = get();
+    ![engine, interpreter, c].iter().any(|it| it.code.contains(&address))
+}
+
 fn containing(address: usize) -> io::Result<Library> {
     let mut found = None;
     for_each(|_, library| _ = library.code.contains(&address).then(|| found = Some(library)));

@@ -32,7 +32,7 @@ pub use self::lease::call_if;
 pub use self::prompts::prompt;
 pub use self::secrets::{note_secret, suspend_watch, take_look, take_secret, watch_for_secrets};
 pub use self::servers::sends_to_client;
-pub use self::sharing::shares_data;
+pub use self::sharing::{is_exposed, shares_data};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 

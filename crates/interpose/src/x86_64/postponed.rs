@@ -67,8 +67,7 @@ pub fn applies_to(signal: c_int, handler: usize) -> bool {
     use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGPROF, SIGSEGV, SIGSYS, SIGTRAP, SIGURG};
     let is_tied_to_place =
         [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS, SIGABRT, SIGPROF, SIGURG].contains(&signal);
-    let libraries::Libraries { engine, interpreter, c, .. } = libraries::get();
-    !is_tied_to_place && ![engine, interpreter, c].iter().any(|it| it.code.contains(&handler))
+    !is_tied_to_place && libraries::is_programs(handler)
 }
 
 /// Whether the thread could use the engine's session, though it may be in a handler.

@@ -49,11 +49,13 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
     let this = next - SYSCALL.len();
     // SAFETY: the thread has just run an instruction of two bytes there. The other such one is `int 0x80`.
     let is_native = unsafe { *std::ptr::with_exposed_provenance::<[u8; 2]>(this) } == SYSCALL;
-    let is_shared_map = is_native && sharing::look_at(&call);
+    if is_native && sharing::look_at(&call) {
+        side_stack::run(context, lead::pass_ahead);
+    }
     let mut outcome = if is_native { begin(&call, stack, context) } else { Outcome::Escape };
     match &mut outcome {
-        Outcome::Done(result) if is_shared_map => sharing::finish(&call, *result),
-        Outcome::Stub(_, duties) if is_shared_map => *duties |= CORRECT,
+        Outcome::Done(result) if sharing::is_followed(&call) => sharing::finish(&call, *result),
+        Outcome::Stub(_, duties) if sharing::is_followed(&call) => *duties |= CORRECT,
         _ => {}
     }
     let registers = &mut context.uc_mcontext.gregs;
@@ -145,6 +147,7 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
         let (mut rewritten, mut buffer) = (*call, [0; REWRITTEN_PATH_BYTES]);
         REWRITER.get().inspect(|rewrite| rewrite(&mut rewritten, &mut buffer));
         let (is_rewritten, call) = (rewritten.arguments != call.arguments, &rewritten);
+        lead::pass_early(call, effect);
         let observer = OBSERVER.get().filter(|_| names_file);
         let observed = observer.map_or(Verdict::Unknown, |observer| observer.before(call));
         if let Verdict::Answer(result) = observed {
@@ -223,7 +226,6 @@ fn correct(call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
 
 /// The call has returned to its stub.
 fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) {
-    let is_shared_map = call.number == libc::SYS_mmap && sharing::is_map(&call);
     if frame.duties & CORRECT != 0 {
         let was_changed = frame.replaced[0].is_some();
         for (argument, value) in std::mem::take(&mut frame.replaced).into_iter().enumerate() {
@@ -255,7 +257,7 @@ fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) 
             None => report::note(&call),
         }
     }
-    if is_shared_map {
+    if sharing::is_followed(&call) {
         sharing::finish(&call, frame.result);
     }
 }

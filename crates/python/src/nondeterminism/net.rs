@@ -56,6 +56,7 @@ pub fn start() {
     upwell_interpose::set_output_gate(super::output_gate::hold);
     upwell_interpose::set_lead_gate(super::output_gate::hold_for_lead);
     upwell_interpose::set_lease(upwell_client::write_lease::is_held);
+    upwell_client::lead::IS_EXPOSED.get_or_init(|| upwell_interpose::is_exposed);
     upwell_interpose::start();
 }
 

@@ -117,17 +117,25 @@ pub fn hold(call: &Syscall, output: Output) {
 
 /// For every call that others could notice, after any other wait.
 pub fn hold_for_lead(showing: Showing) {
-    let Some(session) = inputs::session().filter(|_| upwell_interpose::may_use_engine()) else { return };
-    inputs::await_nodes_appends();
-    if showing != Showing::Change && Worker(session).has_news_for_lone_node() {
-        Worker(session).send_news();
+    let Some(session) = inputs::session() else { return };
+    let worker = Worker(session);
+    if !upwell_interpose::may_use_engine() {
+        return worker.catch_up_in_handler();
+    }
+    if showing != Showing::Early {
+        inputs::await_nodes_appends();
+    }
+    if matches!(showing, Showing::Print | Showing::Send) && worker.has_news_for_lone_node() {
+        worker.send_news();
     }
     match showing {
-        _ if upwell_client::is_checkpointing() => Worker(session).catch_up(),
-        Showing::Change => Worker(session).catch_up(),
-        Showing::Print => Worker(session).catch_up_with_inputs(),
+        Showing::Early => {}
+        _ if upwell_client::is_checkpointing() => worker.catch_up(),
+        Showing::Change => worker.catch_up(),
+        Showing::Print => worker.catch_up_with_inputs(),
         Showing::Send => await_saved_past(session, true),
     }
+    worker.catch_up_ahead();
 }
 
 fn await_saved_past(session: &Session, with_native_clocks: bool) {

@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 
 use upwell_protocol::session::{Backlog, Reply, Warning};
-use upwell_protocol::{BlobId, Body, Duration, ObjectId, Purpose, SessionId, TaskId, Time, Value, earliest};
+use upwell_protocol::{BlobId, Body, Duration, Lsn, ObjectId, Purpose, SessionId, TaskId, Time, Value, earliest};
 use upwell_store::tables::{Extent, Progress, Record, StepId, WorkItem};
 
 use super::attempt::Attempt;
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, retained_logs};
-use super::cuts;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
 use super::unwinding::Trial;
 use super::vitals::Vitals;
+use super::{cuts, lead};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Mark, ShardLog, Visibility, Waiter};
@@ -247,7 +247,12 @@ impl ActorInstance {
     }
 
     /// The next step to send, with the values that it needs.
-    pub fn next_step(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> Option<(StepId, Vec<Value>)> {
+    pub fn next_step(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        is_older_engine: bool,
+    ) -> Option<(StepId, Vec<Value>)> {
         if self.stalled || self.is_leaving() || self.max_in_flight.is_some_and(|max| self.in_flight.len() >= max) {
             return None;
         }
@@ -276,15 +281,25 @@ impl ActorInstance {
                 return None;
             }
         }
+        let id = StepId { work_item: self.work_item, index };
+        let submitted_at = lead::of_submission(cx, shard_log, id);
+        let has_no_gate = is_older_engine || work_item.spec().runs_ahead;
+        if has_no_gate && submitted_at > Lsn(0) && !shard_log.has_reached(Mark::Replicated, submitted_at) {
+            self.stalled = true;
+            shard_log.wait_for(Mark::Replicated, submitted_at, Deferred::Retry(Waiter::WorkItem(self.work_item)));
+            return None;
+        }
         let needs = if step.is_cut { Vec::new() } else { step.spec.needs.clone() };
         let visibility = Visibility::of_arguments(work_item.spec(), &step.spec);
+        let visibility = visibility.behind_gate(!is_older_engine && lead::suits(cx, work_item));
         let values = shard_log.gather(cx, Waiter::WorkItem(self.work_item), &needs, 0, visibility);
         self.stalled = values.is_err();
         if self.stalled {
             // The arguments of a step that was in a retained log have not travelled with it.
             shard_log.ask_for(cx, needs);
         }
-        let (id, values) = (StepId { work_item: self.work_item, index }, values.ok()?);
+        let values = values.ok()?;
+        shard_log.warn_if_unsaved(cx, self.session, lead::of_order(cx, shard_log, id, visibility));
         self.next = Some(index + 1);
         self.in_flight.push_back(id);
         Some((id, values))

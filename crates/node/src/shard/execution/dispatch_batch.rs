@@ -96,7 +96,7 @@ fn fill(cx: &mut Context, shard_log: &mut ShardLog, local: &mut Local, first: Ru
         let is_wanted = |id: TaskId| shard_log.tables().work_item(id).is_some_and(can_follow);
         let Some(work_item) = local.take_next(&shape, program, is_wanted) else { break };
         let mut run = order(shard_log, StepId { work_item, index: 0 }, Vec::new(), Vec::new());
-        let visibility = Visibility::of_arguments(&run.spec, &run.spec);
+        let visibility = Visibility::of_arguments(&run.spec, &run.spec).behind_gate(cx.workers_run_ahead);
         // A task whose values cannot be shown yet is queued again when they can.
         if let Ok(values) = shard_log.gather(cx, Waiter::WorkItem(work_item), &run.spec.needs[1..], 0, visibility) {
             size_bytes += run.spec.args.len() + values.iter().map(Value::inline_bytes).sum::<usize>();

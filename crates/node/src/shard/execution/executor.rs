@@ -22,7 +22,7 @@ use super::pooling::Pooling;
 use super::recording::record_crash;
 use super::vitals::Vitals;
 use super::worker_pool::{WorkerPool, keeps_resources};
-use super::{captures, carriers, cuts, dispatch_batch, losses, outcome, unwinding};
+use super::{captures, carriers, cuts, dispatch_batch, lead, losses, outcome, unwinding};
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{ShardLog, Visibility, Waiter};
@@ -52,6 +52,8 @@ pub(crate) struct Executor {
     pub references: References,
     /// The workers that are loading a task's savepoint.
     pub restoring: Map<SessionId, TaskId>,
+    /// Restored workers that have not said [`upwell_protocol::session::Op::KnowsLead`].
+    pub older_engines: Set<SessionId>,
     pub testimony: Testimony,
     pub memory_kills: MemoryKills,
     /// The tasks whose replays have differed, and that get no worker which has run others.
@@ -90,6 +92,7 @@ impl Executor {
             pending_checkpoints: PendingCheckpoints::default(),
             references: References::default(),
             restoring: Map::default(),
+            older_engines: Set::default(),
             testimony: Testimony::default(),
             memory_kills: MemoryKills::default(),
             cold_tasks: Set::default(),
@@ -331,8 +334,8 @@ impl Executor {
         if work_item.is_captured() || work_item.current_chain().is_some() {
             return captures::restore_task(cx, shard_log, self, id);
         }
-        let (needs, visibility) =
-            (work_item.spec().needs.clone(), Visibility::of_arguments(work_item.spec(), work_item.spec()));
+        let visibility = Visibility::of_arguments(work_item.spec(), work_item.spec());
+        let (needs, visibility) = (work_item.spec().needs.clone(), visibility.behind_gate(lead::suits(cx, work_item)));
         let Ok(values) = shard_log.gather(cx, Waiter::WorkItem(id), &needs, 0, visibility) else {
             return self.worker_pool.put_off(shard_log, id);
         };
@@ -352,6 +355,9 @@ impl Executor {
         };
         let is_alone = followers.is_empty();
         let is_unannounced = is_alone && matches!(reply, Reply::DispatchBatch(_));
+        let steps = followers.iter().chain([&id]).map(|task| StepId { work_item: *task, index: 0 });
+        let lead = steps.map(|step| lead::of_order(cx, shard_log, step, visibility)).max().unwrap_or_default();
+        shard_log.warn_if_unsaved(cx, session, lead);
         cx.reply(session, reply);
         self.begin_task(cx.now, shard_log, id, session, followers);
         self.attempts.entry(id).and_modify(|attempt| {
@@ -467,8 +473,9 @@ impl Executor {
         }
         instance.warn_if_far_behind(cx, shard_log);
         let session = instance.session;
+        let is_older = self.older_engines.contains(&session);
         while let Some((step, values)) =
-            self.instances.get_mut(&actor).and_then(|instance| instance.next_step(cx, shard_log))
+            self.instances.get_mut(&actor).and_then(|instance| instance.next_step(cx, shard_log, is_older))
         {
             let gpus = if step.index == 0 { self.worker_pool.local.gpus_of(actor) } else { Vec::new() };
             dispatch_batch::prepare_replay(cx, shard_log, session, step);
@@ -824,6 +831,7 @@ impl Executor {
             ended.push((task, attempt));
         }
         self.worker_pool.forget(session);
+        self.older_engines.remove(&session);
 
         if let Some(actor) = self.hosted_by.remove(&session) {
             let mut instance = self.instances.remove(&actor).expect("a hosted actor has a host");

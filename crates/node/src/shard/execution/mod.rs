@@ -13,6 +13,7 @@ mod executor;
 mod forgetting;
 mod interruptions;
 mod lateness;
+pub(crate) mod lead;
 mod lines;
 pub(crate) mod losses;
 mod matcher;

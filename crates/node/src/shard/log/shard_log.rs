@@ -37,6 +37,8 @@ pub(crate) struct ShardLog {
     awaited: Lsn,
     /// The end of the log when a caller was last refused.
     pub last_refusal: Lsn,
+    /// The last submission that a worker has gone on from with no wait.
+    pub last_unawaited: Lsn,
     pub private: PrivateChildren,
     pub provisional: ProvisionalBlobs,
     pub snapshots: Snapshots,
@@ -98,6 +100,7 @@ impl ShardLog {
             held: None,
             awaited: end,
             last_refusal: Lsn(0),
+            last_unawaited: Lsn(0),
             private: PrivateChildren::default(),
             provisional: ProvisionalBlobs::default(),
             snapshots,
@@ -266,6 +269,18 @@ impl ShardLog {
     pub fn showable_at(&self, objects: impl Iterator<Item = ObjectId>, visibility: Visibility) -> Lsn {
         let marks = objects.filter_map(|id| Some((id.task, self.tables.objects().value(id)?.1)));
         marks.map(|(task, marks)| visibility.needs(task, marks, &self.private)).max().unwrap_or_default()
+    }
+
+    /// Ahead of a reply that a worker which waits would be sent only once the log had got this far.
+    pub fn warn_if_unsaved(&self, cx: &mut Context, worker: SessionId, lsn: Lsn) {
+        if lsn > Lsn(0) && !self.has_reached(Mark::Replicated, lsn) {
+            cx.reply(worker, Reply::Unsaved);
+        }
+    }
+
+    /// How far that is for these objects, if it is by running ahead that they are shown. Otherwise it is 0.
+    pub fn lead_of(&self, objects: impl Iterator<Item = ObjectId>, visibility: Visibility) -> Lsn {
+        if visibility == Visibility::BehindGate { self.showable_at(objects, Visibility::Undeclared) } else { Lsn(0) }
     }
 
     /// Whether the objects are all sealed. Those before `sealed` are known to be.

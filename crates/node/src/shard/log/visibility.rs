@@ -6,7 +6,7 @@ use upwell_store::tables::{Marks, StepId, Tables};
 use super::gate::Mark;
 use super::private::PrivateChildren;
 
-/// A program that runs ahead is shown nothing that is more records than this beyond the saved log. So a shard that
+/// What runs ahead is shown nothing that is more records than this beyond the saved log. So a shard that
 /// cannot save comes to a halt, and does not fill its memory.
 const MAX_LEAD_RECORDS: u64 = 1 << 16;
 
@@ -23,6 +23,8 @@ pub(crate) enum Visibility {
     DeterministicArgument,
     /// At once if the program of this driver made it, and otherwise once it is copied.
     Ahead(CallerId),
+    /// At once. The worker is told if it is unsaved, and lets nothing out until it is. It dies with the log's tail.
+    BehindGate,
 }
 
 impl Visibility {
@@ -47,6 +49,11 @@ impl Visibility {
         }
     }
 
+    /// For a reader that `may_run_ahead`.
+    pub fn behind_gate(self, may_run_ahead: bool) -> Self {
+        if may_run_ahead && self == Visibility::Undeclared { Visibility::BehindGate } else { self }
+    }
+
     pub fn is_deterministic(self) -> bool {
         matches!(self, Visibility::Deterministic | Visibility::DeterministicArgument)
     }
@@ -68,6 +75,7 @@ impl Visibility {
             Visibility::Ahead(own) if marks.program == Some(own) => {
                 Lsn(marks.copied.0.saturating_sub(MAX_LEAD_RECORDS))
             }
+            Visibility::BehindGate => Lsn(marks.copied.0.saturating_sub(MAX_LEAD_RECORDS)),
             Visibility::Ahead(_) | Visibility::Driver | Visibility::Undeclared => marks.copied,
             _ if marks.needs_privacy && may_be_cancelled() => marks.copied,
             Visibility::Deterministic | Visibility::DeterministicArgument => marks.reproducible,

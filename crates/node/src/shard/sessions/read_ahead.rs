@@ -22,7 +22,8 @@ impl ReadAhead {
     /// The results after `read` that any thread of the reader's process may be shown, if reads have been going that
     /// way.
     pub fn after(&mut self, shard_log: &ShardLog, read: ObjectId, visibility: Visibility) -> Vec<ObjectId> {
-        let visibility = if visibility.is_ahead() { visibility } else { Visibility::Undeclared };
+        let is_early = visibility.is_ahead() || visibility == Visibility::BehindGate;
+        let visibility = if is_early { visibility } else { Visibility::Undeclared };
         let TaskId { caller, position } = read.task;
         let is_in_order = |(first, last): &(u64, u64)| *first < position && position <= last.saturating_add(MAX_GAP);
         let ahead = if self.covered.get(&caller).is_some_and(is_in_order) { MAX_AHEAD } else { 0 };

@@ -249,12 +249,16 @@ impl Reads {
                         }
                         let task = read.reader.task.filter(|task| executor.attempt(id.session, Some(*task)).is_some());
                         if task.is_none_or(|task| losses::admit(cx, shard_log, executor, task, shown, &values)) {
-                            if let [object] = read.objects[..] {
-                                let following = self.read_ahead.after(shard_log, object, read.reader.visibility);
-                                let previews = previews_of(shard_log, following.into_iter());
-                                if !previews.is_empty() {
-                                    cx.reply(id.session, Reply::Previews(previews));
-                                }
+                            let following = match read.objects[..] {
+                                [object] => self.read_ahead.after(shard_log, object, read.reader.visibility),
+                                _ => Vec::new(),
+                            };
+                            let lead =
+                                shard_log.lead_of(shown.iter().chain(&following).copied(), read.reader.visibility);
+                            shard_log.warn_if_unsaved(cx, id.session, lead);
+                            let previews = previews_of(shard_log, following.into_iter());
+                            if !previews.is_empty() {
+                                cx.reply(id.session, Reply::Previews(previews));
                             }
                             cx.reply(id.session, Reply::Values { number: id.number, values });
                         }
@@ -576,6 +580,10 @@ fn answer_wait(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Execut
             (indices, *question)
         }
     };
+    let ready = indices.iter().filter_map(|index| read.objects.get(*index as usize)).copied();
+    let is_replayed = matches!(outcome, Outcome::Replayed(_));
+    let lead = if is_replayed { Lsn(0) } else { shard_log.lead_of(ready, read.reader.visibility) };
+    shard_log.warn_if_unsaved(cx, id.session, lead);
     let replay = executor.replay(id.session, read.reader.task);
     let verdict = replay.zip(question).and_then(|(mut replay, question)| replay.consult(cx, shard_log, question));
     if let Some(Verdict::New(by)) = verdict {

@@ -19,7 +19,7 @@ use super::reads::{ReadId, Reader, Reads, Wait};
 use super::throttle::Throttle;
 use crate::context::Context;
 use crate::shard::execution::{
-    Asks, Executor, Interruptions, Question, Verdict, captures, cuts, judge_background, unwinding,
+    Asks, Executor, Interruptions, Question, Verdict, captures, cuts, judge_background, lead, unwinding,
 };
 use crate::shard::log::{
     AT_ONCE, AppendAsker, Appender, Deferred, Mark, ShardLog, Visibility, borrow_route, name_route,
@@ -113,6 +113,8 @@ impl RequestHandler<'_> {
             return self.end_process(asker);
         }
         let is_pin = matches!(op, Op::Pin(_));
+        let is_unawaited =
+            matches!(op, Op::Submit { .. }) && !confirm && asker.reader.visibility == Visibility::Undeclared;
         if !is_repeat {
             self.shard_log.private.note_request(&op);
             if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
@@ -141,6 +143,9 @@ impl RequestHandler<'_> {
             if self.executor.host_on(session).is_some_and(|instance| instance.must_end) {
                 self.interruptions.silence(session);
             }
+        }
+        if is_unawaited {
+            self.shard_log.last_unawaited = self.shard_log.appended();
         }
         if confirm && !self.interruptions.is_silenced(session) {
             self.shard_log.flush_by(Mark::Replicated, self.shard_log.appended(), deadline);
@@ -230,11 +235,15 @@ impl RequestHandler<'_> {
                 let is_thread = reader.task.is_none() && reader.visibility != Visibility::Driver;
                 let visibility =
                     if is_thread { self.executor.visibility_of(self.shard_log, id.session) } else { reader.visibility };
+                let visibility =
+                    visibility.behind_gate(lead::may_run_ahead(cx, self.shard_log, self.executor, id.session));
                 self.reads.get(cx, self.shard_log, self.executor, id, Reader { visibility, ..reader }, objects);
             }
             Op::Wait { objects, count, timeout, until_error, fetches } => {
                 self.hold_strays(cx, by, &objects);
                 let visibility = self.visibility_ahead(asker).unwrap_or(reader.visibility);
+                let visibility =
+                    visibility.behind_gate(lead::may_run_ahead(cx, self.shard_log, self.executor, id.session));
                 self.reads.wait(
                     cx,
                     self.shard_log,
@@ -448,14 +457,15 @@ impl RequestHandler<'_> {
                 let identity = found.map(|id| Reply::Identity { number, id, replaying: false });
                 cx.reply(id.session, identity.unwrap_or(Reply::Ready { number, indices: Vec::new() }));
             }
-            Op::Restored => captures::handle_restored(
-                cx,
-                self.shard_log,
-                self.blob_replicator,
-                self.executor,
-                self.interruptions,
-                id.session,
-            ),
+            Op::Restored => {
+                self.executor.older_engines.insert(id.session);
+                let Self { shard_log, blob_replicator, executor, interruptions, .. } = self;
+                captures::handle_restored(cx, shard_log, blob_replicator, executor, interruptions, id.session)
+            }
+            Op::KnowsLead => {
+                self.executor.older_engines.remove(&id.session);
+                lead::allow(cx, id.session);
+            }
             Op::Unfit => captures::handle_unfit(cx, self.shard_log, self.executor, id.session, reader.task, None),
             Op::UnfitBut(node) => {
                 captures::handle_unfit(cx, self.shard_log, self.executor, id.session, reader.task, Some(node))

@@ -13,7 +13,7 @@ use super::quota::{self, Burst, QuotaTimer, Ruling};
 use super::reads::ReadId;
 use super::requests::{RequestHandler, is_repeat};
 use crate::context::Context;
-use crate::shard::execution::{cuts, recording};
+use crate::shard::execution::{cuts, lead, recording};
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, Waiter, retention};
 use crate::shard::upkeep::price;
 use crate::{LastResult, Output};
@@ -83,6 +83,7 @@ impl SessionRouter<'_> {
     pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId, variables: Variables) {
         let caller = self.callers.add_worker(session);
         cx.reply(session, welcome(cx, caller, 0));
+        lead::allow(cx, session);
         self.handler.executor.worker_pool.add_worker(cx.now, session, variables);
     }
 
