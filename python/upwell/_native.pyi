@@ -51,6 +51,9 @@ def make_private_folder(folder: str) -> None:
 def scratch_folder(shared: str, kind: str) -> str:
     """Makes `upwell-KIND-UID` in `shared`, for this user alone. If another has taken that, it is `~/.upwell/KIND`."""
 
+def working_folder() -> str:
+    """As `os.getcwd`, but the net does not catch it."""
+
 def running_here() -> str | None:
     """The address of the cluster that was started on this machine without --dir, if it is running."""
 
@@ -185,6 +188,17 @@ class Spotter:
     def spot(self, obj: object, /) -> Any:
         """As `name_of`, and notes the object if it has a name or is a plain set or frozen set."""
     def take_spotted(self) -> list[Any]: ...
+
+@final
+class Outline:
+    """What some objects refer to, and what some of those hold in turn. It keeps only the `holders` alive.
+
+    A holder or an earlier part must refer to each part. One with a number is an array, of which so many bytes count.
+    A part that is too large is refused by `ValueError`.
+    """
+
+    def __new__(cls, holders: list[Any], parts: list[tuple[Any, int | None]]) -> Outline: ...
+    def is_unchanged(self) -> bool: ...
 
 def pickle_simple(value: object) -> bytes | None:
     """The pickle of a number, a short string or the like, or of a short tuple of them. None for any other value."""
@@ -1084,6 +1098,10 @@ class Nondeterminism:
         """As `take`, and the files that the step has written are forgotten."""
 
     @staticmethod
+    def take_descriptor_change() -> bool:
+        """Whether the program may have opened or closed one since last time."""
+
+    @staticmethod
     def replace_has_read(has_read: bool) -> bool:
         """Returns whether native code, in any thread, had opened a file to read it."""
 
@@ -1116,6 +1134,30 @@ class Nondeterminism:
     @staticmethod
     def look_at_results(results: Sequence[Outgoing | Failure]) -> tuple[bytes, bytes] | None:
         """Notes their addresses. If anything looks like one, returns their digests, with all such and without."""
+
+@final
+class LockOrder:
+    """Of the task with that input stream. Until `catch_up`, a replay leaves each turn to `replay(method, args)`."""
+
+    def __new__(
+        cls,
+        input_stream: InputStream,
+        site: int,
+        room: int,
+        is_users: Callable[[str], bool],
+        replay: Callable[..., Any],
+    ) -> LockOrder: ...
+    @property
+    def room(self) -> int:
+        """How many more turns may be taken in order."""
+
+    def give_up(self) -> None: ...
+    def catch_up(self) -> None: ...
+    def end_turn(self, was_due: bool) -> None:
+        """The calling thread's. It is recorded unless it `was_due` by an earlier attempt's."""
+
+    def follow(self, real: Any, is_lock: bool) -> Any:
+        """What is to take the place of a type's `real` method."""
 
 class LastingIds:
     @staticmethod

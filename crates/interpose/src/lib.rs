@@ -35,7 +35,9 @@ pub use self::platform::{
     may_use_engine, note_secret, obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client, set_claimed,
     set_excuse, shares_data, start, suspend_watch, take_look, take_secret, watch_for_secrets,
 };
-pub use self::report::{Cause, cause, count, note, set_listener, take, take_draw, take_threads};
+pub use self::report::{
+    Cause, cause, count, note, set_listener, take, take_descriptor_change, take_draw, take_threads,
+};
 
 /// A system call that has been caught.
 #[derive(Clone, Copy, Debug)]

@@ -16,6 +16,7 @@ pub(crate) const THREAD_ESCAPED: c_long = -3;
 
 pub(crate) static IS_NOTED: AtomicBool = AtomicBool::new(false);
 pub(crate) static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
+pub(crate) static MAY_HAVE_OPENED: AtomicBool = AtomicBool::new(true);
 static HAS_THREAD_RUN: AtomicBool = AtomicBool::new(false);
 /// Threads of native libraries that are not waiting.
 pub(crate) static RUNNING_THREADS: AtomicU32 = AtomicU32::new(0);
@@ -37,6 +38,12 @@ pub fn set_listener(listener: fn(Cause)) {
 /// For a call that turns out to be one that no replay would repeat.
 pub fn note(call: &Syscall) {
     note_at(call.number, call.caller, 0);
+}
+
+/// Whether the program may have opened or closed a descriptor since last time.
+pub fn take_descriptor_change() -> bool {
+    let has_changed = MAY_HAVE_OPENED.load(SeqCst) && MAY_HAVE_OPENED.swap(false, SeqCst);
+    has_changed || !crate::is_up() || HAS_ESCAPED.load(SeqCst)
 }
 
 pub(crate) fn count_one() {

@@ -3,12 +3,12 @@
 //! A thread may leave a block without ending it, at an `await` or a `yield`. So code is inside a block only while the
 //! frame that entered it is on the stack.
 
-use std::iter;
-
 use parking_lot::Mutex;
 use pyo3::types::PyTuple;
-use pyo3::{ffi, intern, prelude::*};
+use pyo3::{intern, prelude::*};
 use upwell_client as client;
+
+use crate::host::codes::stack;
 
 /// Each open block's batch, by its address, and the frame that entered it. No Python code runs under this lock.
 static BLOCKS: Mutex<Vec<(usize, Py<PyAny>)>> = Mutex::new(Vec::new());
@@ -50,11 +50,6 @@ impl Batch {
 pub fn request<T>(py: Python, client: &client::Session, make: impl FnOnce() -> T) -> T {
     let is_inside = || stack(py).any(|frame| BLOCKS.lock().iter().any(|(_, entered)| frame.is(entered)));
     if client.is_batching() && !is_inside() { client.outside_batch(make) } else { make() }
-}
-
-fn stack(py: Python<'_>) -> impl Iterator<Item = Bound<'_, PyAny>> {
-    // SAFETY: the thread is attached, and the frame is borrowed or null.
-    iter::successors(unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }, caller_of)
 }
 
 fn caller_of<'py>(frame: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {

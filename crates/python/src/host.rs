@@ -1,6 +1,7 @@
 //! The interpreter as the client's host, and the client's errors as Python's.
 
 mod call_sites;
+pub mod codes;
 
 use std::cell::OnceCell;
 use std::os::fd::{IntoRawFd, RawFd};

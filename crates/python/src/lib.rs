@@ -16,6 +16,7 @@ mod jobs;
 mod leftovers;
 mod nondeterminism;
 mod order;
+mod outline;
 mod payload;
 mod pending_calls;
 mod pinned_io;
@@ -71,13 +72,14 @@ mod _native {
             is_library_of_image, replace_signal_handler, restore_image, try_image,
         },
         inputs::{
-            ClockReader, GeneratorGuard, InputLog, LastingIds, Recorder, Shim, StepInputStream, Variables,
+            ClockReader, GeneratorGuard, InputLog, LastingIds, LockOrder, Recorder, Shim, StepInputStream, Variables,
             continue_cpu_clocks, hash_none_by_constant, number_plain_objects, watch_cache_fills,
         },
         jobs::JobNotes,
         leftovers::Leftovers,
         nondeterminism::{Nondeterminism, races::Races},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
+        outline::Outline,
         payload::{Failure, digest, stand_in},
         preemption::{die_with_children, trap_warnings},
         recipe::Recipe,
@@ -112,6 +114,11 @@ mod _native {
     #[pyfunction]
     fn make_private_folder(folder: PathBuf) -> io::Result<()> {
         upwell_link::private::open_folder(&folder).map(drop)
+    }
+
+    #[pyfunction]
+    fn working_folder() -> io::Result<OsString> {
+        std::env::current_dir().map(PathBuf::into_os_string)
     }
 
     #[pyfunction]

@@ -153,6 +153,11 @@ impl InputLog {
         }
     }
 
+    pub fn has_past(&mut self, key: Key) -> bool {
+        self.decode();
+        self.tracks.get(&key).is_some_and(Track::has_past)
+    }
+
     pub fn recall<T>(&mut self, key: Key, read: impl FnOnce(&mut Track) -> Option<T>) -> Option<T> {
         let unread = self.unread.get_mut(&key.0).filter(|unread| **unread > 0)?;
         let track = self.tracks.get_mut(&key).filter(|track| track.has_past())?;

@@ -116,6 +116,25 @@ impl<'a> Recorder<'a> {
         self.with_inputs(|inputs, input_stream| work(&mut inputs.input_log, (input_stream, site)))
     }
 
+    /// Adds the thread's input stream to an order that all of that step's share. False if it is none of those.
+    pub fn record_turn(self, step: TaskId, site: Site) -> bool {
+        let Some(mut state) = self.state().filter(|_| !IS_PAUSED.get() && !OwnInputLog::is_mounted()) else {
+            return false;
+        };
+        let Some((_, own)) = state.session.work().reader(self.context()).filter(|(it, _)| it.id == step) else {
+            return false;
+        };
+        let input_log = &mut state.session.inputs.open(step).input_log;
+        input_log.record((site.0, site), |track| track.record_bytes(&own.id.to_le_bytes()));
+        true
+    }
+
+    /// Whether an earlier attempt has come further in that order.
+    pub fn has_past_turns(self, step: TaskId, site: Site) -> bool {
+        let Some(mut state) = self.state() else { return false };
+        state.session.inputs.steps.get_mut(&step).is_some_and(|inputs| inputs.input_log.has_past((site.0, site)))
+    }
+
     pub fn is_recording(self) -> bool {
         (OwnInputLog::is_mounted() && !IS_PAUSED.get()) || self.reader().is_some()
     }

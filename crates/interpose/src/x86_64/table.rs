@@ -91,6 +91,11 @@ pub fn names_file(call: &Syscall) -> bool {
     !is_anonymous_map(call) && !is_sleep(call) && row(call.number).is_some_and(|row| row.names_file)
 }
 
+/// Whether it is one of the commonest calls on files, which neither open nor close any.
+pub fn keeps_descriptors(call: &Syscall) -> bool {
+    [SYS_read, SYS_write, SYS_pread64, SYS_pwrite64, SYS_lseek, SYS_fstat, SYS_newfstatat].contains(&call.number)
+}
+
 /// Whether its thread may stand still in it, or end.
 pub fn may_rest(call: &Syscall) -> bool {
     match call.number {

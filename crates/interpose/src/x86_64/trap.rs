@@ -143,6 +143,9 @@ fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result
     if !names_file && effect == Effect::Harmless && call.processes().is_empty() {
         return Ok(0);
     }
+    if (names_file || effect == Effect::Change) && !table::keeps_descriptors(call) {
+        report::MAY_HAVE_OPENED.store(true, std::sync::atomic::Ordering::SeqCst);
+    }
     let ask = || {
         let (mut rewritten, mut buffer) = (*call, [0; REWRITTEN_PATH_BYTES]);
         REWRITER.get().inspect(|rewrite| rewrite(&mut rewritten, &mut buffer));

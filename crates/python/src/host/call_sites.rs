@@ -2,8 +2,12 @@
 //!
 //! The engine's own frames are left out, but for those that format 35 counted. These count as the lines that they had.
 
+use std::sync::Arc;
+
 use pyo3::{ffi, intern, prelude::*};
 use upwell_client::Site;
+
+use super::codes::{self, CodeFacts};
 
 /// A function's name, what it calls, and its line in format 35. The first that fits is taken.
 ///
@@ -151,31 +155,43 @@ const PINS: &[(&str, &[Pin])] = &[
     ),
 ];
 
+#[derive(Clone, Copy)]
+enum Author {
+    Worker,
+    Engine(&'static [Pin]),
+    Other,
+}
+
+static FUNCTIONS: CodeFacts<(Arc<str>, Author)> = CodeFacts::new();
+
 /// The function and the line of each frame, as far as the worker's own, by which it ran the user's code.
 ///
 /// Those of the worker that lie above these do not count, since only some processes have a wrapper around a submission.
 pub fn users_stack(py: Python, label: &str) -> PyResult<u64> {
-    // SAFETY: the thread is attached, and the frame is borrowed or null.
-    let mut next = unsafe { Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) };
-    let (mut stack, mut inner) = (Site(0), None::<Bound<PyAny>>);
-    while let Some(frame) = next.filter(|frame| !frame.is_none()) {
-        let module = frame.getattr(intern!(py, "f_globals"))?.get_item(intern!(py, "__name__")).ok();
-        let module = module.as_ref().and_then(|name| name.extract::<&str>().ok()).unwrap_or_default();
-        if !module.starts_with("upwell._worker") {
-            let name = frame.getattr(intern!(py, "f_code"))?.getattr(intern!(py, "co_name"))?;
-            let (function, callee) = (name.extract()?, inner.as_ref().map_or(Ok(""), |it| it.extract())?);
-            let line: Option<Option<i64>> = match pins_of(module) {
-                Some(pins) => pinned_line(pins, function, callee, label).map(Some),
-                None => Some(frame.getattr(intern!(py, "f_lineno"))?.extract()?),
+    let (mut stack, mut inner) = (Site(0), None::<Arc<str>>);
+    for frame in codes::stack(py) {
+        let (function, author) = FUNCTIONS.of(&frame, |code| {
+            let module = frame.getattr(intern!(py, "f_globals"))?.get_item(intern!(py, "__name__")).ok();
+            let module = module.as_ref().and_then(|name| name.extract::<&str>().ok()).unwrap_or_default();
+            let author = match pins_of(module) {
+                _ if module.starts_with("upwell._worker") => Author::Worker,
+                pins => pins.map_or(Author::Other, Author::Engine),
             };
-            if let Some(line) = line {
-                stack = Site::of(&(stack, function, line));
-                inner = Some(name);
+            Ok((code.getattr(intern!(py, "co_name"))?.extract::<&str>()?.into(), author))
+        })?;
+        let line = match author {
+            Author::Worker if stack == Site(0) => continue,
+            Author::Worker => break,
+            Author::Engine(pins) => pinned_line(pins, &function, inner.as_deref().unwrap_or(""), label).map(Some),
+            // SAFETY: it is a frame.
+            Author::Other => {
+                Some(Some(unsafe { ffi::PyFrame_GetLineNumber(frame.as_ptr().cast()) }.into()).filter(|it| *it >= 0))
             }
-        } else if stack != Site(0) {
-            break;
+        };
+        if let Some(line) = line {
+            stack = Site::of(&(stack, &*function, line));
+            inner = Some(function);
         }
-        next = Some(frame.getattr(intern!(py, "f_back"))?);
     }
     Ok(stack.0)
 }

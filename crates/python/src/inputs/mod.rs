@@ -5,6 +5,7 @@ mod clock;
 mod cpu_clocks;
 mod identities;
 mod lasting_ids;
+mod lock_order;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub mod machine;
 mod reprs;
@@ -30,6 +31,7 @@ pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::identities::{Hashing, hash_none_by_constant, hashing_of, number_plain_objects};
 pub use self::lasting_ids::LastingIds;
+pub use self::lock_order::LockOrder;
 pub use self::shim::{GeneratorGuard, Shim, reclaim_generators};
 pub use self::variables::Variables;
 use crate::host::{Interpreter, OrRaise};

@@ -433,6 +433,11 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn take_descriptor_change() -> bool {
+        upwell_interpose::take_descriptor_change()
+    }
+
+    #[staticmethod]
     fn replace_has_read(has_read: bool) -> bool {
         reads::replace(has_read)
     }

@@ -40,7 +40,7 @@ class CallInputs:
         """Call it if `Recorder.is_worth_a_look()`."""
         sockets.end_call()
         handles.end_call()
-        native_bytes = self.native_reads.take_bytes()
+        native_bytes = 0 if self.native_reads.counters is None else self.native_reads.take_bytes()
         usage = Recorder.usage()
         read_bytes, is_unrecorded = outside.take_reads()
         is_unrecorded |= native_bytes > read_bytes and Recorder.is_recording()

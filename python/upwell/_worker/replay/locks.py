@@ -10,7 +10,6 @@ import _thread
 import functools
 import itertools
 import os
-import sys
 import time
 from collections.abc import Callable
 from types import FrameType
@@ -18,7 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
 from upwell._core.recording import site_of
-from upwell._native import Recorder
+from upwell._native import LockOrder, Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.replay.timeouts import WakingClock
@@ -43,35 +42,35 @@ class _Order:
 
     def __init__(self, input_stream: InputStream) -> None:
         self.step, self._input_stream = input_stream.step, input_stream.sibling(_ORDER)
-        self.count = 0
+        self.turns = LockOrder(input_stream, _ORDER, _MAX_ENTRIES, _is_users, _in_past_order)
         self._due: list[bytes | None] = []
         """The input streams that came next in an earlier attempt. None is where that ended."""
 
     def await_turn(self, input_stream: InputStream) -> bool:
         """False once no earlier attempt has come this far."""
-        clock, count, poll_s = None, self.count, _POLLS_S[0]
+        clock, room, poll_s = None, self.turns.room, _POLLS_S[0]
         while True:
             if not self._due:  # In one native call, so that no other thread comes between.
                 self._on_input_log(input_stream, self._due.extend, map(Recorder.recall, [_ORDER]))
             if (due := self._due[:1]) == [None]:
                 self._due.clear()
+                self.turns.catch_up()
                 return False
-            if due == [_name_of(input_stream)]:
+            if due == [input_stream.id.to_bytes(8, "little")]:
                 return True
-            if clock is None or count != self.count:
-                clock, count = WakingClock(), self.count
+            if clock is None or room != self.turns.room:
+                clock, room = WakingClock(), self.turns.room
             elif clock.elapsed_s() > _TIMEOUT_S:
                 self._on_input_log(input_stream, Recorder.discard, _ORDER)
-                self._due, self.count = [], _MAX_ENTRIES
+                self._due = []
+                self.turns.give_up()
             if due:
                 time.sleep(poll_s := min(2 * poll_s, _POLLS_S[1]))
 
-    def end_turn(self, input_stream: InputStream, *, was_due: bool) -> None:
-        self.count += 1
+    def end_turn(self, *, was_due: bool) -> None:
+        self.turns.end_turn(was_due)
         if was_due:
             del self._due[:1]
-        elif self.count <= _MAX_ENTRIES:
-            self._on_input_log(input_stream, Recorder.record, _ORDER, _name_of(input_stream))
 
     def _on_input_log(self, own: InputStream, use: Any, *args: Any) -> None:
         try:
@@ -81,46 +80,25 @@ class _Order:
             Recorder.enter(own)
 
 
-def _name_of(input_stream: InputStream) -> bytes:
-    return input_stream.id.to_bytes(8, "little")
-
-
-class _Method:
-    """Gives any other code the real method, so that nothing can come between that and its caller."""
-
-    def __init__(self, real: Any) -> None:
-        self.real = real
-
-    def __get__(self, thing: Any, kind: Any = None) -> Any:
-        method = self.real.__get__(thing, kind)
-        order, frame = _order, sys._getframe().f_back
-        if order and order.count < _MAX_ENTRIES and thing is not None and frame and _is_users(frame.f_code.co_filename):
-            return functools.partial(_in_order, order, method)
-        return method
-
-
 _order: _Order | None = None
 
 
-@functools.cache
 def _is_users(filename: str) -> bool:
     return sites.author_of(filename) is sites.Author.USER
 
 
-def _in_order(order: _Order, method: Any, *args: Any, **keywords: Any) -> Any:
-    """A try that may fail is left alone."""
-    input_stream = Recorder.input_stream()
-    is_lock = not isinstance(method.__self__, _queue.SimpleQueue)
-    if not input_stream or input_stream.step != order.step or (is_lock and (args or keywords)):
+def _in_past_order(method: Any, args: tuple[Any, ...], /, **keywords: Any) -> Any:
+    order, input_stream = _order, Recorder.input_stream()
+    if not (order and input_stream and input_stream.step == order.step):
         return method(*args, **keywords)
     was_due, results = order.await_turn(input_stream), list[Any]()
     try:
         # A signal's handler may raise after any call, so the one that takes the lock also notes that it has.
         results.extend(itertools.starmap(functools.partial(method, **keywords), [args]))
-        order.end_turn(input_stream, was_due=was_due)
+        order.end_turn(was_due=was_due)
         return results[0]
     except BaseException:
-        if results and is_lock:
+        if results and not isinstance(method.__self__, _queue.SimpleQueue):
             method.__self__.release()
         raise
 
@@ -134,20 +112,20 @@ def begin(frame: FrameType | None) -> None:
         frame = frame.f_back
     if frame and sites.is_by(frame, sites.Author.USER):
         end()
-        _order = _Order(input_stream)
-        _replace(_Method)
+        order = _order = _Order(input_stream)
+        _replace(lambda kind, method: order.turns.follow(method, kind is not _queue.SimpleQueue))
 
 
 def end() -> None:
     global _order
     if _order:
         _order = None
-        _replace(lambda method: method.real)
+        _replace(lambda _, method: method.real)
 
 
-def _replace(convert: Callable[[Any], Any]) -> None:
+def _replace(convert: Callable[[type, Any], Any]) -> None:
     for kind, names in _ORDERED.items():
-        set_attributes(kind, {name: convert(vars(kind)[name]) for name in names})
+        set_attributes(kind, {name: convert(kind, vars(kind)[name]) for name in names})
 
 
 os.register_at_fork(after_in_child=end)

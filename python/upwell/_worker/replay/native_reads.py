@@ -24,19 +24,19 @@ class NativeReads:
     """Made and used by the thread that runs the calls."""
 
     def __init__(self) -> None:
-        self._counters = _open_counters()
+        self.counters = _open_counters()
         self._counted_bytes = 0
         self.take_bytes()
         Nondeterminism.replace_has_read(False)
         process.snapshot_hooks.append(self)
 
     def before_snapshot(self) -> list[int]:
-        return [] if self._counters is None else [self._counters]
+        return [] if self.counters is None else [self.counters]
 
     def after_snapshot(self, *, is_restored: bool) -> None:
-        if is_restored and self._counters is not None:
-            os.close(self._counters)
-            self._counters = _open_counters()
+        if is_restored and self.counters is not None:
+            os.close(self.counters)
+            self.counters = _open_counters()
 
     @contextlib.contextmanager
     def ignored(self) -> Iterator[None]:
@@ -52,15 +52,15 @@ class NativeReads:
     @excused
     def take_bytes(self) -> int:
         """Since last time."""
-        if self._counters is None:
+        if self.counters is None:
             return 0
         try:
-            text = os.pread(self._counters, 256, 0)
+            text = os.pread(self.counters, 256, 0)
             _, total_bytes, _, _, _, reads, *_ = text.split()
             own_bytes, own_reads = Recorder.engines_reads()
             counted_bytes = int(total_bytes) - own_bytes - _WAKE_UP_BYTES * (int(reads) - own_reads)
         except (OSError, ValueError):  # User code has closed it.
-            self._counters = None
+            self.counters = None
             return 0
         read_bytes = counted_bytes - self._counted_bytes
         self._counted_bytes = counted_bytes + len(text) - _WAKE_UP_BYTES

@@ -13,21 +13,21 @@ import types
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any
 
-from upwell._core import ref_futures
+from upwell._core import attached_segments, ref_futures
 from upwell._core.process import process, thread
 from upwell._core.ray_libraries import has_own_recovery
 from upwell._core.recording import excused, unrecorded
 from upwell._core.serialization import forwarded
-from upwell._native import CoveredChanges, Nondeterminism, Races, Recorder, Restore, Run, TaskContext
+from upwell._native import ChildMaps, CoveredChanges, Nondeterminism, Races, Recorder, Restore, Run, TaskContext
 from upwell._remote.extras import EVERY_CALL, is_async
-from upwell._remote.interface import ActorSettings, decode, description_of, method_of
+from upwell._remote.interface import ActorExit, ActorSettings, decode, description_of, method_of
 from upwell._worker.checkpoint.image.marks import Marks, Midway
 from upwell._worker.checkpoint.pickle import actor_state
 from upwell._worker.effects import gpus, randomness, tracebacks
 from upwell._worker.effects.call_inputs import CallInputs
 from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import consumers, finalizers, made, queues, unwinding
+from upwell._worker.replay import appends, consumers, finalizers, made, queues, unwinding
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
 from upwell._worker.run import identities
 from upwell._worker.run.exits import has_users_handler
@@ -222,6 +222,28 @@ class ActorInstance:
         is_on_loop = self.overlap and self.settings.concurrency and self.settings.concurrency.is_async
         return run_hooks() if is_on_loop else complete(run_hooks())
 
+    def begin_call(self, run: Run, name: str) -> Callable[..., Any]:
+        """For one that runs alone. Returns its method."""
+        method = self.method(name)
+        if maps.of_children:
+            ChildMaps.pass_input()
+        if maps.paths:
+            attached_segments.look()
+            maps.begin_call()
+        if self.recovered:
+            self._begin_recovered_call(run)
+        if appends.has_threads:
+            appends.note_step()
+        return method
+
+    def end_call(self) -> None:
+        """For a step that has run alone."""
+        if self.background is not None:
+            self.background.end_call()
+        if self.is_exiting:
+            raise ActorExit
+        self.note_open_files()
+
     def method(self, name: str) -> Callable[..., Any]:
         if self._has_paused_collector:
             self._resume_collector()
@@ -335,7 +357,7 @@ class ActorInstance:
             finalizers.note_call()
         return self.has_finalizers
 
-    def begin_recovered_call(self, run: Run) -> None:
+    def _begin_recovered_call(self, run: Run) -> None:
         self.has_finalizers |= self._held_calls.begin_call(run, may_hold=self.background is None)
         unwinding.begin(TaskContext(self._loaded.attachment.session), run)
         handles.catch_up()

@@ -22,6 +22,7 @@ _MAX_COMPARED, _MAX_GLANCED = 16, 256
 _first: weakref.WeakKeyDictionary[Any, dict[Any, int]] = weakref.WeakKeyDictionary()
 """The fingerprints of each lasting cache's results: by `id` for those that are new, and then by entry."""
 _unrepeatable: weakref.WeakSet[Any] = weakref.WeakSet()
+has_unrepeatable: set[Any] = _unrepeatable.data  # type: ignore[attr-defined]  # A weak set is slow to say so.
 
 
 def watch(cached: Any) -> None:

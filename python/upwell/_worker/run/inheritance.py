@@ -22,6 +22,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import thread
 from upwell._core.recording import unrecorded
+from upwell._native import Outline
 from upwell._worker.checkpoint.pickle import ambient, bytecode, caches, fingerprints, origins, scopes, sets
 from upwell._worker.checkpoint.pickle.dependencies import Dependencies
 from upwell._worker.checkpoint.pickle.fingerprints import UNKNOWN, glance, wary_fingerprint
@@ -61,28 +62,47 @@ def note_imports(modules: dict[str, bool]) -> None:
 
 
 class _Shortcut:
-    """For scopes that have just been found unchanged. While each variable is the same object, few need a look."""
+    """For scopes that have just been found unchanged. While all is where it was, no variable needs a look."""
 
     def __init__(self, reached: list[tuple[Any, _Survey, set[str] | None]]) -> None:
         self._holders = [holder for owner, _, _ in reached for holder in _holders_of(owner)]
-        values = gc.get_referents(*self._holders)
-        self._addresses = list(map(id, values))
+        self._scopes = self._whole = Outline(self._holders, [])
+        addresses = set(map(id, gc.get_referents(*self._holders)))
         self._constants: list[Any] = []
         """They are kept, so that no other value takes their addresses."""
-        self._marks: dict[int, int] = {}
-        """The fingerprints of the other variables, by their places."""
+        self._marks: list[tuple[Any, Any, int]] = []
+        """The other variables, each with its fingerprint."""
         for owner, survey, names in reached:
             for name, value in _variables_of(owner, names).items():
                 if scopes.is_constant(value) or scopes.is_code(value):
                     self._constants.append(value)
+                elif id(value) in addresses:
+                    self._marks.append((owner, name, survey.quick[name]))
                 else:
-                    self._marks[self._addresses.index(id(value))] = survey.quick[name]
+                    raise ValueError(name)
+        self._unoutlined = self._marks
+        """Those of them that `_whole` leaves out."""
+        self._draw_outline()
 
     def finds_no_change(self) -> bool:
-        values = gc.get_referents(*self._holders)
-        return list(map(id, values)) == self._addresses and all(
-            glance(values[place]) == mark for place, mark in self._marks.items()
+        if not self._whole.is_unchanged():
+            return self._scopes.is_unchanged() and self._draw_outline()
+        return not self._unoutlined or all(
+            glance(scopes.bindings_of(owner)[name]) == mark for owner, name, mark in self._unoutlined
         )
+
+    def _draw_outline(self) -> bool:
+        """False if a variable has changed."""
+        all_parts: list[tuple[Any, int | None]] = []
+        unoutlined = []
+        for owner, name, mark in self._marks:
+            now, parts = fingerprints.glance_with_parts(scopes.bindings_of(owner)[name])
+            if now != mark:
+                return False
+            unoutlined += [(owner, name, mark)] if parts is None else []
+            all_parts += parts or []
+        self._whole, self._unoutlined = Outline(self._holders, all_parts), unoutlined
+        return True
 
 
 def _holders_of(owner: Any) -> list[Any]:
@@ -164,14 +184,15 @@ class Inheritance:
 
     def is_found_quickly(self, function: Any, definitions: list[Any], arguments: list[Any]) -> bool:
         try:
-            given = {_key_of(it): it for it in _code_in(arguments)}
+            has_code = not scopes.ATOMS.issuperset(map(type, arguments))
+            given = {_key_of(it): it for it in _code_in(arguments)} if has_code else {}
             if self._module_count != len(sys.modules):
                 self._given.clear()
                 self._extend_reach([function], definitions)
-            if not self._given.issuperset(given):
+            if given and not self._given.issuperset(given):
                 self._extend_reach([function, *given.values()], definitions)
                 self._given.update(given)
-            if self._caches and any(map(cached_results.rests_on_inputs, self._caches)):
+            if cached_results.has_unrepeatable and any(map(cached_results.rests_on_inputs, self._caches)):
                 return True
             if inherited_settings.are_modes_changed():
                 return True

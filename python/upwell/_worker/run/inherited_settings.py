@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import contextlib
-import os
 import sys
 from typing import Any
 
 from upwell._core.recording import unrecorded
+from upwell._native import working_folder
 from upwell._worker.checkpoint.pickle import origins
 from upwell._worker.checkpoint.pickle.ambient import deciding_settings
 from upwell._worker.patching import sites
@@ -29,7 +29,7 @@ def watch() -> None:
 def note_folder() -> None:
     """The worker has entered its program's."""
     with contextlib.suppress(OSError):
-        _first["folder"] = os.getcwd()
+        _first["folder"] = working_folder()
 
 
 def are_changed() -> bool:
@@ -38,11 +38,13 @@ def are_changed() -> bool:
 
 def are_modes_changed() -> bool:
     """As a task begins, since its outputs may well come from within a `with torch.no_grad()`."""
+    if "torch" not in sys.modules and _first.get("folder") == working_folder():
+        return False
     return bool(_changes(_modes()))
 
 
 def _modes() -> dict[Any, Any]:
-    modes = {"folder": os.getcwd()}
+    modes = {"folder": working_folder()}
     if hasattr(torch := sys.modules.get("torch"), "get_default_dtype"):
         modes |= {name: getattr(torch, name)() for name in ("get_default_dtype", "is_grad_enabled")}
     return modes

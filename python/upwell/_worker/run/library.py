@@ -70,8 +70,9 @@ class Library:
             _remember(self._by_id, run.code_id, loaded)
         if loaded.attachment.program.token != self._surroundings.token or loaded.path not in self._surroundings.paths:
             self._enter(loaded.attachment, loaded.path)
-        loaded.own_classes.enter()
-        self._surroundings.check_files()
+        loaded.code[2].enter()
+        if self._surroundings.folders:
+            self._surroundings.check_files()
         return loaded
 
     def inherits_deeper(self, loaded: Loaded) -> bool:
@@ -79,9 +80,6 @@ class Library:
             if each.inheritance:
                 each.inheritance.note_names(each.target, each.definitions)
         return loaded.inheritance is not None and loaded.inheritance.is_found_deeper(loaded.definitions)
-
-    def check_files(self) -> None:
-        self._surroundings.check_files()
 
     def load(self, payload: Incoming) -> Loaded:
         if is_error(payload):

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import collections
-import functools
 import os
 import pickle
 import sys
@@ -11,29 +10,24 @@ import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
-from upwell._core import attached_segments, errors, measures, recording
+from upwell._core import errors, measures, recording
 from upwell._core.process import process, thread
-from upwell._core.recording import Excuse, told, unrecorded
+from upwell._core.recording import Excuse, unrecorded
 from upwell._core.submission import unpack
 from upwell._native import (
     Checkpoint,
-    ChildMaps,
     Leftovers,
     Nondeterminism,
     ObjectRef,
     PastTurns,
-    Races,
-    Recorder,
     Restore,
     Run,
     Session,
     SessionLost,
     TaskContext,
-    Variables,
     adopt,
     exit_as_c_does,
     run_c_exit_handlers,
-    watch_cache_fills,
 )
 from upwell._remote.extras import Manner
 from upwell._remote.interface import ActorExit
@@ -42,49 +36,38 @@ from upwell._worker.checkpoint.image import restoring
 from upwell._worker.checkpoint.image.imaging import Snapshotter
 from upwell._worker.checkpoint.pickle import actor_state
 from upwell._worker.checkpoint.policy import CheckpointPolicy
-from upwell._worker.effects import gpus, nondeterminism, randomness, variables
+from upwell._worker.effects import gpus, nondeterminism, randomness
 from upwell._worker.effects.files import buffers, maps
-from upwell._worker.effects.files.left_open import LeftOpen
-from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import appends, consumers, importing, open_transactions, owned, queues, races, unwinding
-from upwell._worker.run import cached_results, inheritance, inherited_settings, interruptions
+from upwell._worker.replay import consumers, importing, open_transactions, unwinding
+from upwell._worker.run import inheritance, interruptions
 from upwell._worker.run.actors import ActorInstance
-from upwell._worker.run.library import Library, Loaded
+from upwell._worker.run.library import Library
 from upwell._worker.run.output import Output
 from upwell._worker.run.surroundings import Surroundings
-from upwell._worker.steps import failures, lineage
+from upwell._worker.run.tasks import Begin, Tasks
+from upwell._worker.steps import failures
 from upwell._worker.steps.results import FAILED, results_of
 from upwell._worker.steps.task_context import TaskRun, complete
 
 if TYPE_CHECKING:
     from upwell._native import Failure, Incoming, Outgoing
     from upwell._worker.drill.probe import Probe
-    from upwell._worker.steps.task_context import Outcome
+    from upwell._worker.steps.task_context import Opened, Outcome
 
 
-_take_nondeterminism, _take_races, _set_excuse = Nondeterminism.take_at_reply, Races.take, Nondeterminism.set_excuse
-_written, _open_files = Nondeterminism.written, buffers.files.data  # type: ignore[attr-defined]
+_set_excuse = Nondeterminism.set_excuse
 _EXIT_HANDLERS_S = 30.0
-
-
-def _repeat_reads() -> bool:
-    """Of what earlier tasks have been told of their process. Returns whether earlier attempts were shown the same."""
-    return variables.repeat_reads() & recording.repeat_locations()
 
 
 class Worker:
     def __init__(self, socket: str, surroundings: Surroundings) -> None:
         process.is_worker = True
         self._session = Session.worker(socket, surroundings.origin.key)
-        self._origin, self._note_removals = surroundings.origin, surroundings.note_removals
+        self._surroundings = surroundings
         self._library = Library(self._session, surroundings)
         self._output = Output(self._session)
         self._task_context = TaskContext(self._session)
         self._is_new = True
-        self._left_open: LeftOpen | None = None
-        """Once a task has left a file unfinished."""
-        self._minds_inheritance = False
-        """It has run a task, and may have cuts."""
         self._past_turns: list[PastTurns] = []
         self._limited_calls: collections.Counter[int] = collections.Counter()
         """How often each function that has `max_calls` has been run here."""
@@ -99,6 +82,7 @@ class Worker:
         if self._probe:
             self._probe.cuts = self.snapshots.cuts
         self.policy = CheckpointPolicy(self.snapshots, self._probe)
+        self._tasks = Tasks(self._session, self._library, self._output, self.snapshots)
         interruptions.listen(self._task_context)
         importing.after_imports.append(inheritance.note_imports)
 
@@ -110,14 +94,7 @@ class Worker:
             except BaseException as error:
                 if not isinstance(error, KeyboardInterrupt) or process.actor:
                     self.die_of(error)
-                # A cancellation has come just before a task's own code, or just after.
-                thread.run = thread.attachment = thread.classes_named = None
-                unwinding.end()
-                self.snapshots.cuts.end_task()
-                randomness.end_task()
-                queues.end_task()
-                owned.end_task()
-                self._task_context.withdraw()
+                self._tasks.abandon()
 
     def _obey(self) -> NoReturn:
         while True:
@@ -125,8 +102,8 @@ class Worker:
             actor = process.actor
             if type(order) is Run:
                 if actor is None:
-                    if self._left_open:
-                        self._left_open.look_for_changes()
+                    if self._tasks.left_open:
+                        self._tasks.left_open.look_for_changes()
                     if self._is_new:
                         self._run_first(order)
                     else:
@@ -134,7 +111,8 @@ class Worker:
                     if self._library.holds:
                         self._library.release_unleaked()
                 else:
-                    self._library.check_files()
+                    if self._surroundings.folders:
+                        self._surroundings.check_files()
                     if actor.uses_gpu:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
                     if actor.overlap is not None:
@@ -157,7 +135,7 @@ class Worker:
                 actor.overlap.release_reply(actor.save)
             else:
                 self._clean_up()
-                is_stale = self._left_open and self._left_open.has_stale_path
+                is_stale = self._tasks.left_open and self._tasks.left_open.has_stale_path
                 exit_as_c_does() if buffers.has_native_files() and not is_stale else os._exit(0)
             if process.actor is not None and process.actor.background is not None:
                 process.actor.background.end_order()
@@ -206,8 +184,8 @@ class Worker:
     def _clean_up(self) -> None:
         if process.actor:
             process.actor.clean_up()
-        elif self._left_open:
-            self._left_open.finish()
+        elif self._tasks.left_open:
+            self._tasks.left_open.finish()
         Leftovers.release_set_apart()
         self._output.finish_lines()
 
@@ -222,42 +200,18 @@ class Worker:
         self._orders.finish(outcome[0], checkpoint, outcome[1])
 
     def _run_first(self, run: Run) -> None:
-        """No later task is evicted, nor is an actor."""
         self._is_new = False
-        if run.kind != "task":
-            Recorder.note_unrecorded()
-        elif self.snapshots.capturer.saves:
-            watch_cache_fills(cached_results.note_fill)
-            inherited_settings.watch()
+        self._tasks.begin_first(run)
         try:
             self._run(run)
         finally:
-            Recorder.note_unrecorded()
-            self._minds_inheritance = self.snapshots.capturer.saves
-
-    def _begin_warm_task(self, run: Run, loaded: Loaded, positional: Any, keywords: dict[str, Any]) -> None:
-        """No replay could rest on what earlier tasks have left here, and so no replay may find any."""
-        assert loaded.inheritance is not None
-        has_inherited = loaded.inheritance.is_found_quickly(
-            loaded.target, loaded.definitions, [*positional, *keywords.values()]
-        )
-
-        def cover() -> None:
-            _repeat_reads()
-            if self.snapshots.cuts.task and (has_inherited or self._library.inherits_deeper(loaded)):
-                nondeterminism.trace("Noise: what earlier tasks may have left in this worker")
-                self.snapshots.cuts.begin(is_needed=True)
-                races.note_inheritance()
-
-        if not run.replaying:
-            Nondeterminism.before_first_output(cover)
-        elif has_inherited or self._library.inherits_deeper(loaded) or not _repeat_reads():
-            self._library.give_up_worker()
+            self._tasks.end_first()
 
     def _run(self, run: Run) -> None:
-        label, returns, args, needed = run.open()
+        """The one way into a step that runs alone, and out of it."""
+        label, returns, args, needed = opened = run.open()
         thread.run, thread.label = run, label
-        kind, digest_of, checkpoint, captures, begin = run.kind, None, None, None, None
+        kind, digest_of, checkpoint, begin = run.kind, None, None, None
         if run.gpus:
             gpus.use(run.gpus)
             if kind == "task" and not Manner.decode(run.manner).max_calls:
@@ -273,37 +227,13 @@ class Worker:
             elif failed is not None:
                 results, digest_of = [errors.inherited(label, failed)] * returns, FAILED
             else:
-                if kind == "task":
-                    if run.is_rerun:
-                        lineage.require_base(self._session, run)
-                    loaded = self._library.for_run(run)
-                    function = thread.function = loaded.target
-                    thread.attachment, captures = loaded.attachment, loaded.captures
-                    self._output.driver = driver = run.driver
-                    process.task = label, driver, run.max_retries
-                    self.snapshots.cuts.task = run
-                    _take_races()
-                    Races.set_has_any(run.replaying and races.recall_inheritance())
-                    if self._minds_inheritance and not run.deterministic:
-                        begin = functools.partial(self._begin_warm_task, run, loaded)
-                    if run.replaying:
-                        if races.waiters:
-                            races.note_waiters()
-                        unwinding.begin(self._task_context, run)
+                if (actor := process.actor) is None:
+                    function, begin = self._tasks.begin(run, label)
                 else:
-                    assert process.actor is not None
-                    function = process.actor.method(label)
-                    if maps.of_children:
-                        ChildMaps.pass_input()
-                    if maps.paths:
-                        attached_segments.look()
-                        maps.begin_call()
-                    if process.actor.recovered:
-                        process.actor.begin_recovered_call(run)
-                    if appends.has_threads:
-                        appends.note_step()
-                    if process.actor.midway is not None:
-                        function, args = process.actor.go_on, pickle.dumps((label,))
+                    function = actor.begin_call(run, label)
+                    if actor.midway is not None:
+                        function, args = actor.go_on, pickle.dumps((label,))
+                        opened = label, returns, args, needed
                 if "torch" in sys.modules:
                     randomness.begin_step()
                 _set_excuse(Excuse.NONE)
@@ -314,30 +244,16 @@ class Worker:
                     returned = function(*positional, **keywords)
                     results = results_of(label, returns, returned)
                     del returned
-                    digest_of = nondeterminism.shim_for(run, results) if kind != "task" else None
+                    digest_of = nondeterminism.shim_for(run, results) if actor else None
                 else:
-                    task_run = TaskRun(self._session, run, (label, returns, args, needed))
-                    task_run.begin = begin
-                    if task_run.manner.saves_every_output:
-                        self.snapshots.cuts.begin(is_needed=True)
-                        recording.note_unrecorded(run.id)  # So that its changes to files rest on cuts too.
-                    self._count_call(function, task_run.manner.max_calls)
-                    if process.actor:
-                        task_run.save_actor = process.actor.save_in_call
+                    task_run = self._prepare(run, opened, function, begin)
                     results, digest_of = complete(task_run.perform(lambda: function))
                     checkpoint = task_run.checkpoint
         except SystemExit:
             self._output.finish_lines()
             raise
         except BaseException as error:
-            if kind == "constructor":
-                self._output.finish_lines()
-                self._session.exit(failures.cause_of_death(self._session, run, error))
-            if isinstance(error, KeyboardInterrupt) and self._task_context.is_cancelled():
-                results = [errors.cancellation_of(label, error)] * returns
-            else:
-                results = [failures.payload_of(self._session, run, label, error)] * returns
-            digest_of = FAILED
+            results, digest_of = [self._failure_of(run, label, error)] * returns, FAILED
         finally:
             _set_excuse(Excuse.ALL)
 
@@ -345,36 +261,17 @@ class Worker:
             unwinding.end()
         if open_transactions.by_connection:
             open_transactions.end_step(run.id)
-        actor = process.actor
         maps.end_call()
         if measures.of_steps:
             measures.end_step(run.id)
-        if actor is not None:
-            if actor.background is not None:
-                actor.background.end_call()
-            if actor.is_exiting:
-                raise ActorExit
-            actor.note_open_files()
-            checkpoint = self.policy.with_reply(actor, run, checkpoint)
+        if (actor := process.actor) is None:
+            function = None  # It would pass for a leak of what it has captured.
+            self._tasks.end(run)
         else:
-            if self._left_open or _open_files or leftovers.has_started or _written() or "shelve" in sys.modules:
-                self._note_open_files(run)
-            self.snapshots.cuts.end_task()
-            randomness.end_task()
-            _take_nondeterminism()
-            queues.end_task()
-            owned.end_task()
-            if leftovers.has_started:
-                leftovers.end_task()
-            if self.snapshots.is_in_use:
-                self.snapshots.end_task(run)
-            told.clear()
-            if recording.has_told_former or (run.replaying and Variables.has_shown_former()):
-                self._task_context.retire()  # A cache may have kept that, and it is not true for later tasks.
-            if captures is not None:
-                function = thread.function = None
-                self._library.hold_leaked(captures)
-        self._note_removals()
+            actor.end_call()
+            checkpoint = self.policy.with_reply(actor, run, checkpoint)
+        if self._surroundings.folders:
+            self._surroundings.note_removals()
         if self._output.unfinished:
             self._output.finish_lines()
         thread.run = thread.attachment = thread.classes_named = None
@@ -382,13 +279,24 @@ class Worker:
         if actor is not None and self.snapshots.cuts.ident:
             self._await_reply(actor)
 
-    def _note_open_files(self, run: Run) -> None:
-        buffers.flush_all()
-        if not self._left_open and buffers.is_any_unfinished(None):
-            self._task_context.expect_farewell()
-            self._left_open = LeftOpen()
-        if self._left_open:
-            self._left_open.end_task(is_rerun=run.is_rerun)
+    def _prepare(self, run: Run, opened: Opened, function: object, begin: Begin | None) -> TaskRun:
+        task_run = TaskRun(self._session, run, opened)
+        task_run.begin = begin
+        if task_run.manner.saves_every_output:
+            self.snapshots.cuts.begin(is_needed=True)
+            recording.note_unrecorded(run.id)  # So that its changes to files rest on cuts too.
+        self._count_call(function, task_run.manner.max_calls)
+        if process.actor:
+            task_run.save_actor = process.actor.save_in_call
+        return task_run
+
+    def _failure_of(self, run: Run, label: str, error: BaseException) -> Outgoing | Failure:
+        if run.kind == "constructor":
+            self._output.finish_lines()
+            self._session.exit(failures.cause_of_death(self._session, run, error))
+        if isinstance(error, KeyboardInterrupt) and self._task_context.is_cancelled():
+            return errors.cancellation_of(label, error)
+        return failures.payload_of(self._session, run, label, error)
 
     def _await_reply(self, actor: ActorInstance) -> None:
         """Or else a crash in the next call would be counted against this one."""
@@ -425,7 +333,7 @@ class Worker:
             if errors.is_error(checkpoint):
                 raise errors.exception_of(checkpoint)
             if restoring.is_image(checkpoint):
-                self._origin.close()
+                self._surroundings.origin.close()
                 restoring.restore(self._session, self.snapshots.capturer, order, checkpoint, self._past_turns)
             gpus.keep(self._session, actor_state.gpus_of(checkpoint))
             code = actor_state.code_of(checkpoint)

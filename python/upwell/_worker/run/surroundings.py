@@ -35,7 +35,7 @@ class Surroundings:
         self.paths: list[list[str]] = []
         """The callers' search paths that this worker's agrees with."""
         self._first: Attachment | None = None
-        self._folders: list[Path] = []
+        self.folders: list[Path] = []
         """Those of the `runtime_env`."""
         self._leading: list[str] = []
 
@@ -48,10 +48,10 @@ class Surroundings:
         uri = program.environment.working_dir and program.environment.working_dir.uri
         ahead = path[: path.index(uri)] if uri and uri in path else []
         if is_new and uri in path:
-            own_modules.originals[str(self._folders[0])] = path[len(ahead) + 1]
+            own_modules.originals[str(self.folders[0])] = path[len(ahead) + 1]
         tasks_own = [entry for entry in tasks_own if entry not in path]
         # A caller that has the same files has put them in their place already.
-        leading = [] if self._folders and all(str(it) in path for it in self._folders) else self._leading
+        leading = [] if self.folders and all(str(it) in path for it in self.folders) else self._leading
         merged = [it for it in dict.fromkeys([*tasks_own, *ahead, *leading, *path, *sys.path]) if it != uri]
         if merged != sys.path:
             if not is_new and outline.would_import_otherwise(merged):
@@ -66,12 +66,12 @@ class Surroundings:
 
     def check_files(self) -> None:
         """Before each step, since /tmp may have been cleaned."""
-        if not (self._folders and (attachment := self._first)):
+        if not (self.folders and (attachment := self._first)):
             return
         from upwell._worker.startup.packages import is_intact
 
         with unrecorded():
-            if not all(map(is_intact, self._folders)):
+            if not all(map(is_intact, self.folders)):
                 environment = attachment.program.environment
                 _unpack([environment.working_dir, *environment.modules], attachment)
             try:
@@ -81,11 +81,10 @@ class Surroundings:
                     os.chdir(os.readlink("/proc/self/cwd").removesuffix(" (deleted)"))
 
     def note_removals(self) -> None:
-        """After each step."""
-        if self._folders:
-            from upwell._worker.startup import inventory
+        """After each step, if there are any `folders`."""
+        from upwell._worker.startup import inventory
 
-            inventory.end_step(self._folders, children.has_children)
+        inventory.end_step(self.folders, children.has_children)
 
     def _enter_first(self, attachment: Attachment, path: list[str]) -> list[str]:
         """Returns what the `runtime_env` puts at the front of the search path."""
@@ -114,7 +113,7 @@ class Surroundings:
             if "UPWELL_ADDRESS" not in environment.env_vars:
                 os.environ["UPWELL_ADDRESS"] = "auto"  # So the programs that a job starts use its cluster too.
         importlib.invalidate_caches()
-        self._first, self._folders = attachment, list(map(Path, folders))
+        self._first, self.folders = attachment, list(map(Path, folders))
         return leading
 
     def _set_variables(self, variables: dict[str, str], folders: list[str], directory: str) -> list[str]:

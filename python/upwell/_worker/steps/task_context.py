@@ -29,6 +29,8 @@ from upwell.exceptions import TaskCancelledError
 if TYPE_CHECKING:
     from upwell._native import Failure, Incoming, Outgoing, Run, Session
 
+    Opened = tuple[str, int, Incoming, list[Incoming]]
+    """What `Run.open` gives."""
     Outcome = tuple[list[Outgoing | Failure], Outgoing | None]
     """The results, and what stands for them in a digest if they do not themselves."""
 
@@ -46,9 +48,7 @@ def complete(coroutine: Coroutine[Any, Any, T]) -> T:
 
 
 class TaskRun:
-    def __init__(
-        self, session: Session, run: Run, opened: tuple[str, int, Incoming, list[Incoming]], *, is_async: bool = False
-    ) -> None:
+    def __init__(self, session: Session, run: Run, opened: Opened, *, is_async: bool = False) -> None:
         self.manner = Manner.decode(run.manner)
         self.label, self._returns, self._args, self._needed = opened
         self.is_cancelled = False

@@ -269,6 +269,8 @@ class LockedFiles:
 
     def has_others(self, *, is_thorough: bool = False) -> bool:
         """Whether those that are being written are not the last image's."""
+        if not (Nondeterminism.take_descriptor_change() or is_thorough):
+            return False
         with unrecorded():
             before, self._descriptors = self._descriptors, _count_descriptors()
             if before == self._descriptors and not is_thorough:

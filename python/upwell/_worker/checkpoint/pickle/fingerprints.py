@@ -18,6 +18,7 @@ from types import BuiltinFunctionType, MethodType, MethodWrapperType
 from typing import Any, NamedTuple
 
 from upwell._core.recording import excused, unrecorded
+from upwell._native import Outline
 from upwell._worker.checkpoint.pickle import instances, origins, scopes
 
 UNKNOWN = -1
@@ -44,6 +45,8 @@ class _Found(NamedTuple):
     is_all: bool
     is_opaque: bool
     """Some part of it may keep state out of sight."""
+    opened: list[Any]
+    """The objects whose contents count. An earlier one refers to each."""
 
 
 _GLANCE, _THOROUGH = _Limits(16, 64, 4 << 10, 128), _Limits(512, 4096, 1 << 20, 128 << 10)
@@ -55,6 +58,23 @@ _BYTES_IN_ITEM = 64
 def glance(value: Any) -> int:
     """A fingerprint of its outermost parts, and their latest items."""
     return _walk(value, _GLANCE).mark
+
+
+def glance_with_parts(value: Any) -> tuple[int, list[tuple[Any, int | None]] | None]:
+    """With the parts of an `Outline` that changes whenever the glance would, if there can be one."""
+    found = _walk(value, _GLANCE)
+    parts = [(it, _GLANCE.buffer_bytes if _contents_of(it, 0) else None) for it in found.opened]
+    if any(type(it) is contextvars.ContextVar or (size and not _owns_contents(it)) for it, size in parts):
+        return found.mark, None
+    try:
+        Outline([(value,)], parts)
+    except ValueError:
+        return found.mark, None
+    return found.mark, parts
+
+
+def _owns_contents(value: Any) -> bool:
+    return type(value) in (bytearray, array.array) or (not _is_tensor(type(value)) and value.flags.owndata)
 
 
 def is_seen_at_a_glance(value: Any) -> bool:
@@ -75,7 +95,7 @@ def _walk(value: Any, limits: _Limits) -> _Found:
     pending, seen = [value] if _may_change(value) else [], {id(value)}
     for place, each in enumerate(pending):
         if place == limits.objects or room <= 0:
-            return _Found(hash(tuple(marks)), False, has_opaque)
+            return _Found(hash(tuple(marks)), False, has_opaque, pending[:place])
         if contents := _contents_of(each, limits.buffer_bytes):
             marks += zlib.crc32(contents[0]), (size_bytes := contents[1])
             room -= min(size_bytes, limits.buffer_bytes) // _BYTES_IN_ITEM
@@ -93,7 +113,7 @@ def _walk(value: Any, limits: _Limits) -> _Found:
             if id(part) not in seen and _may_change(part):
                 seen.add(id(part))
                 pending.append(part)
-    return _Found(hash(tuple(marks)), is_all, has_opaque)
+    return _Found(hash(tuple(marks)), is_all, has_opaque, pending)
 
 
 def is_opaque(value: Any) -> bool:

@@ -17,7 +17,10 @@ from upwell._worker.effects.files import handles
 from upwell._worker.replay import children, consumers, made
 
 files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
+references: set[Any] = files.data  # type: ignore[attr-defined]
 _helpers: set[object] = children.helpers.data  # type: ignore[attr-defined]  # A weak set is slow to say that it is empty.
+_written = Nondeterminism.written
+_PLAIN = type(None), bool, int, float, str, bytes, list, tuple, dict, set
 
 
 def note(file: Any) -> Any:
@@ -28,7 +31,7 @@ def note(file: Any) -> Any:
 
 def open_files() -> list[IO[Any]]:
     found = []
-    for reference in list(files.data):  # type: ignore[attr-defined]  # Other threads may be adding to it.
+    for reference in list(references):  # Other threads may be adding to it.
         with contextlib.suppress(ValueError):  # It has been detached.
             if (file := reference()) and not file.closed:
                 found.append(file)
@@ -38,10 +41,12 @@ def open_files() -> list[IO[Any]]:
 def is_any_unfinished(instance: object) -> bool:
     """Whether to kill this worker may damage a file. A library may have that open natively, as HDF5 does, or write a
     part only as it is finalised, as a shelf does."""
-    if (files and open_files()) or written_natively() or (_helpers and consumers.find()):
+    if (references and open_files()) or (_written() and written_natively()) or (_helpers and consumers.find()):
         return True
+    if not made.has_any():
+        return False
     attributes = list(getattr(instance, "__dict__", {}).values())
-    return made.has_any() and ("shelve" in sys.modules or any(map(_is_shelf, attributes)))
+    return "shelve" in sys.modules or any(_is_shelf(it) for it in attributes if type(it) not in _PLAIN)
 
 
 def has_native_files() -> bool:
