@@ -183,9 +183,10 @@ pub fn users_stack(py: Python, label: &str) -> PyResult<u64> {
             Author::Worker if stack == Site(0) => continue,
             Author::Worker => break,
             Author::Engine(pins) => pinned_line(pins, &function, inner.as_deref().unwrap_or(""), label).map(Some),
-            // SAFETY: it is a frame.
             Author::Other => {
-                Some(Some(unsafe { ffi::PyFrame_GetLineNumber(frame.as_ptr().cast()) }.into()).filter(|it| *it >= 0))
+                // SAFETY: it is a frame.
+                let line = unsafe { ffi::PyFrame_GetLineNumber(frame.as_ptr().cast()) };
+                Some((line >= 0).then_some(line.into()))
             }
         };
         if let Some(line) = line {

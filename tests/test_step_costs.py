@@ -1,0 +1,123 @@
+"""Counts what an empty task and an empty call cost their worker and the log. A change that adds to that fails here."""
+
+import collections
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import upwell
+from support import until
+
+STEPS = 200
+ENGINE = os.path.dirname(upwell.__file__)
+
+
+def empty():
+    pass
+
+
+def pid():
+    return os.getpid()
+
+
+def begin_counting():
+    """Python's calls of the engine's own functions, native ones included."""
+
+    def count(frame, event, callee):
+        is_native = event == "c_call" and hasattr(upwell._native, callee.__qualname__.partition(".")[0])
+        if is_native or (event == "call" and frame.f_code.co_filename.startswith(ENGINE)):
+            count.calls[callee.__qualname__ if is_native else frame.f_code.co_name] += 1
+
+    count.calls = collections.Counter()
+    sys.setprofile(count)
+
+
+def end_counting():
+    count = sys.getprofile()
+    sys.setprofile(None)
+    return count.calls
+
+
+@upwell.remote(num_cpus=0)
+class Actor:
+    def empty(self):
+        pass
+
+    def run(self, function):
+        return function()
+
+
+class Worker:
+    """Runs one step at a time, all in one process."""
+
+    def __init__(self, kind):
+        actor = Actor.remote() if kind == "call" else None
+        self._empty = actor.empty if actor else upwell.remote(empty)
+        self._run = actor.run.remote if actor else lambda function: upwell.remote(function).remote()
+        self.run_empty_steps(20)
+
+    def run(self, function):
+        return upwell.get(self._run(function))
+
+    def run_empty_steps(self, count=STEPS):
+        for _ in range(count):
+            upwell.get(self._empty.remote())
+
+
+@pytest.fixture
+def start_worker(own_cluster, monkeypatch):
+    def start(kind):
+        monkeypatch.setenv("UPWELL_SNAPSHOT_INTERVAL_S", "off")
+        own_cluster.up(1, 1)
+        upwell.init(own_cluster.address)
+        return Worker(kind)
+
+    return start
+
+
+def of_each_step(counts):
+    """Without what came only now and then."""
+    return {name: round(count / STEPS) for name, count in counts.items() if count > STEPS / 2}
+
+
+@pytest.mark.parametrize(("kind", "most"), [("task", 37), ("call", 38)])
+def test_an_empty_step_makes_few_calls_in_python(start_worker, kind, most):
+    worker = start_worker(kind)
+    worker.run(begin_counting)
+    worker.run_empty_steps()
+    calls = of_each_step(worker.run(end_counting))
+    assert calls["_run"] == 1
+    assert sum(calls.values()) <= most, calls
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="It needs strace")
+@pytest.mark.parametrize(("kind", "others", "most_bytes"), [("task", {"getcwd": 1}, 56), ("call", {}, 56)])
+def test_an_empty_step_makes_few_system_calls_and_one_message(start_worker, tmp_path, kind, others, most_bytes):
+    worker = start_worker(kind)
+    process = worker.run(pid)
+    with subprocess.Popen(["strace", "-o", tmp_path / "trace", "-p", str(process)]) as tracer:
+        until(lambda: f"TracerPid:\t{tracer.pid}\n" in Path(f"/proc/{process}/status").read_text())
+        worker.run_empty_steps()
+        tracer.terminate()
+    trace = (tmp_path / "trace").read_text()
+    calls = of_each_step(collections.Counter(re.findall(r"^(?:--- )?(\w+)", trace, re.MULTILINE)))
+    waits = "ppoll", "sched_yield"  # How long it spins depends on the machine's load.
+    assert {name: count for name, count in calls.items() if name not in waits} == {"recvfrom": 1, "sendto": 1} | others
+    assert sum(map(int, re.findall(r"^sendto.* = (\d+)$", trace, re.MULTILINE))) / STEPS <= most_bytes
+
+
+@pytest.mark.parametrize(("kind", "most"), [("task", 300), ("call", 260)])
+def test_an_empty_step_adds_little_to_the_log(start_worker, own_cluster, kind, most):
+    def log_bytes():
+        """A log's file may be longer than what has been written to it."""
+        return sum(len(it.read_bytes().rstrip(b"\0")) for it in Path(own_cluster.directory).glob("*/log/*.wal"))
+
+    worker = start_worker(kind)
+    before = log_bytes()
+    worker.run_empty_steps()
+    assert 0 < (log_bytes() - before) / STEPS <= most
