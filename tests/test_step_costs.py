@@ -14,6 +14,8 @@ import upwell
 from support import until
 
 STEPS = 200
+BEGINNING = re.compile(r'^sendto\(\d+, ".*\\21", \d+, .* = 1\d$', re.MULTILINE)
+"""A task says that it begins unless it is known to be brief, and a tracer can make any task slow."""
 ENGINE = os.path.dirname(upwell.__file__)
 
 
@@ -96,19 +98,19 @@ def test_an_empty_step_makes_few_calls_in_python(start_worker, kind, most):
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="It needs strace")
-@pytest.mark.parametrize(("kind", "others", "most_bytes"), [("task", {"getcwd": 1}, 56), ("call", {}, 56)])
-def test_an_empty_step_makes_few_system_calls_and_one_message(start_worker, tmp_path, kind, others, most_bytes):
+@pytest.mark.parametrize(("kind", "others"), [("task", {"getcwd": 1}), ("call", {})])
+def test_an_empty_step_makes_few_system_calls_and_one_message(start_worker, tmp_path, kind, others):
     worker = start_worker(kind)
     process = worker.run(pid)
     with subprocess.Popen(["strace", "-o", tmp_path / "trace", "-p", str(process)]) as tracer:
         until(lambda: f"TracerPid:\t{tracer.pid}\n" in Path(f"/proc/{process}/status").read_text())
         worker.run_empty_steps()
         tracer.terminate()
-    trace = (tmp_path / "trace").read_text()
+    trace = BEGINNING.sub("", (tmp_path / "trace").read_text())
     calls = of_each_step(collections.Counter(re.findall(r"^(?:--- )?(\w+)", trace, re.MULTILINE)))
     waits = "ppoll", "sched_yield"  # How long it spins depends on the machine's load.
     assert {name: count for name, count in calls.items() if name not in waits} == {"recvfrom": 1, "sendto": 1} | others
-    assert sum(map(int, re.findall(r"^sendto.* = (\d+)$", trace, re.MULTILINE))) / STEPS <= most_bytes
+    assert sum(map(int, re.findall(r"^sendto.* = (\d+)$", trace, re.MULTILINE))) / STEPS <= 56
 
 
 @pytest.mark.parametrize(("kind", "most"), [("task", 300), ("call", 260)])

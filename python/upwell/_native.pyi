@@ -191,14 +191,16 @@ class Spotter:
 
 @final
 class Outline:
-    """What some objects refer to, and what some of those hold in turn. It keeps only the `holders` alive.
+    """What some `holders` refer to, and what so many `values` among those hold in turn. It keeps none of them alive."""
 
-    A holder or an earlier part must refer to each part. One with a number is an array, of which so many bytes count.
-    A part that is too large is refused by `ValueError`.
-    """
+    def __new__(cls, holders: list[Any], values: int) -> Outline: ...
+    def draw(self, value: int, parts: list[tuple[Any, int | None]] | None) -> None:
+        """A holder or an earlier part must refer to each. One with a number is an array, of which so many bytes count.
 
-    def __new__(cls, holders: list[Any], parts: list[tuple[Any, int | None]]) -> Outline: ...
-    def is_unchanged(self) -> bool: ...
+        A value that has not been drawn counts as changed. So does one with a part that is too large."""
+
+    def changed(self, holders: list[Any]) -> list[int] | None:
+        """The values that may have. None if the holders have."""
 
 def pickle_simple(value: object) -> bytes | None:
     """The pickle of a number, a short string or the like, or of a short tuple of them. None for any other value."""

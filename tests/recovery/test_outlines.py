@@ -3,6 +3,7 @@
 import array
 import collections
 import contextvars
+import functools
 import itertools
 import queue
 import random
@@ -12,7 +13,7 @@ import weakref
 import numpy as np
 import pytest
 
-from upwell._worker.run import inheritance
+from upwell._worker.run import cached_results, inheritance
 
 
 class Settings:
@@ -73,8 +74,30 @@ def test_a_change_is_noticed(name):
     assert not shortcut.finds_no_change()
 
 
+@pytest.mark.parametrize("name", CHANGES)
+@pytest.mark.parametrize("size", [None, 4])
+def test_so_is_one_to_a_cached_result(name, size):
+    make, change = CHANGES[name]
+    cached = functools.lru_cache(size)(lambda: make())
+    cached_results.watch(cached)
+    result = cached()
+    assert not any(cached_results.has_changed_result(cached) for _ in range(2))
+    change(result)
+    assert cached_results.has_changed_result(cached)
+
+
+def test_so_is_a_long_string_that_takes_the_address_of_another():
+    module, shortcut = shortcut_to("a" * int("5000"))
+    assert shortcut.finds_no_change()
+    for letter in "bc":
+        module.value = None
+        module.value = letter * 5000
+        assert not shortcut.finds_no_change()
+
+
 def test_a_pool_of_queues_may_change():
     module, shortcut = shortcut_to([])
+    assert shortcut.finds_no_change()
     module.value.append(queue.SimpleQueue())
     assert shortcut.finds_no_change()
     module.value.append(1)
@@ -83,6 +106,7 @@ def test_a_pool_of_queues_may_change():
 
 def test_it_keeps_no_variable_alive():
     module, shortcut = shortcut_to([Settings()])
+    assert shortcut.finds_no_change()
     part = weakref.ref(module.value[0])
     module.value = None
     assert part() is None

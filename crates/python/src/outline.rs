@@ -3,7 +3,8 @@
 use std::ffi::{c_int, c_void};
 use std::{mem, ptr, slice};
 
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::PyIndexError;
+use pyo3::types::PyList;
 use pyo3::{ffi, prelude::*};
 use rustc_hash::FxHashSet;
 
@@ -26,60 +27,85 @@ struct Entry {
     end: usize,
 }
 
-/// The *holders* are kept alive, and their *parts* are not. An earlier entry refers to each part, so as long as the
-/// entries before one are unchanged, its address is that of a live object.
-#[pyclass(frozen, module = "upwell._native")]
-pub struct Outline {
+/// Some objects as they were. It keeps none of them alive.
+#[derive(Default)]
+struct Drawing {
     entries: Vec<Entry>,
     words: Vec<usize>,
-    /// With the numbers and strings in the parts, so that no others take their addresses.
-    _kept: Vec<Py<PyAny>>,
+    /// The numbers and strings in parts, so that no others take their addresses.
+    atoms: Vec<Py<PyAny>>,
+}
+
+impl Drawing {
+    /// Adds what the object refers to, to those that are `reached`. False if it cannot be read.
+    fn add(&mut self, object: &Bound<PyAny>, reading: Reading, reached: &mut FxHashSet<usize>) -> bool {
+        let (is_part, start) = (!matches!(reading, Reading::References), self.words.len());
+        // SAFETY: the object is alive, and so are those that it refers to, since no Python code runs meanwhile.
+        let is_read = unsafe {
+            read(object.as_ptr(), reading, &mut |word, is_reference| {
+                self.words.push(word);
+                reached.extend(is_reference.then_some(word));
+                let referent = ptr::with_exposed_provenance_mut(word);
+                if is_reference && is_part && is_atom(referent) {
+                    self.atoms.push(Bound::from_borrowed_ptr(object.py(), referent).unbind());
+                }
+                !is_part || self.words.len() - start <= MAX_WORDS
+            })
+        };
+        self.entries.push(Entry { address: object.as_ptr().expose_provenance(), reading, end: self.words.len() });
+        is_read
+    }
+
+    /// # Safety
+    /// Each object is alive, provided that those before it are unchanged. The thread has the interpreter.
+    unsafe fn is_unchanged(&self) -> bool {
+        let mut start = 0;
+        self.entries.iter().all(|&Entry { address, reading, end }| {
+            let mut words = self.words[mem::replace(&mut start, end)..end].iter();
+            let object = ptr::with_exposed_provenance_mut(address);
+            // SAFETY: the caller's promise.
+            (unsafe { read(object, reading, &mut |word, _| words.next() == Some(&word)) }) && words.next().is_none()
+        })
+    }
+}
+
+/// Its *holders* refer to some values, each of which has *parts*. A holder refers to a value's first part, and an
+/// earlier part to each of the others. So as long as all before a part is unchanged, its address is a live object's.
+#[pyclass(module = "upwell._native")]
+pub struct Outline {
+    holders: Drawing,
+    values: Vec<Option<Drawing>>,
 }
 
 #[pymethods]
 impl Outline {
     #[new]
-    fn new(holders: Vec<Bound<PyAny>>, parts: Vec<(Bound<PyAny>, Option<usize>)>) -> PyResult<Self> {
-        let (mut entries, mut words, mut kept) = (Vec::new(), Vec::new(), Vec::new());
-        let mut reached = FxHashSet::default();
-        let holders = holders.iter().map(|it| (it, Reading::References));
-        for (object, reading) in
-            holders.chain(parts.iter().map(|it| (&it.0, it.1.map_or(Reading::Whole, Reading::Buffer))))
-        {
-            let (address, start) = (object.as_ptr().expose_provenance(), words.len());
-            let is_holder = matches!(reading, Reading::References);
-            if !is_holder && !reached.contains(&address) {
-                return Err(PyValueError::new_err("nothing ahead of this part refers to it"));
-            }
-            // SAFETY: the object is alive, and so are those that it refers to, since no Python code runs meanwhile.
-            unsafe {
-                let is_read = read(object.as_ptr(), reading, &mut |word, is_reference| {
-                    words.push(word);
-                    reached.extend(is_reference.then_some(word));
-                    let referent = ptr::with_exposed_provenance_mut(word);
-                    if is_reference && !is_holder && is_atom(referent) {
-                        kept.push(Bound::from_borrowed_ptr(object.py(), referent).unbind());
-                    }
-                    is_holder || words.len() - start <= MAX_WORDS
-                });
-                if !is_read {
-                    return Err(PyValueError::new_err("this part is too large, or is in pieces"));
-                }
-            }
-            kept.extend(is_holder.then(|| object.clone().unbind()));
-            entries.push(Entry { address, reading, end: words.len() });
-        }
-        Ok(Outline { entries, words, _kept: kept })
+    fn new(holders: Vec<Bound<PyAny>>, values: usize) -> Self {
+        let (mut drawing, mut reached) = Default::default();
+        holders.iter().for_each(|it| _ = Drawing::add(&mut drawing, it, Reading::References, &mut reached));
+        Outline { holders: drawing, values: (0..values).map(|_| None).collect() }
     }
 
-    fn is_unchanged(&self, _attached: Python) -> bool {
-        let mut start = 0;
-        self.entries.iter().all(|&Entry { address, reading, end }| {
-            let mut words = self.words[mem::replace(&mut start, end)..end].iter();
-            let object = ptr::with_exposed_provenance_mut(address);
-            // SAFETY: it is a holder, or an entry that has just been found unchanged refers to it.
-            (unsafe { read(object, reading, &mut |word, _| words.next() == Some(&word)) }) && words.next().is_none()
-        })
+    fn draw(&mut self, value: usize, parts: Option<Vec<(Bound<PyAny>, Option<usize>)>>) -> PyResult<()> {
+        let place = self.values.get_mut(value).ok_or_else(|| PyIndexError::new_err(value))?;
+        let (mut drawing, mut reached) = (Drawing::default(), FxHashSet::default());
+        let mut add = |(part, max_bytes): &(Bound<PyAny>, Option<usize>)| {
+            let address = part.as_ptr().addr();
+            (reached.contains(&address) || self.holders.words.contains(&address))
+                && drawing.add(part, max_bytes.map_or(Reading::Whole, Reading::Buffer), &mut reached)
+        };
+        *place = parts.is_some_and(|parts| parts.iter().all(&mut add)).then_some(drawing);
+        Ok(())
+    }
+
+    fn changed(&self, holders: &Bound<PyList>) -> Option<Vec<usize>> {
+        let addresses = self.holders.entries.iter().map(|it| it.address);
+        // SAFETY: the list keeps the holders alive, and the values are read only if those are unchanged.
+        unsafe {
+            (holders.iter().map(|it| it.as_ptr().addr()).eq(addresses) && self.holders.is_unchanged()).then_some(())?;
+            let is_changed = |place: &usize| !self.values[*place].as_ref().is_some_and(|it| it.is_unchanged());
+            Some((0..self.values.len()).filter(is_changed).collect())
+        }
     }
 }
 

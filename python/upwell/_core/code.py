@@ -193,7 +193,7 @@ class Parcel(NamedTuple):
     def of(payload: Incoming) -> Parcel:
         program, path, owners, *rest = loads(payload)
         # This machine may have lacked a folder under /tmp, and anybody may have made it since.
-        path = [entry for entry in path if planters(entry) <= {os.geteuid(), *owners}]
+        path = [entry for entry in path if entry in sys.path or planters(entry) <= {os.geteuid(), *owners}]
         assert isinstance(payload, tuple)
         stream, *buffers = payload[2]
         return Parcel(program, ray_libraries.localised(path), (VALUE_TAG, stream, buffers), rest[1] if rest[1:] else 0)

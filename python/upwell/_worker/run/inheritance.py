@@ -66,7 +66,6 @@ class _Shortcut:
 
     def __init__(self, reached: list[tuple[Any, _Survey, set[str] | None]]) -> None:
         self._holders = [holder for owner, _, _ in reached for holder in _holders_of(owner)]
-        self._scopes = self._whole = Outline(self._holders, [])
         addresses = set(map(id, gc.get_referents(*self._holders)))
         self._constants: list[Any] = []
         """They are kept, so that no other value takes their addresses."""
@@ -80,28 +79,16 @@ class _Shortcut:
                     self._marks.append((owner, name, survey.quick[name]))
                 else:
                     raise ValueError(name)
-        self._unoutlined = self._marks
-        """Those of them that `_whole` leaves out."""
-        self._draw_outline()
+        self._outline = Outline(self._holders, len(self._marks))
 
     def finds_no_change(self) -> bool:
-        if not self._whole.is_unchanged():
-            return self._scopes.is_unchanged() and self._draw_outline()
-        return not self._unoutlined or all(
-            glance(scopes.bindings_of(owner)[name]) == mark for owner, name, mark in self._unoutlined
-        )
-
-    def _draw_outline(self) -> bool:
-        """False if a variable has changed."""
-        all_parts: list[tuple[Any, int | None]] = []
-        unoutlined = []
-        for owner, name, mark in self._marks:
-            now, parts = fingerprints.glance_with_parts(scopes.bindings_of(owner)[name])
-            if now != mark:
+        if (changed := self._outline.changed(self._holders)) is None:
+            return False
+        for place in changed:
+            owner, name, mark = self._marks[place]
+            if fingerprints.draw(self._outline, place, scopes.bindings_of(owner)[name]) != mark:
+                self._outline.draw(place, None)
                 return False
-            unoutlined += [(owner, name, mark)] if parts is None else []
-            all_parts += parts or []
-        self._whole, self._unoutlined = Outline(self._holders, all_parts), unoutlined
         return True
 
 

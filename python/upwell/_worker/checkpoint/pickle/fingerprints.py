@@ -60,17 +60,14 @@ def glance(value: Any) -> int:
     return _walk(value, _GLANCE).mark
 
 
-def glance_with_parts(value: Any) -> tuple[int, list[tuple[Any, int | None]] | None]:
-    """With the parts of an `Outline` that changes whenever the glance would, if there can be one."""
-    found = _walk(value, _GLANCE)
-    parts = [(it, _GLANCE.buffer_bytes if _contents_of(it, 0) else None) for it in found.opened]
-    if any(type(it) is contextvars.ContextVar or (size and not _owns_contents(it)) for it, size in parts):
-        return found.mark, None
-    try:
-        Outline([(value,)], parts)
-    except ValueError:
-        return found.mark, None
-    return found.mark, parts
+def draw(outline: Outline, place: int, value: Any, *, is_wary: bool = False) -> int:
+    """Has the outline change whenever the value's glance would, or its wary fingerprint. Returns the present one."""
+    limits = _WHOLE if is_wary else _GLANCE
+    found = _walk(value, limits)
+    parts = [(it, limits.buffer_bytes if _contents_of(it, 0) else None) for it in found.opened]
+    is_hidden = any(type(it) is contextvars.ContextVar or (size and not _owns_contents(it)) for it, size in parts)
+    outline.draw(place, None if is_hidden or type(value) in scopes.ATOMS else parts)  # Nothing keeps a long string.
+    return UNKNOWN if is_wary and (found.is_opaque or not found.is_all) else found.mark
 
 
 def _owns_contents(value: Any) -> bool:
