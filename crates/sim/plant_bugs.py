@@ -243,6 +243,19 @@ AHEAD_BUGS = {
         " && matches!(&request.op, Op::Submit { spec, .. } if spec.runs_ahead));",
     ),
 }
+# These can show only where workers run ahead behind their gates.
+GATE_BUGS = {
+    "say-nothing-of-what-is-unsaved": ("node/src/shard/log/shard_log.rs", "cx.reply(worker, Reply::Unsaved);", ""),
+    "forget-an-unawaited-submission": ("session/src/submission.rs", "self.note_ahead_to(number);", ""),
+    "tell-an-exposed-worker-at-once": ("session/src/lead.rs", "self.lead.withholds_until = self.lead.ahead;", ""),
+    "submit-ahead-of-a-cut": ("session/src/lead.rs", " && !self.is_gated()", ""),
+    "take-an-older-engine-for-this-one": (
+        "node/src/shard/sessions/requests.rs",
+        "self.executor.older_engines.insert(id.session);",
+        "",
+    ),
+    "call-a-worker-with-no-gate-unsaved": ("node/src/shard/execution/actor.rs", "if has_no_gate && ", "if false && "),
+}
 DISK_BUGS = {
     "break-a-result-whose-rerun-fails": (
         "node/src/shard/upkeep/blob_replicator.rs",
@@ -273,7 +286,8 @@ DISK_BUGS = {
 FLAGS = {name: ["--memory"] for name in MEMORY_BUGS} | {name: ["--run-ahead"] for name in AHEAD_BUGS}
 FLAGS["take-the-first-disk-to-return"] = ["--outage"]  # It needs an old disk to come back first.
 FLAGS |= {name: ["--tight-disks"] for name in DISK_BUGS}
-BUGS |= DISK_BUGS | MEMORY_BUGS | AHEAD_BUGS
+FLAGS |= {name: ["--gates"] for name in GATE_BUGS}
+BUGS |= DISK_BUGS | MEMORY_BUGS | AHEAD_BUGS | GATE_BUGS
 
 
 def copy_workspace(to: Path) -> None:

@@ -82,6 +82,19 @@ fn showing_a_reply_before_it_is_saved_contradicts_the_actor() {
 }
 
 #[test]
+fn a_task_that_runs_ahead_behind_its_gate_shows_no_reply_that_is_taken_back() {
+    for actor_in in [0, 1] {
+        assert_sound(Calls { task_runs_ahead: true, actor_in, ..two_callers(2) }, &[REPLAYS, UNSAVED_REPLY]);
+    }
+}
+
+#[test]
+fn a_task_that_runs_ahead_with_no_gate_contradicts_the_actor() {
+    let model = Calls { defect: Some(Defect::HasNoOutputGate), task_runs_ahead: true, actor_in: 0, ..two_callers(1) };
+    assert_broken(model, ONE_HISTORY);
+}
+
+#[test]
 fn a_replay_that_ignores_its_history_repeats_a_call() {
     assert_broken(Calls { defect: Some(Defect::IgnoresHistory), ..two_callers(1) }, ONCE_AND_IN_ORDER);
 }

@@ -36,8 +36,8 @@ pub use oracle::{Oracle, Promise, Violation};
 pub use outage::run_outage;
 pub use rng::{Rng, mix};
 pub use run::{
-    Report, run_ahead, run_dense, run_in_memory, run_panics, run_seed, run_seeds, run_sick, run_with_appends,
-    run_with_cuts, run_with_reserves,
+    Report, run_ahead, run_behind_gates, run_dense, run_in_memory, run_panics, run_seed, run_seeds, run_sick,
+    run_with_appends, run_with_cuts, run_with_reserves,
 };
 pub use setup::{Costs, Setup};
 pub use simulation::Simulation;

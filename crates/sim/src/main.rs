@@ -4,8 +4,8 @@ use std::{num::ParseIntError, ops::Range, process::ExitCode, thread};
 
 use clap::{Parser, ValueEnum};
 use upwell_sim::{
-    Detail, Report, run_ahead, run_broken_links, run_dense, run_in_memory, run_outage, run_panics, run_seed, run_seeds,
-    run_sick, run_sparse_links, run_tight_disks, run_with_appends, run_with_cuts,
+    Detail, Report, run_ahead, run_behind_gates, run_broken_links, run_dense, run_in_memory, run_outage, run_panics,
+    run_seed, run_seeds, run_sick, run_sparse_links, run_tight_disks, run_with_appends, run_with_cuts,
 };
 
 /// Runs simulated clusters through random faults, and checks every promise.
@@ -23,7 +23,8 @@ struct Options {
     // Each of the flags below gains faults or modes that the usual run seldom or never has; what they find for their
     // time was not measured. They are off because a run can have only one. Turn one on after a change to what it
     // strikes. See, in their order, journal/broken-links.md, journal/bugs.md, journal/panics.md, journal/two-marks.md,
-    // journal/running-ahead.md, journal/bugs/S6-machine-never-returns.md, journal/state-with-outputs.md,
+    // journal/running-ahead.md, journal/workers-run-ahead.md,
+    // journal/bugs/S6-machine-never-returns.md, journal/state-with-outputs.md,
     // journal/node-appends.md, journal/sick-machines.md and journal/full-disks.md.
     /// In place of the usual faults, break links and leave them broken until all work is done.
     #[arg(long, group = "faults")]
@@ -43,6 +44,9 @@ struct Options {
     /// Let most programs run ahead of the log.
     #[arg(long, group = "faults")]
     run_ahead: bool,
+    /// Let workers run ahead of the log, behind their output gates.
+    #[arg(long, group = "faults")]
+    gates: bool,
     /// In place of the usual faults, cut all power. A machine never returns, or a disk is old, or both.
     #[arg(long, group = "faults")]
     outage: bool,
@@ -103,6 +107,7 @@ fn main() -> ExitCode {
         panics,
         memory,
         run_ahead: is_ahead,
+        gates,
         outage,
         cuts,
         appends,
@@ -127,6 +132,8 @@ fn main() -> ExitCode {
         run_panics
     } else if memory {
         run_in_memory
+    } else if gates {
+        run_behind_gates
     } else if is_ahead {
         run_ahead
     } else if dense {

@@ -55,6 +55,18 @@ pub fn run_ahead(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against_any(Setup { ahead_percent: 80, ..Setup::draw(seed) }, trace.into())
 }
 
+/// The same, and workers run ahead behind their gates. Some runs have cuts or appends too, or programs with no gates.
+pub fn run_behind_gates(seed: u64, trace: impl Into<Trace>) -> Report {
+    let mut setup = Setup { workers_run_ahead: true, ..Setup::draw(seed) };
+    match seed / 8 % 6 {
+        0 => setup.ahead_percent = 40,
+        1 => setup.cut_percent = 40,
+        2 => return run_with_appends_in(setup, trace.into()),
+        _ => {}
+    }
+    run_against_any(setup, trace.into())
+}
+
 /// The same, and most workers send a cut with each batch of their outputs.
 pub fn run_with_cuts(seed: u64, trace: impl Into<Trace>) -> Report {
     run_against_any(Setup { cut_percent: 70, ..Setup::draw(seed) }, trace.into())
@@ -67,10 +79,15 @@ pub fn run_with_reserves(seed: u64, trace: impl Into<Trace>) -> Report {
 
 /// The same, and steps have their nodes append to files. A power cut is not to take any of the log.
 pub fn run_with_appends(seed: u64, trace: impl Into<Trace>) -> Report {
-    let mut setup = Setup { append_percent: 70, cut_percent: seed as usize % 2 * 10, ..Setup::draw(seed) };
+    run_with_appends_in(Setup::draw(seed), trace.into())
+}
+
+fn run_with_appends_in(setup: Setup, trace: Trace) -> Report {
+    let seed = setup.seed;
+    let mut setup = Setup { append_percent: 70, cut_percent: seed as usize % 2 * 10, ..setup };
     setup.cluster_config.durability = Durability::Disk;
     let nemeses = [Nemesis::draw, Nemesis::draw_dense, Nemesis::draw_blackouts];
-    run_against(nemeses[seed as usize % nemeses.len()], setup, trace.into())
+    run_against(nemeses[seed as usize % nemeses.len()], setup, trace)
 }
 
 fn run_against_any(mut setup: Setup, trace: Trace) -> Report {
@@ -91,10 +108,11 @@ fn run_against(draw_nemesis: fn(&Setup) -> Nemesis, setup: Setup, trace: Trace) 
     let (nodes, mut nemesis) = (setup.machines.len(), draw_nemesis(&setup));
     let allows_retries = nemesis.crashes_workers() || (setup.ahead_percent > 0 && seed.is_multiple_of(3));
     let mut workload = Workload::draw(seed, nodes, allows_retries);
-    if setup.ahead_percent > 0 {
+    if setup.ahead_percent > 0 || setup.workers_run_ahead {
         workload.add_scenes_for_running_ahead(seed, nodes);
     }
     workload.library.append_percent = setup.append_percent;
+    workload.library.workers_run_ahead = setup.workers_run_ahead;
     workload.library.cut_percent = setup.cut_percent;
     workload.library.reserve_percent = setup.reserve_percent;
     let Workload { library, scripts } = workload;

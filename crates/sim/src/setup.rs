@@ -22,6 +22,8 @@ pub struct Setup {
     pub cpus_per_node: u32,
     /// How many drivers in a hundred choose to run ahead of the log.
     pub ahead_percent: usize,
+    /// Behind their output gates.
+    pub workers_run_ahead: bool,
     /// As in the library.
     pub cut_percent: usize,
     pub reserve_percent: usize,
@@ -65,6 +67,7 @@ impl Setup {
             spot_nodes: 0,
             cpus_per_node: 2,
             ahead_percent: 0,
+            workers_run_ahead: false,
             cut_percent: 0,
             reserve_percent: 0,
             append_percent: 0,

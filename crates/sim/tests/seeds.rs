@@ -4,8 +4,8 @@ use std::thread;
 
 use upwell_protocol::Failure;
 use upwell_sim::{
-    Detail, Report, run_ahead, run_broken_links, run_catastrophe, run_in_memory, run_outage, run_panics, run_seed,
-    run_seeds, run_sick, run_sparse_links, run_with_cuts,
+    Detail, Report, run_ahead, run_behind_gates, run_broken_links, run_catastrophe, run_in_memory, run_outage,
+    run_panics, run_seed, run_seeds, run_sick, run_sparse_links, run_with_cuts,
 };
 
 #[test]
@@ -66,6 +66,12 @@ fn with_memory_durability_only_a_power_cut_to_every_copy_loses_anything_and_the_
 #[test]
 fn what_runs_ahead_of_the_log_shows_nothing_unsaved_beyond_its_own_program_and_node() {
     let failures = run_seeds(0..500, thread::available_parallelism().map_or(1, usize::from), run_ahead);
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn no_act_of_a_worker_that_runs_ahead_shows_anything_unsaved() {
+    let failures = run_seeds(0..500, thread::available_parallelism().map_or(1, usize::from), run_behind_gates);
     assert_eq!(failures, []);
 }
 

@@ -42,6 +42,8 @@ pub struct Calls {
     pub task_calls: u8,
     /// Whether the task reads each reply before it goes on. If not, it ends with its calls under way.
     pub task_waits: bool,
+    /// Whether it reads them unsaved. It may then show one outside, once the log is saved as far as it went then.
+    pub task_runs_ahead: bool,
     /// Whether an acknowledgement is a step and a record of its own. If not, it is saved as soon as it is due.
     pub late_acknowledgements: bool,
     /// Whether holds are given back at any moment. If not, they are when nothing else can happen.
@@ -66,6 +68,7 @@ pub enum Defect {
     AcknowledgesUnsavedShardMessages,
     TakesShardMessagesTwice,
     ShowsUnsavedReplies,
+    HasNoOutputGate,
     IgnoresHistory,
 }
 

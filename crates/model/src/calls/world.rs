@@ -30,6 +30,10 @@ pub enum Step {
     },
     Settle(usize),
 
+    /// It reads a reply by running ahead, and has yet to go on.
+    TaskReads(usize),
+    /// The task shows the outside what it has read by running ahead.
+    TaskActs(usize),
     /// The shard's workers die with its unsaved records. To keep some of those is the same as to save them first.
     Failover(usize),
     /// The work item's worker, if it has one, is stopped first.
@@ -49,11 +53,20 @@ pub struct World {
     pub driver_read: u8,
     /// For each shard, how many calls the task's present attempt there has made or recalled.
     pub attempts: Vec<u8>,
+    /// For each shard, the last reply that the task has read there and not shown.
+    leads: Vec<Option<Lead>>,
     /// The longest state of the actor that has been saved or shown.
     pub history: Vec<u8>,
     /// Something was saved or shown that does not fit that history.
     pub contradicted: bool,
     pub panicked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Lead {
+    state: Vec<u8>,
+    /// How many more records must be saved before it may be shown.
+    unsaved: usize,
 }
 
 /// The outcome of a step, once it is under way.
@@ -75,6 +88,7 @@ impl World {
             left: Budget::default(),
             driver_read: 0,
             attempts: vec![0; model.shards],
+            leads: vec![None; model.shards],
             history: Vec::new(),
             contradicted: false,
             panicked: false,
@@ -109,8 +123,9 @@ impl World {
                 steps.extend((made < model.driver_calls).then_some(Step::DriverCalls));
                 steps.extend((self.driver_read == model.driver_calls).then_some(Step::DriverLeaves));
             }
-            if tables.work_item(TASK).is_some() && self.awaited(model, at).is_none_or(|id| self.may_read(model, at, id))
-            {
+            let is_at_hand = |id| model.task_runs_ahead && tables.objects().value(id).is_some();
+            let may_go_on = |id| is_at_hand(id) || self.may_read(model, at, id);
+            if tables.work_item(TASK).is_some() && self.awaited(model, at).is_none_or(may_go_on) {
                 steps.push(Step::TaskRuns(at));
             }
             if tables
@@ -144,6 +159,10 @@ impl World {
 
     pub fn budgeted_steps(&self, model: &Calls, steps: &mut Vec<Step>) {
         for (at, shard) in self.shards.iter().enumerate() {
+            let may_act = |lead: &Lead| lead.unsaved == 0 || model.has(Defect::HasNoOutputGate);
+            steps.extend(self.leads[at].as_ref().is_some_and(may_act).then_some(Step::TaskActs(at)));
+            let reply = self.awaited(model, at).and_then(|reply| shard.live.objects().value(reply));
+            steps.extend((model.task_runs_ahead && reply.is_some()).then_some(Step::TaskReads(at)));
             let has_something_to_lose = shard.unsaved() > 0 || self.attempts[at] > 0;
             steps.extend((self.left.failovers > 0 && has_something_to_lose).then_some(Step::Failover(at)));
             for (work_item, moves) in [(ACTOR, self.left.actor_moves), (TASK, self.left.task_moves)] {
@@ -176,7 +195,9 @@ impl World {
                 self.shards[0].commit(&program::submit_by_driver(call))
             }
             Step::DriverReads => {
-                self.read(0, program::driver_call_id(self.driver_read).result(0), DRIVER_CALLS + self.driver_read);
+                let reply = program::driver_call_id(self.driver_read).result(0);
+                let state = self.read(0, reply, DRIVER_CALLS + self.driver_read);
+                self.witness(&state);
                 self.driver_read += 1;
                 Ok(())
             }
@@ -204,7 +225,17 @@ impl World {
                 self.shards[to].commit(&record)
             }
             Step::Settle(at) => self.shards[at].commit(&Record::Settle),
+            Step::TaskReads(at) => {
+                self.read_for_task(model, at, self.awaited(model, at).expect("it has one"));
+                Ok(())
+            }
+            Step::TaskActs(at) => {
+                let lead = self.leads[at].take().expect("it has one");
+                self.witness(&lead.state);
+                Ok(())
+            }
             Step::Failover(at) => {
+                self.leads[at] = None;
                 (self.left.failovers, self.attempts[at]) = (self.left.failovers - 1, 0);
                 self.shards[at].cut_tail();
                 Ok(())
@@ -250,6 +281,7 @@ impl World {
     }
 
     fn save(&mut self, at: usize) -> Outcome {
+        self.leads[at].iter_mut().for_each(|lead| lead.unsaved = lead.unsaved.saturating_sub(1));
         if let Record::Finish { finish, .. } = self.shards[at].save()? {
             finish.results.iter().filter_map(program::names).for_each(|state| self.witness(state));
         }
@@ -263,7 +295,7 @@ impl World {
             if tables.objects().is_unasked(reply) {
                 return self.shards[at].commit(&Record::Want(vec![reply]));
             }
-            self.read(at, reply, TASK_CALLS + position - 1);
+            self.read_for_task(model, at, reply);
         }
         if position == model.task_calls {
             self.attempts[at] = 0;
@@ -279,6 +311,14 @@ impl World {
         let spec = program::call(TaskId { caller, position: position.into() }, TASK_CALLS + position);
         let slot = Some(Slot { input_stream: InputStream::MAIN, question: Digest([position; 16]), site: None });
         self.shards[at].commit(&Record::Submit { by: By::Step { step: TASK_STEP, slot }, spec: spec.into() })
+    }
+
+    fn read_for_task(&mut self, model: &Calls, at: usize, reply: ObjectId) {
+        let state = self.read(at, reply, TASK_CALLS + self.attempts[at] - 1);
+        match model.task_runs_ahead {
+            true => self.leads[at] = Some(Lead { state, unsaved: self.shards[at].unsaved() }),
+            false => self.witness(&state),
+        }
     }
 
     /// The reply that the task must read before it goes on.
@@ -297,11 +337,11 @@ impl World {
         }
     }
 
-    fn read(&mut self, at: usize, reply: ObjectId, call: u8) {
+    fn read(&mut self, at: usize, reply: ObjectId, call: u8) -> Vec<u8> {
         let tables = self.shards[at].live.clone();
         let state = tables.objects().value(reply).and_then(|(value, _)| program::names(value)).unwrap_or_default();
         self.contradicted |= state.last() != Some(&call);
-        self.witness(state);
+        state.to_vec()
     }
 
     fn witness(&mut self, state: &[u8]) {

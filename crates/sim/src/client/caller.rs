@@ -9,6 +9,7 @@ use upwell_protocol::session::{Op, PutKind};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Duration, Map, ObjectId, TaskId, Time, Value, codec, earliest};
 use upwell_session::{Fault, Output, Purpose, Role, Session, Staged, Urgency};
 
+use super::output_gate::OutputGate;
 use super::pipe::{Delivery, Pipe, Upload};
 use super::wiretap::Wiretap;
 use crate::context::Context;
@@ -26,6 +27,7 @@ pub struct Caller {
     /// `None` while a driver is between sessions.
     pub pipe: Option<Pipe>,
     pub wiretap: Wiretap,
+    pub gate: OutputGate,
     /// Held on the lease until their step ends.
     pub receipts: Vec<ObjectId>,
     /// The steps whose cancellations their threads have yet to hear of.
@@ -48,9 +50,9 @@ pub fn submission_digest(seed: Digest, args: &[u8]) -> Digest {
 
 impl Caller {
     pub fn new(id: CallerId, role: Role, saves: bool, pipe: Pipe, cx: &Context) -> Self {
-        let (receipts, interrupted, code, attachments, write_by) = Default::default();
+        let (gate, receipts, interrupted, code, attachments, write_by) = Default::default();
         let (session, pipe, wiretap) = (Session::new(id, role, saves), Some(pipe), Wiretap::new(id, cx));
-        Caller { session, pipe, wiretap, receipts, interrupted, code, attachments, write_by }
+        Caller { session, pipe, wiretap, gate, receipts, interrupted, code, attachments, write_by }
     }
 
     /// The value must be named by a request that is given [`Caller::take_blobs`].
@@ -109,6 +111,7 @@ impl Caller {
 
     pub fn hear(&mut self, delivery: Delivery, cx: &mut Context) -> Result<(), Fault> {
         self.wiretap.note_reply(&delivery.reply, cx);
+        self.gate.hear(&delivery.reply, cx);
         let values = delivery.reply.values().map(|value| delivery.unpack(value, &mut cx.oracle)).collect();
         self.session.handle_reply(cx.now(), delivery.reply, values).inspect_err(|it| self.judge(it, cx))?;
         self.carry_out(cx);

@@ -6,6 +6,7 @@ mod cuts;
 mod demand;
 mod driver;
 mod memory;
+mod output_gate;
 mod pipe;
 mod reader;
 mod submission;

@@ -34,6 +34,7 @@ impl Reader {
         memory: &mut Memory,
         objects: &[ObjectId],
         values: &[Delivery],
+        caller: &mut Caller,
         cx: &mut Context,
     ) -> Vec<Outcome> {
         assert_eq!(objects.len(), values.len(), "the node answered {objects:?} with {values:?}");
@@ -45,10 +46,15 @@ impl Reader {
                 Some((step, shard)) if self.deterministic => {
                     Audience::Deterministic { shard, step, nth: self.readings.len() }
                 }
+                Some(_) if let Some(cohort) = caller.gate.cohort(&caller.session, cx) => {
+                    caller.gate.note_reading(&reading);
+                    Audience::BehindGate(cohort)
+                }
                 Some((_, shard)) => Audience::Undeclared { shard },
             };
             cx.oracle.read(audience, reading.clone());
-            self.readings.extend((self.deterministic || self.cohort.is_some()).then(|| reading.clone()));
+            let is_judged = matches!(audience, Audience::Driver | Audience::Undeclared { .. });
+            self.readings.extend((!is_judged).then(|| reading.clone()));
             memory.learn_outcome(&reading.outcome);
             reading.outcome
         };

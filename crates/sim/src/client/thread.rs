@@ -14,6 +14,7 @@ use upwell_session::{
 use super::caller::Caller;
 use super::demand::{ACTOR_CPU, demand};
 use super::memory::Memory;
+use super::output_gate::Act;
 use super::reader::Reader;
 use super::submission::{Submission, Submitter};
 use crate::context::Context;
@@ -59,6 +60,7 @@ enum Awaited {
     Append(usize, Ticket),
     /// A save that follows this line, which it has not waited for.
     Passing(usize, u64),
+    Act(Act),
 }
 
 /// Where a thread stands between two instructions.
@@ -180,7 +182,9 @@ impl Thread {
                     let Some(instruction) = body.get(self.next).or(ending.filter(|_| self.next == body.len())) else {
                         return Pause::Done;
                     };
-                    if matches!(instruction, Instruction::Compute(_)) && self.append(caller, cx).is_some() {
+                    if matches!(instruction, Instruction::Compute(_))
+                        && self.append(caller, cx).or_else(|| self.act(caller, cx)).is_some()
+                    {
                         continue;
                     }
                     self.next += 1;
@@ -205,6 +209,19 @@ impl Thread {
             None => cx.rng.percent(50).then(|| Awaited::Passing(line, session.ask_for_save())),
         };
         Some(())
+    }
+
+    /// Now and then a step does something that the outside could see.
+    fn act(&mut self, Caller { session, gate, .. }: &mut Caller, cx: &mut Context) -> Option<()> {
+        self.context.step?;
+        self.awaited = Some(Awaited::Act(gate.begin_act(session, cx)?));
+        Some(())
+    }
+
+    /// Whether the engine may let it go on from a submission just now, by the simulation's own account.
+    fn is_behind_gate(&self, caller: &Caller, cx: &Context) -> bool {
+        let is_plain_step = self.context.step.is_some() && !self.deterministic && !self.runs_ahead;
+        is_plain_step && caller.gate.cohort(&caller.session, cx).is_some()
     }
 
     /// Ends a step before its time. The oracle must first hear whether its last proposal stood.
@@ -257,14 +274,13 @@ impl Thread {
         caller: &mut Caller,
         cx: &mut Context,
     ) -> Progress<Result<(), ReadError>> {
+        let may_be_unsaved = self.deterministic || self.runs_ahead || self.is_behind_gate(caller, cx);
         let (now, session) = (cx.now(), &mut caller.session);
         match awaited {
             Awaited::Computation => unreachable!("a thread that is computing is not run"),
             Awaited::Identity { proposal, proposed, first_slot } => proposal.poll(now, session).map(|made| {
                 self.memory.slots[*first_slot..].iter_mut().flatten().for_each(|object| object.task = made.id);
-                if let Some((own, logged)) =
-                    cx.oracle.identified(*proposed, made.id, self.deterministic || self.runs_ahead)
-                {
+                if let Some((own, logged)) = cx.oracle.identified(*proposed, made.id, may_be_unsaved) {
                     self.memory
                         .last_calls
                         .values_mut()
@@ -296,6 +312,11 @@ impl Thread {
                 true => judge(cx.logs.passed(*line), cx),
                 false => Progress::Pending(Want::Replicated(*number), None),
             },
+            Awaited::Act(Act { want: Some(want), .. }) if !session.is_met(*want) => Progress::Pending(*want, None),
+            Awaited::Act(act) => {
+                caller.gate.end_act(act, session.caller.shard, cx);
+                Progress::Ready(Ok(()))
+            }
             Awaited::Room(question) => question.poll(now, session).map(|answer| answer.map(drop)),
         }
     }
@@ -307,7 +328,7 @@ impl Thread {
                     let results = objects.iter().zip(&values).filter(|(_, value)| !value.is_error);
                     results.for_each(|(object, _)| cx.oracle.handed(caller.session.caller, object.task));
                 }
-                let outcomes = self.reader.read(&mut self.memory, objects, &values, cx);
+                let outcomes = self.reader.read(&mut self.memory, objects, &values, caller, cx);
                 if opens {
                     self.reader.take_up(&mut self.memory, objects[0], &outcomes[0], caller, cx);
                 }
@@ -448,7 +469,7 @@ impl Thread {
         let (id, datum) = (caller.session.next_id(), Datum { number: self.token(), inner });
         let (value, digest) = (caller.pack(&datum, Vec::from_iter(inner), large, cx), digest_of(&datum));
         cx.oracle.put(id, self.context.step, self.next - 1, digest, datum);
-        self.propose(Op::Put { id, value, digest, kind }, id, vec![id.result(0)], caller);
+        self.propose(Op::Put { id, value, digest, kind }, id, vec![id.result(0)], caller, cx);
     }
 
     fn yield_item(&mut self, inner: Option<ObjectId>, large: bool, caller: &mut Caller, cx: &mut Context) {
@@ -489,10 +510,10 @@ impl Thread {
         let creates = handle.into_iter().chain(spec.results()).chain(spec.stream().map(|_| spec.id.link(0))).collect();
         let (id, digest, site) = (spec.id, origin.digest, origin.site(&spec));
         cx.oracle.submitted(spec.clone(), origin);
-        self.propose(Op::Submit { spec: spec.into(), digest, site }, id, creates, caller);
+        self.propose(Op::Submit { spec: spec.into(), digest, site }, id, creates, caller, cx);
     }
 
-    fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller) {
+    fn propose(&mut self, op: Op, proposed: TaskId, creates: Vec<ObjectId>, caller: &mut Caller, cx: &mut Context) {
         let (first_slot, blobs, session) = (self.memory.slots.len(), caller.take_blobs(), &mut caller.session);
         self.memory.slots.extend(creates.into_iter().map(Some));
         let proposal = session.propose(self.context, Purpose::Shown, op, blobs);
@@ -500,7 +521,10 @@ impl Thread {
             self.awaited = Some(Awaited::Identity { proposal, proposed, first_slot });
             return;
         };
-        if session.saves && !self.derivable && !self.runs_ahead {
+        if !made.needs_save && self.is_behind_gate(caller, cx) {
+            cx.oracle.went_on_from(proposed);
+            caller.gate.note_submission(proposed);
+        } else if caller.session.saves && !self.derivable && !self.runs_ahead {
             self.owed = made.number;
         }
         self.awaited = self.context.settle(made).map(Awaited::Confirmation);

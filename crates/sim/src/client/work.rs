@@ -106,7 +106,7 @@ impl Work {
                     return self.give_way(Op::Exit { reason: "its checkpoint does not load".into() });
                 }
                 (self.actor, self.midway) = (actor, midway);
-                self.caller.session.tell(None, Op::Restored);
+                self.caller.gate.report_restored(&mut self.caller.session, is_capture, cx);
             }
             Order::Checkpoint(_) => {
                 let state = if self.steps.is_empty() { self.checkpoint(cx) } else { None };
@@ -157,6 +157,9 @@ impl Work {
         }
         cx.oracle.begun_in(spec, self.caller.session.caller, self.program_ahead);
         let cohort = self.program_ahead.map(|program| Cohort::of(program, self.caller.session.caller));
+        if cohort.is_some() && spec.callee().is_some() || self.caller.gate.cohort(&self.caller.session, cx).is_none() {
+            cx.oracle.begun_ungated(spec.id);
+        }
         if cx.library[function].retires {
             self.caller.session.tell(None, Op::Retire);
         }
@@ -177,7 +180,7 @@ impl Work {
         };
         let mut thread = Thread::step(function, memory, &run, NodeId(incarnation.host as u32).shard(), cohort);
         let outcomes = match start {
-            Ok(values) => thread.reader.read(&mut thread.memory, &spec.needs, values, cx),
+            Ok(values) => thread.reader.read(&mut thread.memory, &spec.needs, values, &mut self.caller, cx),
             Err(frame) => {
                 thread.go_on_from(frame);
                 Vec::new()

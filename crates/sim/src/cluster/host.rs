@@ -142,7 +142,7 @@ impl Host {
             seed: cx.rng.word(),
             limits: self.limits,
             replays_go_first: true,
-            workers_run_ahead: false,
+            workers_run_ahead: cx.library.workers_run_ahead,
         };
         cx.tell(Detail::Faults, format_args!("n{} starts as {incarnation:?}", self.id));
         let incarnation = HostIncarnation { host: self.id, number: self.starts };

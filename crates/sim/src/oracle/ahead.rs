@@ -21,6 +21,11 @@ impl Cohort {
     pub fn of(program: CallerId, worker: CallerId) -> Self {
         Cohort { program, shard: worker.shard, epoch: worker.epoch }
     }
+
+    /// All of the node's workers that run ahead behind their gates, whatever their programs. No driver has that name.
+    pub fn behind_gates(worker: CallerId) -> Self {
+        Cohort::of(CallerId { serial: 0, ..worker }, worker)
+    }
 }
 
 #[derive(Default)]
@@ -32,6 +37,8 @@ pub struct Ahead {
     glimpses: BTreeMap<Cohort, Glimpses>,
     /// Drivers' submissions, until a result has been read that vouches for them.
     provisional: BTreeSet<TaskId>,
+    /// The submissions that workers have gone on from behind their gates.
+    pub unawaited: BTreeSet<TaskId>,
 }
 
 impl Ahead {

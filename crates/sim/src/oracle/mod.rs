@@ -6,6 +6,7 @@
 //! of one object must agree, since a step has side effects.
 //!
 //! A program that runs [`ahead`] only glimpses its own values, and is shown all others as strictly as anyone.
+//! A worker behind a gate glimpses all, and is shown it as it acts on the outside.
 //!
 //! With `memory` durability the judge is as strict, until [`power_cuts`] finds that a shard may have lost its tail. It
 //! then forgets what only that shard's steps have read, and its submissions that were only replicated.
@@ -294,6 +295,17 @@ impl Oracle {
         }
     }
 
+    pub(crate) fn went_on_from(&mut self, submission: TaskId) {
+        self.ahead.unawaited.insert(submission);
+    }
+
+    /// A step begins in a worker that no gate keeps from showing it.
+    pub(crate) fn begun_ungated(&mut self, step: TaskId) {
+        if self.ahead.unawaited.contains(&step) {
+            self.replicated(step);
+        }
+    }
+
     fn count_start(&mut self, Run { spec, replaying, .. }: &Run, shard: ShardId) {
         let starts = self.reruns.started(spec.id, shard);
         let actor = self.restarting_callee(spec.id);
@@ -546,6 +558,7 @@ impl Oracle {
             Audience::Ahead(cohort) if self.ahead.is_own(cohort, maker, self.submission_log.kind(maker).is_none()) => {
                 self.glimpsed_ahead(cohort, &reading)
             }
+            Audience::BehindGate(cohort) => self.glimpsed_ahead(cohort, &reading),
             Audience::Ahead(_) | Audience::Undeclared { .. } => self.shown(&reading),
             Audience::Deterministic { step, nth, .. } => {
                 self.glimpsed(&reading);

@@ -142,6 +142,7 @@ pub struct Library {
     pub capture_percent: usize,
     /// How often a step has its worker send cuts with its outputs from then on.
     pub cut_percent: usize,
+    pub workers_run_ahead: bool,
     /// How often a step appends to its machine's log as it begins to compute.
     pub append_percent: usize,
     /// How many cuts are only kept in reserve.
