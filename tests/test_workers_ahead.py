@@ -51,6 +51,7 @@ def nothing_saved(cluster):
                     return worker
 
     worker = until(lambda: named("ready"))
+    upwell.put("all before it is saved").hex()
     for node in nodes.values():
         node.suspend()
     try:
@@ -261,3 +262,21 @@ def test_a_restored_actor_runs_ahead_behind_its_gate(cluster, tmp_path):
         time.sleep(GRACE_S)
         assert not (tmp_path / "seen").exists()
     assert get(key) == (tmp_path / "seen").read_bytes()
+
+
+@remote(num_cpus=0)
+def mend(folder, oracle):
+    get(oracle.draw.remote())
+    await_freeze()
+    ctypes.CDLL(None).usleep(int(GRACE_S * 1e6))
+    by_unrecorded(folder, None, None)(b"mended")
+
+
+def test_an_act_waits_for_nothing_that_came_after_all_that_its_worker_knows(cluster, tmp_path):
+    """It may be what lets the log be saved, as when it frees a full disk."""
+    at_home = on_node(here(), soft=True)
+    done = mend.options(**at_home).remote(tmp_path, Oracle.options(**at_home).remote())
+    with upwell.batch(), nothing_saved(cluster):
+        upwell.put("unsaved")
+        until((tmp_path / "seen").exists)
+    get(done)

@@ -231,8 +231,10 @@ impl Node {
         self.poll_event_log(now);
         self.poll_retirement();
         for output in &self.commons.outbox.outputs {
-            if let Output::Close(session) = output {
-                self.shards.forget(*session);
+            match output {
+                Output::Close(session) => self.shards.forget(*session),
+                Output::Reply { session, reply } if reply.may_be_news() => self.shards.note_told(*session),
+                _ => {}
             }
         }
         outputs.append(&mut self.commons.outbox.outputs);

@@ -340,6 +340,12 @@ impl Shards {
         self.with(now, commons, blob.owner(), |shard, _| shard.handle_blob_settled(blob));
     }
 
+    pub fn note_told(&mut self, session: SessionId) {
+        if let Some(shard) = self.sessions.get(&session).and_then(|it| self.led.get_mut(&it.shard)) {
+            shard.note_told(session);
+        }
+    }
+
     /// The node has closed the session itself.
     pub fn forget(&mut self, session: SessionId) {
         self.sessions.remove(&session);

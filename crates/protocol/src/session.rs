@@ -673,7 +673,7 @@ pub enum Reply {
     Deltas(Vec<Value>),
     /// This call has failed. An exception is to be raised in it once it is back where it was. It may precede the call.
     Unwind(TaskId, Unwind),
-    /// All that was in the log when the [`Op::AwaitSave`] with this number came is replicated.
+    /// All that the worker had sent or been told, ahead of its [`Op::AwaitSave`] with this number, is replicated.
     SavedAsOf(u64),
     Appended {
         number: u64,
@@ -822,6 +822,12 @@ pub struct NodeReport {
 }
 
 impl Reply {
+    /// Whether a worker's program could learn from it of anything in the log.
+    pub fn may_be_news(&self) -> bool {
+        use Reply::*;
+        !matches!(self, Replicated(_) | Saved(_) | SavedAsOf(_) | Checkpoint(_) | Checkpointed { .. } | Cut { .. })
+    }
+
     /// The values in this reply, whose blobs the runtime lends to the client.
     pub fn values(&self) -> impl Iterator<Item = &Value> {
         let bundled = if let Reply::DispatchBatch(runs) = self { &runs[..] } else { &[] };

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use libc::*;
 
 use super::sys::{self, PAGE_BYTES};
-use super::{libraries, outputs};
+use super::{descriptors, libraries, outputs};
 use crate::Syscall;
 use crate::report::HAS_ESCAPED;
 
@@ -59,13 +59,15 @@ pub fn expect_child() {
     maps().for_each(|it| it.is_private.store(false, SeqCst));
 }
 
-pub fn is_shared_map(call: &Syscall) -> bool {
+fn is_shared_map(call: &Syscall) -> bool {
     call.number == SYS_mmap && call.arguments[3] as c_int & MAP_SHARED != 0
 }
 
-/// Whether its end must be shown to [`finish`].
-pub fn is_followed(call: &Syscall) -> bool {
-    is_shared_map(call) || is_send(call) || outputs::written_descriptor(call).is_some()
+/// Ahead of each call, and of its wait at the gate. Returns whether its end must be shown to [`finish`].
+pub fn follow(call: &Syscall) -> bool {
+    let descriptor = outputs::written_descriptor(call).or(is_send(call).then_some(call.arguments[0]));
+    let is_followed = is_shared_map(call) || descriptor.is_some_and(|it| !descriptors::stays_here(it));
+    is_followed.then(|| CALLS_UNDER_WAY.fetch_add(1, SeqCst)).is_some()
 }
 
 pub fn is_send(call: &Syscall) -> bool {
@@ -83,7 +85,6 @@ fn is_writable(call: &Syscall) -> bool {
 /// Ahead of each call. Returns whether it may expose the process, and so must wait even if it changes nothing.
 pub fn look_at(call: &Syscall) -> bool {
     let [start, size_bytes, third, fourth, ..] = call.arguments;
-    is_followed(call).then(|| CALLS_UNDER_WAY.fetch_add(1, SeqCst));
     let is_unguarded = match call.number {
         SYS_mmap => return is_shared_map(call) && fourth as c_int & MAP_ANONYMOUS == 0 && is_writable(call),
         SYS_munmap if start.is_multiple_of(PAGE_BYTES) => {

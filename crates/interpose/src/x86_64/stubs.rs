@@ -30,6 +30,8 @@ pub const NOTE: Duties = 1;
 /// These need a further trap, once it has returned.
 pub const OBSERVE: Duties = 2;
 pub const WAKE: Duties = 4;
+/// For a call that may show memory while it lasts. None of those rests, so they can share the bit.
+pub const FOLLOW: Duties = WAKE;
 /// This needs one ahead of it too, since only the stub's frame has room for another deadline.
 pub const CORRECT: Duties = 8;
 /// The call has been interrupted, and a poll of its socket waits in its place.

@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_void};
 use libc::{REG_R8, REG_R9, REG_R10, REG_R11, REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
 use super::stubs::{
-    self, BEFORE_CALL, CORRECT, Duties, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, TRANSFERS, WAKE,
+    self, BEFORE_CALL, CORRECT, Duties, FOLLOW, Frame, NOTE, OBSERVE, POLLS, SET_DISPATCH, SYSCALL, TRANSFERS, WAKE,
 };
 use super::thread::Thread;
 use super::threads::{self, Start};
@@ -49,13 +49,14 @@ pub extern "C" fn handle(signal: c_int, info: &mut libc::siginfo_t, context: *mu
     let this = next - SYSCALL.len();
     // SAFETY: the thread has just run an instruction of two bytes there. The other such one is `int 0x80`.
     let is_native = unsafe { *std::ptr::with_exposed_provenance::<[u8; 2]>(this) } == SYSCALL;
+    let is_followed = is_native && sharing::follow(&call);
     if is_native && sharing::look_at(&call) {
         side_stack::run(context, lead::pass_ahead);
     }
     let mut outcome = if is_native { begin(&call, stack, context) } else { Outcome::Escape };
     match &mut outcome {
-        Outcome::Done(result) if sharing::is_followed(&call) => sharing::finish(&call, *result),
-        Outcome::Stub(_, duties) if sharing::is_followed(&call) => *duties |= CORRECT,
+        Outcome::Done(result) if is_followed => sharing::finish(&call, *result),
+        Outcome::Stub(_, duties) if is_followed => *duties |= FOLLOW,
         _ => {}
     }
     let registers = &mut context.uc_mcontext.gregs;
@@ -251,7 +252,8 @@ fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) 
     if was_interrupted && frame.duties & stubs::AGAIN != 0 {
         return;
     }
-    if frame.duties & WAKE != 0 && frame.result != -libc::EINTR as i64 {
+    let may_rest = table::may_rest(&call);
+    if frame.duties & WAKE != 0 && may_rest && frame.result != -libc::EINTR as i64 {
         threads::handle_wake(Thread::current(), std::ptr::from_mut(frame).addr());
     }
     if let Some(observer) = OBSERVER.get().filter(|_| frame.duties & OBSERVE != 0) {
@@ -260,7 +262,7 @@ fn finish(mut call: Syscall, frame: &mut Frame, context: &mut libc::ucontext_t) 
             None => report::note(&call),
         }
     }
-    if sharing::is_followed(&call) {
+    if frame.duties & FOLLOW != 0 && !may_rest {
         sharing::finish(&call, frame.result);
     }
 }

@@ -574,6 +574,10 @@ impl Shard {
         self.shard_log.notify_once_saved(cx, driver, notice);
     }
 
+    pub fn note_told(&mut self, session: SessionId) {
+        self.shard_log.note_known(session);
+    }
+
     pub fn warn_drivers(&self, cx: &mut Context, text: &str) {
         log::warn_drivers(cx, &self.shard_log, &self.callers, text);
     }

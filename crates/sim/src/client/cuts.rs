@@ -56,6 +56,7 @@ impl Work {
         let is_excluded = spec.deterministic || spec.runs_ahead || self.caller.session.program_of(None).runs_ahead;
         if cx.library.cut_percent > 0
             && !is_excluded
+            && !self.caller.gate.is_older_engine()
             && !spec.keeps_no_history()
             && cx.rng.percent(cx.library.cut_percent)
         {

@@ -61,8 +61,13 @@ impl OutputGate {
         self.unshown.submissions.push(id);
     }
 
+    /// One that is takes no cuts here, since it would go on from those by this engine's session.
+    pub fn is_older_engine(&self) -> bool {
+        self.exposure == Exposure::OlderEngine
+    }
+
     pub fn hear(&self, reply: &Reply, cx: &mut Context) {
-        if self.exposure == Exposure::OlderEngine && matches!(reply, Reply::Unsaved | Reply::MayRunAhead) {
+        if self.is_older_engine() && matches!(reply, Reply::Unsaved | Reply::MayRunAhead) {
             cx.oracle.flag(Promise::Contract, format!("an older engine was sent {reply:?}"));
         }
     }
@@ -77,7 +82,7 @@ impl OutputGate {
     }
 
     pub fn begin_act(&mut self, session: &mut Session, cx: &mut Context) -> Option<Act> {
-        let may_act = cx.library.workers_run_ahead && self.exposure != Exposure::OlderEngine;
+        let may_act = cx.library.workers_run_ahead && !self.is_older_engine();
         (may_act && cx.rng.percent(ACT_PERCENT)).then_some(())?;
         let before = self.exposure;
         self.exposure = match before {

@@ -39,6 +39,8 @@ pub(crate) struct ShardLog {
     pub last_refusal: Lsn,
     /// The last submission that a worker has gone on from with no wait.
     pub last_unawaited: Lsn,
+    /// For each worker, the end of the log when it last added to that or was told anything.
+    known_to: Map<SessionId, Lsn>,
     pub private: PrivateChildren,
     pub provisional: ProvisionalBlobs,
     pub snapshots: Snapshots,
@@ -101,6 +103,7 @@ impl ShardLog {
             awaited: end,
             last_refusal: Lsn(0),
             last_unawaited: Lsn(0),
+            known_to: Map::default(),
             private: PrivateChildren::default(),
             provisional: ProvisionalBlobs::default(),
             snapshots,
@@ -269,6 +272,24 @@ impl ShardLog {
     pub fn showable_at(&self, objects: impl Iterator<Item = ObjectId>, visibility: Visibility) -> Lsn {
         let marks = objects.filter_map(|id| Some((id.task, self.tables.objects().value(id)?.1)));
         marks.map(|(task, marks)| visibility.needs(task, marks, &self.private)).max().unwrap_or_default()
+    }
+
+    pub fn add_worker(&mut self, worker: SessionId) {
+        self.known_to.insert(worker, self.appended);
+    }
+
+    pub fn remove_worker(&mut self, worker: SessionId) {
+        self.known_to.remove(&worker);
+    }
+
+    /// From now on the session may know of all that is in the log.
+    pub fn note_known(&mut self, session: SessionId) {
+        self.known_to.entry(session).and_modify(|known| *known = self.appended);
+    }
+
+    /// A worker waits for no more than this, since what it is about to do may be what lets the rest be saved.
+    pub fn known_to(&self, session: SessionId) -> Lsn {
+        self.known_to.get(&session).copied().unwrap_or(self.appended)
     }
 
     /// Ahead of a reply that a worker which waits would be sent only once the log had got this far.

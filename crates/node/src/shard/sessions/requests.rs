@@ -113,6 +113,7 @@ impl RequestHandler<'_> {
             return self.end_process(asker);
         }
         let is_pin = matches!(op, Op::Pin(_));
+        let (end, may_rely_on_it) = (self.shard_log.appended(), !matches!(op, Op::Release(_) | Op::LetGo(_)));
         let is_unawaited =
             matches!(op, Op::Submit { .. }) && !confirm && asker.reader.visibility == Visibility::Undeclared;
         if !is_repeat {
@@ -143,6 +144,9 @@ impl RequestHandler<'_> {
             if self.executor.host_on(session).is_some_and(|instance| instance.must_end) {
                 self.interruptions.silence(session);
             }
+        }
+        if may_rely_on_it && self.shard_log.appended() > end {
+            self.shard_log.note_known(session);
         }
         if is_unawaited {
             self.shard_log.last_unawaited = self.shard_log.appended();
@@ -212,7 +216,7 @@ impl RequestHandler<'_> {
             }
             Op::AwaitSave => {
                 let reply = Deferred::SavedAsOf(id.session, id.number);
-                self.shard_log.wait_for(Mark::Replicated, self.shard_log.appended(), reply)
+                self.shard_log.wait_for(Mark::Replicated, self.shard_log.known_to(id.session), reply)
             }
             // One that is among another's requests. Its session router sees to any other.
             Op::Cut(_) => cx.reply(id.session, Reply::Cut { is_kept: false }),

@@ -83,6 +83,7 @@ impl SessionRouter<'_> {
     pub fn admit_worker(&mut self, cx: &mut Context, session: SessionId, variables: Variables) {
         let caller = self.callers.add_worker(session);
         cx.reply(session, welcome(cx, caller, 0));
+        self.handler.shard_log.add_worker(session);
         lead::allow(cx, session);
         self.handler.executor.worker_pool.add_worker(cx.now, session, variables);
     }
@@ -358,6 +359,7 @@ impl SessionRouter<'_> {
         let Some(caller) = self.callers.remove(session) else { return };
         caller.backlog.iter().flat_map(blobs_of).for_each(|blob| blob_replicator.let_go(shard_log, blob));
         if !caller.driver {
+            shard_log.remove_worker(session);
             appender.remove_worker(cx, shard_log, session);
             executor.remove_worker(cx, shard_log, blob_replicator, session, died);
             interruptions.remove_worker(session);
