@@ -157,6 +157,9 @@ def release_memory() -> None:
 def disk_file() -> int:
     """A nameless temporary file that is not in memory."""
 
+def few_random_bytes(size_bytes: int) -> bytes:
+    """As `os.urandom`, for under 256. The net does not catch it."""
+
 def die_with_parent() -> None:
     """PR_SET_PDEATHSIG with SIGKILL."""
 
@@ -1179,6 +1182,12 @@ class Variables:
         """The value that this step is to see. It is recorded if it `is_input`."""
 
     @staticmethod
+    def settle(name: bytes) -> None:
+        """For the rest of this thread's stint a lookup skips `look_up`, unless there is a change or `unsettle`."""
+
+    @staticmethod
+    def unsettle() -> None: ...
+    @staticmethod
     def has_shown_former() -> bool:
         """Whether a replay has been shown a value that is not this process's."""
 
@@ -1396,6 +1405,14 @@ class GeneratorGuard:
     def mark(self) -> None: ...
     def unmark(self) -> None: ...
     def ensure_after_waits(self) -> None: ...
+
+@final
+class Sites:
+    """Remembers what `work_out` has made of a frame's place in the code, of `what`, and of the depth."""
+
+    def __new__(cls, work_out: Callable[[Any, tuple[object, ...], int], int]) -> Sites: ...
+    def at(self, frame: Any, *what: object, depth: int = 5) -> int:
+        """The default reaches from `os.urandom`, through `secrets` and `random`, to the code that wanted it."""
 
 @final
 class Shim:

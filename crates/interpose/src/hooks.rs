@@ -19,7 +19,7 @@ pub(crate) static CHILDREN: OnceLock<&dyn Children> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
 static MEMORY_WATCHER: OnceLock<MemoryWatcher> = OnceLock::new();
 static WATCHES_MEMORY: AtomicBool = AtomicBool::new(false);
-pub(crate) static CLOCK_RECORDER: OnceLock<fn(Reading) -> i64> = OnceLock::new();
+pub(crate) static CLOCK_RECORDER: OnceLock<ClockRecorder> = OnceLock::new();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -146,10 +146,22 @@ pub struct Reading {
     pub now_ns: i64,
     /// The last reading of any clock, by any thread, had this site too.
     pub is_in_a_row: bool,
+    /// Stands for the site within this process, and is quicker to find.
+    pub place: u64,
+    /// The processor's counter just afterwards, if the next reading may be estimated by that.
+    pub ticks: Option<u64>,
 }
 
-/// It gives the time that the code is to be told. Unlike the other hooks it is an ordinary call, on the thread's own
-/// stack, and never from a signal's handler or from the engine's own code.
-pub fn set_clock_recorder(recorder: fn(Reading) -> i64) {
+/// Unlike the other hooks these are ordinary calls, on the thread's own stack, and never from a signal's handler or from
+/// the engine's own code.
+pub struct ClockRecorder {
+    /// Gives the time that the code is to be told.
+    pub record: fn(Reading) -> i64,
+    /// The same by the last reading's site, this one's place, and the processor's counter, which is much quicker to read
+    /// than a clock. It also gives about the true time. With `None` the clock is read.
+    pub estimate: fn(u64, u64, u64) -> Option<(i64, i64)>,
+}
+
+pub fn set_clock_recorder(recorder: ClockRecorder) {
     CLOCK_RECORDER.get_or_init(|| recorder);
 }

@@ -21,7 +21,7 @@ mod report;
 use std::ffi::c_long;
 
 pub use self::hooks::{
-    Children, Interpreter, Observer, Reading, Rewriter, Verdict, before_new_trap_action, set_children,
+    Children, ClockRecorder, Interpreter, Observer, Reading, Rewriter, Verdict, before_new_trap_action, set_children,
     set_clock_recorder, set_interpreter, set_lead_gate, set_lease, set_memory_watcher, set_observer, set_output_gate,
     set_rewriter,
 };

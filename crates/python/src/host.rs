@@ -95,12 +95,8 @@ pub fn memory_file(name: &str) -> io::Result<RawFd> {
 
 /// For a call that may block. If the interpreter ends meanwhile, Python unwinds the thread, which would abort the
 /// process on reaching Rust. So the thread stays here instead.
-pub fn call_or_stay<'py>(
-    function: &Bound<'py, PyAny>,
-    args: &Bound<'py, PyTuple>,
-    keywords: Option<&Bound<'py, PyDict>>,
-) -> PyResult<Bound<'py, PyAny>> {
-    type Call = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject, *mut PyObject) -> *mut PyObject;
+#[inline]
+pub fn or_stay<T>(call: impl FnOnce() -> T) -> T {
     struct Stay;
     impl Drop for Stay {
         fn drop(&mut self) {
@@ -109,13 +105,24 @@ pub fn call_or_stay<'py>(
             }
         }
     }
-    let (stay, keywords) = (Stay, keywords.map_or(ptr::null_mut(), Bound::as_ptr));
+    let stay = Stay;
+    let returned = call();
+    mem::forget(stay);
+    returned
+}
+
+/// As [`or_stay`] has it.
+pub fn call_or_stay<'py>(
+    function: &Bound<'py, PyAny>,
+    args: &Bound<'py, PyTuple>,
+    keywords: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    type Call = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject, *mut PyObject) -> *mut PyObject;
+    let keywords = keywords.map_or(ptr::null_mut(), Bound::as_ptr);
     // SAFETY: it is the same function, declared as one that may unwind. The arguments are alive, and of its types.
     unsafe {
         let call = mem::transmute::<*const (), Call>(black_box(PyObject_Call as *const ()));
-        let returned = call(function.as_ptr(), args.as_ptr(), keywords);
-        mem::forget(stay);
-        Bound::from_owned_ptr_or_err(function.py(), returned)
+        Bound::from_owned_ptr_or_err(function.py(), or_stay(|| call(function.as_ptr(), args.as_ptr(), keywords)))
     }
 }
 

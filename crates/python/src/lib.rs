@@ -35,6 +35,7 @@ mod task_context;
 mod text;
 mod title;
 mod tracing;
+mod vectorcall;
 
 use pyo3::prelude::*;
 
@@ -72,8 +73,8 @@ mod _native {
             is_library_of_image, replace_signal_handler, restore_image, try_image,
         },
         inputs::{
-            ClockReader, GeneratorGuard, InputLog, LastingIds, LockOrder, Recorder, Shim, StepInputStream, Variables,
-            continue_cpu_clocks, hash_none_by_constant, number_plain_objects, watch_cache_fills,
+            ClockReader, GeneratorGuard, InputLog, LastingIds, LockOrder, Recorder, Shim, Sites, StepInputStream,
+            Variables, continue_cpu_clocks, hash_none_by_constant, number_plain_objects, watch_cache_fills,
         },
         jobs::JobNotes,
         leftovers::Leftovers,
@@ -168,6 +169,17 @@ mod _native {
     #[pyfunction]
     fn free_memory_bytes() -> u64 {
         upwell_link::memory::usage().map_or(u64::MAX, |usage| usage.free_bytes())
+    }
+
+    #[pyfunction]
+    fn few_random_bytes(py: Python<'_>, size_bytes: u8) -> PyResult<Bound<'_, pyo3::types::PyBytes>> {
+        // So few are never cut short.
+        let fill = |room: &mut [u8]| rustix::rand::getrandom(room, rustix::rand::GetRandomFlags::empty());
+        pyo3::types::PyBytes::new_with(py, size_bytes.into(), |room| {
+            Ok(upwell_interpose::exempt(|| rustix::io::retry_on_intr(|| fill(room)))
+                .map(drop)
+                .map_err(io::Error::from)?)
+        })
     }
 
     #[pyfunction]

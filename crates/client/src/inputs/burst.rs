@@ -1,69 +1,128 @@
-//! Lets a thread add native readings of a clock to its input log without the session's lock. MuJoCo makes 140 in a
-//! step.
+//! Lets a thread add native readings of a clock to its input log without the session's lock. MuJoCo makes dozens in a
+//! step of a few microseconds.
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 use super::input_log::Site;
 use super::pace::Pace;
 use super::stint;
+use super::ticks::TickClock;
 
 /// So much is kept here at most, which the input log's own limit then sees.
 const MAX_TRUE_READINGS: usize = 1 << 16;
+/// A bit in the count of estimates.
+const CLOSED: u64 = 1 << 63;
 
 thread_local! {
-    /// It holds only for the stint and the site for which it was opened.
-    static CURRENT: RefCell<Option<(u64, Site, Burst)>> = const { RefCell::new(None) };
+    static READER: RefCell<Option<Reader>> = const { RefCell::new(None) };
+}
+
+/// What native code has read from a clock.
+#[derive(Clone, Copy)]
+pub struct NativeReading {
+    pub site: Site,
+    pub now_ns: i64,
+    /// No thread has read any clock elsewhere since the last reading at this site.
+    pub is_in_a_row: bool,
+    /// Stands for the site within this process, and is quicker to find.
+    pub place: u64,
+    /// The processor's counter just afterwards, if the next reading may be estimated by that.
+    pub ticks: Option<u64>,
 }
 
 /// Readings that follow on from the end of one track. The input log closes it before anything looks at that.
-#[derive(Clone)]
-pub struct Burst(Arc<Mutex<Readings>>);
+#[derive(Clone, Default)]
+pub struct Burst(Arc<Shared>);
 
 #[derive(Default)]
-pub struct Readings {
-    /// The true ones, each with how many estimates came after it.
-    pub true_ns: Vec<(i64, u64)>,
-    pub pace: Pace,
-    /// When the last one was really made.
+struct Shared {
+    /// Each with how many estimates there had been in all.
+    true_ns: Mutex<Vec<(i64, u64)>>,
+    estimates: AtomicU64,
+}
+
+/// What only the reading thread knows of its burst. That holds only for the stint and the site for which it was opened.
+struct Reader {
+    burst: Burst,
+    stint: u64,
+    site: Site,
+    place: u64,
+    pace: Pace,
+    /// When the last reading was really made. There has been none while this is 0.
     last_ns: i64,
-    is_open: bool,
+    clock: TickClock,
 }
 
 impl Burst {
     /// For the calling thread.
     pub fn open(site: Site, pace: Pace) -> Self {
-        let burst = Burst(Arc::new(Mutex::new(Readings { true_ns: Vec::new(), pace, last_ns: 0, is_open: true })));
-        CURRENT.set(Some((stint::current(), site, burst.clone())));
+        let (burst, stint, clock) = (Burst::default(), stint::current(), TickClock::default());
+        READER.set(Some(Reader { burst: burst.clone(), stint, site, place: 0, pace, last_ns: 0, clock }));
         burst
     }
 
-    pub fn close(self) -> Readings {
-        std::mem::take(&mut self.0.lock())
+    /// Returns the true readings, each with how many estimates came after it.
+    pub fn close(self) -> Vec<(i64, u64)> {
+        let mut true_ns = self.0.true_ns.lock();
+        let mut end = self.0.estimates.swap(CLOSED, Relaxed);
+        true_ns.iter_mut().rev().for_each(|(_, start)| (*start, end) = (end - *start, *start));
+        std::mem::take(&mut true_ns)
     }
 
     /// The time to show, if the calling thread's has taken this reading. So it is if the thread is ending.
-    pub fn add(site: Site, now_ns: i64, is_in_a_row: bool) -> Option<i64> {
-        let add = |(opened_in, opened_for, burst): &(u64, Site, Burst)| {
-            ((*opened_in, *opened_for) == (stint::current(), site)).then(|| burst.0.lock().add(now_ns, is_in_a_row))?
+    pub fn add(reading: NativeReading) -> Option<i64> {
+        let add =
+            |it: &RefCell<Option<Reader>>| it.borrow_mut().as_mut().filter(|it| it.is_at(reading.site))?.add(reading);
+        READER.try_with(add).unwrap_or(Some(reading.now_ns))
+    }
+
+    /// For a reading at a place, just after one at that site. The time to show and about the true one, if the
+    /// processor's counter says that an estimate will do.
+    #[inline]
+    pub fn estimate(site: Site, place: u64, ticks: u64) -> Option<(i64, i64)> {
+        let estimate = |reader: &RefCell<Option<Reader>>| {
+            let mut reader = reader.borrow_mut();
+            let reader = reader.as_mut().filter(|it| it.place == place && it.is_at(site))?;
+            let [earliest_ns, latest_ns] = reader.clock.bounds(ticks)?;
+            reader.pace.is_near(latest_ns).then_some(())?;
+            Some((reader.estimate(earliest_ns)?, earliest_ns))
         };
-        CURRENT.try_with(|current| current.borrow().as_ref().and_then(add)).unwrap_or(Some(now_ns))
+        READER.try_with(estimate).ok()?
     }
 }
 
-impl Readings {
-    fn add(&mut self, now_ns: i64, is_in_a_row: bool) -> Option<i64> {
-        (self.is_open && self.true_ns.len() < MAX_TRUE_READINGS).then_some(())?;
-        let is_timing = self.pace.is_timing(now_ns - std::mem::replace(&mut self.last_ns, now_ns));
-        let may_estimate = is_in_a_row && !is_timing && self.pace.may_estimate_native() && self.pace.is_near(now_ns);
-        if let Some((_, estimates)) = self.true_ns.last_mut().filter(|_| may_estimate) {
-            *estimates += 1;
-            return Some(self.pace.estimate());
+impl Reader {
+    #[inline]
+    fn is_at(&self, site: Site) -> bool {
+        (self.stint, self.site) == (stint::current(), site)
+    }
+
+    fn add(&mut self, NativeReading { now_ns, is_in_a_row, place, ticks, .. }: NativeReading) -> Option<i64> {
+        self.place = place;
+        self.clock.set(ticks, now_ns);
+        if is_in_a_row && let Some(time_ns) = self.estimate(now_ns) {
+            return Some(time_ns);
         }
+        let mut true_ns = self.burst.0.true_ns.lock();
+        let estimates = self.burst.0.estimates.load(Relaxed);
+        (estimates < CLOSED && true_ns.len() < MAX_TRUE_READINGS).then_some(())?;
+        true_ns.push((now_ns, estimates));
+        self.last_ns = now_ns.max(1);
         self.pace.correct(now_ns);
-        self.true_ns.push((now_ns, 0));
         Some(now_ns)
+    }
+
+    #[inline]
+    fn estimate(&mut self, now_ns: i64) -> Option<i64> {
+        let pace = &mut self.pace;
+        let may_estimate = pace.may_estimate_native() && !pace.is_timing(now_ns - self.last_ns) && pace.is_near(now_ns);
+        (may_estimate && self.last_ns > 0 && self.burst.0.estimates.fetch_add(1, Relaxed) < CLOSED).then(|| {
+            self.last_ns = now_ns;
+            pace.estimate()
+        })
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use upwell_protocol::{Map, Set, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::burst::{Burst, Readings};
+use super::burst::Burst;
 use super::pace::Pace;
 use super::timeline::{Anchor, Clock};
 use super::track::{Bookmark, Track};
@@ -222,6 +222,9 @@ impl InputLog {
     /// shown. A reading may be estimated only if it `is_in_a_row` with the last at this key, with none by anybody else
     /// between.
     pub fn read_clock(&mut self, key: Key, clock: Clock, lags: bool, is_in_a_row: bool) -> i64 {
+        if let Some(time_ns) = self.recall_estimate_within_run(key) {
+            return time_ns;
+        }
         let shown = self.shown.get(clock as usize).copied().flatten().filter(|_| lags);
         let now_ns = shown.map_or_else(|| clock.now_ns(), |(time_ns, at)| time_ns + at.elapsed().as_nanos() as i64);
         let (time_ns, is_replayed) = self.read_paced(key, now_ns, Pace::may_estimate, is_in_a_row);
@@ -233,6 +236,14 @@ impl InputLog {
             self.record(ANCHORS, |track| track.record_bytes(&anchor));
         }
         time_ns
+    }
+
+    /// Nearly all of a replayed busy loop's readings are such. No clock need be read or moved on for one, since another
+    /// follows.
+    fn recall_estimate_within_run(&mut self, key: Key) -> Option<i64> {
+        self.unread.get(&key.0).filter(|unread| **unread > 0)?;
+        let pace = self.paces.get_mut(&key).filter(|pace| pace.may_estimate())?;
+        self.tracks.get_mut(&estimates_of(key))?.recall_within_run(true).then(|| (count(key), pace.estimate()).1)
     }
 
     /// As [`InputLog::read_clock`], for one that native code has read as `now_ns`.
@@ -252,9 +263,8 @@ impl InputLog {
     }
 
     fn close_burst(&mut self, key: Key, burst: Burst) {
-        let Readings { true_ns, pace: last_pace, .. } = burst.close();
-        let mut pace = self.paces.insert(key, last_pace).unwrap_or_default();
-        for (time_ns, estimates) in true_ns {
+        let mut pace = self.paces.get(&key).copied().unwrap_or_default();
+        for (time_ns, estimates) in burst.close() {
             if pace.may_estimate_native() {
                 self.record(estimates_of(key), |track| track.record_flag(false));
             }
@@ -263,7 +273,9 @@ impl InputLog {
             }
             self.record(key, |track| track.record_number(time_ns));
             pace.correct(time_ns);
+            pace.skip(estimates);
         }
+        self.paces.insert(key, pace);
     }
 
     /// Also says whether the reading is an earlier attempt's.
@@ -393,8 +405,12 @@ mod tests {
         assert!(times.iter().all(|time| read(&mut second, HERE) == *time));
     }
 
+    fn natively(now_ns: i64, ticks: Option<u64>) -> crate::NativeReading {
+        crate::NativeReading { site: HERE.1, now_ns, is_in_a_row: true, place: 1, ticks }
+    }
+
     fn read_natively(input_log: &mut InputLog, now_ns: i64) -> i64 {
-        Burst::add(HERE.1, now_ns, true).unwrap_or_else(|| input_log.read_native_clock(HERE, now_ns, true))
+        Burst::add(natively(now_ns, None)).unwrap_or_else(|| input_log.read_native_clock(HERE, now_ns, true))
     }
 
     #[test]
@@ -406,6 +422,27 @@ mod tests {
         }
         let bytes = input_log.take_pieces().concat().len();
         assert!(bytes < 1000, "{bytes}");
+    }
+
+    #[test]
+    fn the_processors_counter_spares_a_profiler_most_looks_at_the_clock_and_a_replay_is_exact() {
+        let (mut first, mut now_ns, mut looks) = (InputLog::default(), 1_000_000_000, 0);
+        let mut read = |gap_ns: i64| {
+            now_ns += gap_ns;
+            let ticks = now_ns as u64 * 3;
+            let time_ns = Burst::estimate(HERE.1, 1, ticks).map(|(time_ns, _)| time_ns).unwrap_or_else(|| {
+                looks += 1;
+                let added = Burst::add(natively(now_ns, Some(ticks)));
+                added.unwrap_or_else(|| first.read_native_clock(HERE, now_ns, true))
+            });
+            assert!((now_ns - if gap_ns < 6_000 { 250_000 } else { 0 }..=now_ns).contains(&time_ns));
+            time_ns
+        };
+        let gaps_ns = (1..40_000).map(|at| if at % 9_000 == 0 { 6_000 } else { [30, 400, 30, 30, 900, 30][at % 6] });
+        let times: Vec<_> = gaps_ns.map(&mut read).collect();
+        assert!(times.is_sorted() && looks < times.len() / 10, "{looks}");
+        let mut second = replay_of(&first.take_pieces());
+        assert!(times.iter().all(|time_ns| read_natively(&mut second, 0) == *time_ns));
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod pace;
 mod recorder;
 pub mod stint;
 pub mod tally;
+mod ticks;
 mod timeline;
 mod track;
 mod unsynced;
@@ -23,6 +24,7 @@ use upwell_protocol::{Fingerprint, Map, Set, TaskId, codec};
 use upwell_session::{RecordedInputs, Staged};
 
 pub use self::appends::{Handed, Handover};
+pub use self::burst::NativeReading;
 use self::contents::Contents;
 pub use self::input_log::Site;
 use self::input_log::{Cursor, InputLog, Key};

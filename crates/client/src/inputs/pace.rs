@@ -30,23 +30,32 @@ impl Pace {
         self.reads >= TRUE_READS
     }
 
+    #[inline]
     pub fn may_estimate_native(&self) -> bool {
         self.reads >= TRUE_NATIVE_READS
     }
 
     /// Whether a native reading must be true, if it comes this long after the last.
+    #[inline]
     pub fn is_timing(&self, gap_ns: i64) -> bool {
         gap_ns >= TIMING_NS && self.reads < TRUE_TIMINGS
     }
 
     /// Whether the next estimate would do for this time.
+    #[inline]
     pub fn is_near(&self, now_ns: i64) -> bool {
         (self.true_ns + (self.steps + 1) * self.step_ns..self.true_ns + TICK_NS).contains(&now_ns)
     }
 
+    #[inline]
     pub fn estimate(&mut self) -> i64 {
         self.steps += 1;
         self.true_ns + self.steps * self.step_ns
+    }
+
+    /// So many estimates have been made.
+    pub fn skip(&mut self, count: u64) {
+        self.steps += count as i64;
     }
 
     pub fn correct(&mut self, true_ns: i64) {

@@ -13,7 +13,7 @@ use upwell_protocol::{ObjectId, TaskId, codec};
 use upwell_session::{Confirmation, Context, Made, Urgency};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::burst::Burst;
+use super::burst::{Burst, NativeReading};
 use super::input_log::{InputLog, Key, Site};
 use super::timeline::{Anchor, Clock};
 use super::track::Track;
@@ -270,13 +270,18 @@ impl<'a> Recorder<'a> {
         self.with_inputs(read).unwrap_or_else(|| clock.now_ns())
     }
 
-    /// For one that native code has read as `now_ns`. See [`InputLog::read_clock`] for the last argument.
-    pub fn read_native_clock(self, site: Site, now_ns: i64, is_in_a_row: bool) -> i64 {
+    /// As [`Burst::estimate`].
+    #[inline]
+    pub fn estimate_native_clock(site: Site, place: u64, ticks: u64) -> Option<(i64, i64)> {
+        LATEST_READER.store(0, Relaxed);
+        Burst::estimate(site, place, ticks)
+    }
+
+    pub fn read_native_clock(self, reading: NativeReading) -> i64 {
+        let NativeReading { site, now_ns, is_in_a_row, .. } = reading;
         LATEST_READER.store(0, Relaxed);
         // A library may read a clock as its thread ends, when that has gone.
-        if let Some(time_ns) =
-            Burst::add(site, now_ns, is_in_a_row).or_else(|| OWN_INPUT_LOG.try_with(|_| ()).err().and(Some(now_ns)))
-        {
+        if let Some(time_ns) = Burst::add(reading).or_else(|| OWN_INPUT_LOG.try_with(|_| ()).err().and(Some(now_ns))) {
             return time_ns;
         }
         self.with_input_log(site, |input_log, key| input_log.read_native_clock(key, now_ns, is_in_a_row))

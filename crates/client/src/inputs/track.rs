@@ -110,6 +110,13 @@ impl Track {
         Some(self.replayed_run.flag)
     }
 
+    /// Recalls the next flag only if it and the one after it are both this. Returns whether it has.
+    pub fn recall_within_run(&mut self, flag: bool) -> bool {
+        let is_within = self.replayed_run.flag == flag && self.replayed_run.count > 1;
+        self.replayed_run.count -= u64::from(is_within);
+        is_within
+    }
+
     pub fn record_flag(&mut self, flag: bool) {
         self.record_flags(flag, 1);
     }

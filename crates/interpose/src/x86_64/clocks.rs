@@ -3,6 +3,7 @@
 //! The interpreter's own readings are left alone: those that a program sees have shims, and the rest are for timeouts.
 //! So are those of a foreign thread, since it is noted as soon as it runs.
 
+use std::arch::x86_64::{_mm_lfence, _rdtsc};
 use std::ffi::{c_int, c_long};
 use std::io;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -20,6 +21,8 @@ const NS_PER_US: i64 = 1000;
 /// So much of the code that follows a call tells it from others.
 const SITE_BYTES: usize = 16;
 const MAX_FRAME_WORDS: usize = 32;
+/// A reading that takes more of the processor's ticks has been interrupted, and so dates none of them.
+const MAX_READING_TICKS: u64 = 2000;
 
 /// The kernel's own functions.
 static CLOCK_GETTIME: AtomicUsize = AtomicUsize::new(0);
@@ -97,12 +100,19 @@ unsafe fn call_real<A, B>(function: &AtomicUsize, first: A, second: B) -> c_long
 unsafe extern "C" fn clock_gettime(clock: clockid_t, now: *mut timespec, stack: *const usize) -> c_int {
     // SAFETY: these are the caller's arguments, and a time has been written there unless it has failed.
     unsafe {
+        let tell = |time_ns: i64| now.write(timespec { tv_sec: time_ns / NS_PER_S, tv_nsec: time_ns % NS_PER_S });
+        let ticks_before = match estimate(clock, stack) {
+            Ok(time_ns) => return (tell(time_ns), 0).1,
+            Err(ticks) => ticks,
+        };
         let result = call_real(&CLOCK_GETTIME, clock, now) as c_int;
         if result == 0 {
+            let ticks = ticks_before.and_then(|before| {
+                _mm_lfence();
+                Some(_rdtsc()).filter(|after| after.wrapping_sub(before) < MAX_READING_TICKS)
+            });
             let real_ns = (*now).tv_sec * NS_PER_S + (*now).tv_nsec;
-            if let Some(time_ns) = shown(clock, real_ns, stack).filter(|time_ns| *time_ns != real_ns) {
-                now.write(timespec { tv_sec: time_ns / NS_PER_S, tv_nsec: time_ns % NS_PER_S });
-            }
+            shown(clock, real_ns, ticks, stack).filter(|time_ns| *time_ns != real_ns).map(tell);
         } else if clock == MEASURING {
             note_frame(stack);
         }
@@ -115,7 +125,8 @@ unsafe extern "C" fn gettimeofday(now: *mut libc::timeval, zone: usize, stack: *
     unsafe {
         let result = call_real(&GETTIMEOFDAY, now, zone) as c_int;
         if let Some(now) = now.as_mut().filter(|_| result == 0)
-            && let Some(time_ns) = shown(libc::CLOCK_REALTIME, now.tv_sec * NS_PER_S + now.tv_usec * NS_PER_US, stack)
+            && let Some(time_ns) =
+                shown(libc::CLOCK_REALTIME, now.tv_sec * NS_PER_S + now.tv_usec * NS_PER_US, None, stack)
         {
             (now.tv_sec, now.tv_usec) = (time_ns / NS_PER_S, time_ns % NS_PER_S / NS_PER_US);
         }
@@ -127,7 +138,8 @@ unsafe extern "C" fn time(place: *mut libc::time_t, _: usize, stack: *const usiz
     // SAFETY: as above.
     unsafe {
         let real_s = call_real(&TIME, 0_usize, 0_usize);
-        let time_s = shown(libc::CLOCK_REALTIME_COARSE, real_s * NS_PER_S, stack).map_or(real_s, |it| it / NS_PER_S);
+        let time_s =
+            shown(libc::CLOCK_REALTIME_COARSE, real_s * NS_PER_S, None, stack).map_or(real_s, |it| it / NS_PER_S);
         place.as_mut().into_iter().for_each(|place| *place = time_s);
         time_s
     }
@@ -137,17 +149,43 @@ pub fn is_monotonic(clock: clockid_t) -> bool {
     [CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_MONOTONIC_COARSE, CLOCK_BOOTTIME].contains(&clock)
 }
 
+/// # Safety
+/// `stack` must be that of a call to the kernel's function.
+#[inline]
+unsafe fn caller_of(stack: *const usize) -> usize {
+    // SAFETY: the caller's promise. The C library's function has the frame that was measured.
+    unsafe { stack.add(if stack.read() == IN_LIBC.load(Relaxed) { LIBC_FRAME_WORDS.load(Relaxed) } else { 0 }).read() }
+}
+
+/// What the caller is told with no look at the clock. Otherwise the processor's counter, if that was tried.
+///
+/// # Safety
+/// As for [`caller_of`].
+#[inline(always)]
+unsafe fn estimate(clock: clockid_t, stack: *const usize) -> Result<i64, Option<u64>> {
+    let (thread, site) = (Thread::current(), LATEST_SITE.load(Relaxed));
+    let is_wall = clock == libc::CLOCK_REALTIME;
+    let is_recorded = thread.selector.load(Relaxed) == BLOCK
+        && !(thread.is_excused() || thread.is_foreign.get() || thread.is_in_handler.get());
+    let recorder = CLOCK_RECORDER.get().filter(|_| site != 0 && is_recorded && (is_wall || clock == CLOCK_MONOTONIC));
+    let recorder = recorder.ok_or(None)?;
+    // SAFETY: the caller's promise, and every such processor has the instruction.
+    let (place, ticks) = unsafe { (place_of(caller_of(stack), clock), _rdtsc()) };
+    let (time_ns, now_ns) = thread.exempt(|| (recorder.estimate)(site, place, ticks)).ok_or(Some(ticks))?;
+    thread.lag_ns.set(now_ns - time_ns);
+    thread.lags_wall_clock.set(is_wall);
+    Ok(time_ns)
+}
+
 /// What the caller is told. `None` if that is the engine, or a thread that has no net.
 ///
 /// # Safety
-/// `stack` must be that of a call to the kernel's function.
-unsafe fn shown(clock: clockid_t, real_ns: i64, stack: *const usize) -> Option<i64> {
+/// As for [`caller_of`].
+unsafe fn shown(clock: clockid_t, real_ns: i64, ticks: Option<u64>, stack: *const usize) -> Option<i64> {
     let (thread, libraries) = (Thread::current(), libraries::get());
     (thread.selector.load(Relaxed) == BLOCK).then_some(())?;
-    // SAFETY: the caller's promise. The C library's function has the frame that was measured.
-    let caller = unsafe {
-        stack.add(if stack.read() == IN_LIBC.load(Relaxed) { LIBC_FRAME_WORDS.load(Relaxed) } else { 0 }).read()
-    };
+    // SAFETY: the caller's promise.
+    let caller = unsafe { caller_of(stack) };
     let now_ns = real_ns + if is_monotonic(clock) { AHEAD_NS.load(Relaxed) } else { 0 };
     let is_engines = libraries.engine.code.contains(&caller);
     let is_left_alone =
@@ -162,7 +200,8 @@ unsafe fn shown(clock: clockid_t, real_ns: i64, stack: *const usize) -> Option<i
     if is_engines {
         return None;
     }
-    let time_ns = recorder.map_or(now_ns, |record| thread.exempt(|| record(Reading { site, now_ns, is_in_a_row })));
+    let reading = Reading { site, now_ns, is_in_a_row, place: place_of(caller, clock), ticks };
+    let time_ns = recorder.map_or(now_ns, |it| thread.exempt(|| (it.record)(reading)));
     if recorder.is_none() && !is_left_alone {
         report::note_at(libc::SYS_clock_gettime, caller, 0);
     }
@@ -191,6 +230,11 @@ pub fn correction_ns(thread: &Thread, is_wall: bool) -> i64 {
     lag_ns - if is_wall { 0 } else { AHEAD_NS.load(Relaxed) }
 }
 
+#[inline]
+fn place_of(caller: usize, clock: clockid_t) -> u64 {
+    (caller as u64) << 8 | u64::from(clock as u8)
+}
+
 /// It is the same wherever the library has been loaded, and asks nothing of the loader, whose lock may be held.
 fn site_of(caller: usize, clock: clockid_t) -> u64 {
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -201,6 +245,6 @@ fn site_of(caller: usize, clock: clockid_t) -> u64 {
         false => read_words(caller).unwrap_or_default(),
     };
     // A clock of processor time may have a thread's ID in its number.
-    let words = [offset, clock.max(-1) as usize].into_iter().chain(code);
-    words.fold(0, |hash: u64, word| (hash.rotate_left(23) ^ word as u64).wrapping_mul(MULTIPLIER)) | 1
+    let mix = |hash: u64, word: usize| (hash.rotate_left(23) ^ word as u64).wrapping_mul(MULTIPLIER);
+    mix(mix(mix(mix(0, offset), clock.max(-1) as usize), code[0]), code[1]) | 1
 }

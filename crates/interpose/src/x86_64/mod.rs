@@ -153,6 +153,7 @@ pub fn set_claimed(is_claimed: bool) -> bool {
 }
 
 /// Returns the one that the thread had before.
+#[inline]
 pub fn set_excuse(excuse: Excuse) -> Excuse {
     let thread = Thread::current();
     if thread.selector.load(SeqCst) == thread::BLOCK {

@@ -35,6 +35,7 @@ pub struct Thread {
 const _: () = assert!(size_of::<Thread>() <= 2 * size_of::<usize>());
 
 impl Thread {
+    #[inline]
     pub fn current<'a>() -> &'a Self {
         let pointer;
         // SAFETY: the ABI has the control block begin with its own address. The reference cannot leave the thread.
@@ -46,6 +47,7 @@ impl Thread {
 
     /// # Safety
     /// It must be the pointer of this thread, or of one that has yet to start.
+    #[inline]
     pub unsafe fn at<'a>(thread_pointer: usize) -> &'a Self {
         // SAFETY: the caller's promise. The words begin as zeros, and only this crate writes to them.
         unsafe { &*std::ptr::with_exposed_provenance(thread_pointer + OFFSET) }
@@ -63,6 +65,7 @@ impl Thread {
         self.selector.store(BLOCK, SeqCst);
     }
 
+    #[inline]
     pub fn is_excused(&self) -> bool {
         self.is_claimed.get() || self.excuse.get() > Excuse::Inputs
     }
@@ -73,6 +76,7 @@ impl Thread {
     }
 
     /// None of the calls that `work` makes is caught.
+    #[inline]
     pub fn exempt<T>(&self, work: impl FnOnce() -> T) -> T {
         use std::sync::atomic::Ordering::Relaxed;
         let before = self.selector.load(Relaxed);

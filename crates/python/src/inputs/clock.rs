@@ -1,15 +1,12 @@
 //! `time.time` and its kin, for a worker. Busy loops call them millions of times a second, so they are not Python.
 
-use parking_lot::Mutex;
-use pyo3::exceptions::PyValueError;
-use pyo3::{IntoPyObjectExt, ffi, intern, prelude::*};
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::{IntoPyObjectExt, ffi, prelude::*};
 use upwell_client::{Clock, Site};
-use upwell_protocol::Map;
 
+use super::places::Places;
 use super::recorder;
-
-/// Code that is compiled again and again would otherwise be kept for ever.
-const MAX_CALLERS: usize = 10_000;
+use crate::vectorcall::{Arguments, Callee, Slot};
 
 /// What a call at one place in the code is given.
 #[derive(Clone, Copy)]
@@ -19,40 +16,41 @@ enum Treatment {
     Recorded(Site),
 }
 
-/// By the address of the code, which is kept alive, and the instruction.
-type Callers = Map<(usize, i32), (Treatment, Py<PyAny>)>;
-
 #[pyclass(frozen, dict, module = "upwell._native")]
 pub struct ClockReader {
     clock: Clock,
     is_in_ns: bool,
     /// Takes a frame. Returns its site or None.
     classify: Py<PyAny>,
-    callers: Mutex<Callers>,
+    callers: Places<Treatment, 1>,
+    slot: Slot,
+}
+
+impl Callee for ClockReader {
+    fn slot(&self) -> &Slot {
+        &self.slot
+    }
+
+    fn call<'py>(&self, py: Python<'py>, arguments: Arguments) -> PyResult<Bound<'py, PyAny>> {
+        if arguments.is_empty() {
+            self.__call__(py)
+        } else {
+            Err(PyTypeError::new_err("this clock takes no arguments"))
+        }
+    }
 }
 
 impl ClockReader {
     fn treatment(&self, py: Python) -> PyResult<Treatment> {
-        // SAFETY: the thread is attached. The frame is borrowed or null, and its code is a new reference.
-        let (frame, code) = unsafe {
-            let Some(frame) = Bound::from_borrowed_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) else {
-                return Ok(Treatment::Real);
-            };
-            let code = Bound::from_owned_ptr(py, ffi::PyFrame_GetCode(frame.as_ptr().cast()).cast());
-            (frame, code)
+        // SAFETY: the thread is attached, and the frame is borrowed or null.
+        let Some(frame) = (unsafe { Borrowed::from_ptr_or_opt(py, ffi::PyEval_GetFrame().cast()) }) else {
+            return Ok(Treatment::Real);
         };
-        let key = (code.as_ptr() as usize, frame.getattr(intern!(py, "f_lasti"))?.extract()?);
-        if let Some((treatment, _)) = self.callers.lock().get(&key) {
-            return Ok(*treatment);
-        }
-        let site: Option<u64> = self.classify.call1(py, (frame,))?.extract(py)?;
-        let treatment = site.map_or(Treatment::Real, |site| Treatment::Recorded(Site(site)));
-        let mut callers = self.callers.lock();
-        // Dropped only once the lock is free, since dropping code can run any.
-        let _forgotten = (callers.len() >= MAX_CALLERS).then(|| std::mem::take(&mut *callers));
-        callers.insert(key, (treatment, code.unbind()));
-        drop(callers);
-        Ok(treatment)
+        let classify = || {
+            let site: Option<u64> = self.classify.bind(py).call1((frame,))?.extract()?;
+            Ok(site.map_or(Treatment::Real, |site| Treatment::Recorded(Site(site))))
+        };
+        self.callers.with(&frame, 1, classify, |treatment| *treatment)
     }
 
     fn in_units<'py>(&self, py: Python<'py>, time_ns: i64) -> PyResult<Bound<'py, PyAny>> {
@@ -63,7 +61,7 @@ impl ClockReader {
 #[pymethods]
 impl ClockReader {
     #[new]
-    fn new(clock: i32, is_in_ns: bool, classify: Py<PyAny>) -> PyResult<Self> {
+    fn new(py: Python<'_>, clock: i32, is_in_ns: bool, classify: Py<PyAny>) -> PyResult<Bound<'_, Self>> {
         let clock = match clock {
             libc::CLOCK_REALTIME => Clock::Wall,
             libc::CLOCK_MONOTONIC => Clock::Monotonic,
@@ -71,7 +69,7 @@ impl ClockReader {
             libc::CLOCK_THREAD_CPUTIME_ID => Clock::ThreadTime,
             _ => return Err(PyValueError::new_err("this clock cannot be recorded")),
         };
-        Ok(ClockReader { clock, is_in_ns, classify, callers: Mutex::default() })
+        ClockReader { clock, is_in_ns, classify, callers: Places::default(), slot: Slot::of::<Self>() }.into_object(py)
     }
 
     fn __call__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {

@@ -4,7 +4,7 @@
 //! The numbers are kept beside the objects, until their memory is freed.
 
 use std::ffi::{CStr, c_int, c_ulong, c_void};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicPtr, AtomicU32, Ordering::Relaxed};
 use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::Mutex;
@@ -31,10 +31,11 @@ static NUMBERS: LazyLock<Mutex<Map<usize, isize>>> = LazyLock::new(Mutex::defaul
 /// How many of those addresses fall in each bucket. Nearly every block that is freed is seen here to have no number.
 static COUNTS: [AtomicU32; BUCKETS] = [const { AtomicU32::new(0) }; BUCKETS];
 static ORIGINALS: OnceLock<Originals> = OnceLock::new();
+/// The allocator's own function.
+static FREE_BLOCK: AtomicPtr<()> = AtomicPtr::new(std::ptr::null_mut());
 
 struct Originals {
     hash_by_address: ffi::hashfunc,
-    free_block: Free,
     set_class: ffi::setter,
     /// The addresses of the objects that there were. They are never freed, so no newer one has such an address.
     older: Set<usize>,
@@ -62,9 +63,10 @@ pub fn number_plain_objects(py: Python, older: Vec<Bound<PyAny>>) -> PyResult<()
             return Ok(());
         };
         let addresses = older.iter().map(|it| it.clone().into_ptr() as usize).collect();
-        if ORIGINALS.set(Originals { hash_by_address, free_block, set_class, older: addresses }).is_err() {
+        if ORIGINALS.set(Originals { hash_by_address, set_class, older: addresses }).is_err() {
             return Ok(());
         }
+        FREE_BLOCK.store(free_block as *mut (), Relaxed);
         allocator.free = Some(free);
         ffi::PyMem_SetAllocator(domain, &mut allocator);
         (*of_objects).d_wrapped = hash as *mut c_void;
@@ -90,6 +92,7 @@ pub fn hash_none_by_constant(py: Python) {
     unsafe { (*ffi::Py_TYPE(py.None().as_ptr())).tp_hash = Some(constant) }
 }
 
+#[inline]
 fn count_of(block: usize) -> &'static AtomicU32 {
     &COUNTS[(block >> 4) % BUCKETS]
 }
@@ -99,13 +102,20 @@ pub fn watch_block(block: usize) {
     count_of(block).fetch_add(1, Relaxed);
 }
 
+/// Python calls it for every object that dies, so this much needs no frame of its own.
 extern "C" fn free(context: *mut c_void, block: *mut c_void) {
-    let count = count_of(block as usize);
-    if count.load(Relaxed) > 0 {
-        let had_number = NUMBERS.lock().remove(&(block as usize)).is_some();
-        count.fetch_sub(u32::from(had_number) + u32::from(reprs::forget(block as usize)), Relaxed);
-    }
-    (originals().free_block)(context, block)
+    // SAFETY: the original is stored before this is installed.
+    let original = unsafe { std::mem::transmute::<*mut (), Free>(FREE_BLOCK.load(Relaxed)) };
+    let free_block = if count_of(block as usize).load(Relaxed) > 0 { forget_and_free } else { original };
+    free_block(context, block)
+}
+
+#[cold]
+extern "C" fn forget_and_free(context: *mut c_void, block: *mut c_void) {
+    let had_number = NUMBERS.lock().remove(&(block as usize)).is_some();
+    count_of(block as usize).fetch_sub(u32::from(had_number) + u32::from(reprs::forget(block as usize)), Relaxed);
+    // SAFETY: as above.
+    unsafe { std::mem::transmute::<*mut (), Free>(FREE_BLOCK.load(Relaxed))(context, block) }
 }
 
 fn originals() -> &'static Originals {

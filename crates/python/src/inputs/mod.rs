@@ -8,6 +8,7 @@ mod lasting_ids;
 mod lock_order;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub mod machine;
+mod places;
 mod reprs;
 mod shim;
 mod variable_entries;
@@ -21,7 +22,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_client::{self as client, Clock, Handed, Handover, OwnInputLog, Site};
-use upwell_interpose::Reading;
+use upwell_interpose::{ClockRecorder, Reading};
 use upwell_protocol::appends::Appended;
 use upwell_protocol::session::{InputStream, PutKind};
 use upwell_protocol::{TaskId, codec};
@@ -32,6 +33,7 @@ pub use self::cpu_clocks::continue_cpu_clocks;
 pub use self::identities::{Hashing, hash_none_by_constant, hashing_of, number_plain_objects};
 pub use self::lasting_ids::LastingIds;
 pub use self::lock_order::LockOrder;
+pub use self::places::Sites;
 pub use self::shim::{GeneratorGuard, Shim, reclaim_generators};
 pub use self::variables::Variables;
 use crate::host::{Interpreter, OrRaise};
@@ -43,10 +45,15 @@ pub fn record_for(worker: &Arc<client::Session>) {
     WORKER.get_or_init(|| worker.clone());
 }
 
-pub fn read_native_clock(Reading { site, now_ns, is_in_a_row }: Reading) -> i64 {
-    crate::restored_threads::wait_unless_in_python();
-    recorder().map_or(now_ns, |it| it.read_native_clock(Site(site), now_ns, is_in_a_row))
-}
+pub const NATIVE_CLOCKS: ClockRecorder = ClockRecorder {
+    record: |Reading { site, now_ns, is_in_a_row, place, ticks }| {
+        crate::restored_threads::wait_unless_in_python();
+        let reading = client::NativeReading { site: Site(site), now_ns, is_in_a_row, place, ticks };
+        recorder().map_or(now_ns, |it| it.read_native_clock(reading))
+    },
+    // A restored thread finds that too many ticks have passed, or too few.
+    estimate: |site, place, ticks| client::Recorder::estimate_native_clock(Site(site), place, ticks),
+};
 
 pub fn session() -> Option<&'static client::Session> {
     WORKER.get().map(Arc::as_ref)

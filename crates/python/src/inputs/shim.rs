@@ -6,6 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{intern, prelude::*};
 use upwell_client::{stint, tally};
+use upwell_interpose::Excuse;
+
+use crate::nondeterminism::excuses;
+use crate::vectorcall::{Arguments, Callee, Slot};
 
 /// That of a generator whose draws cannot be intercepted. It is claimed whenever its thread comes back from the engine.
 static UNWATCHED: OnceLock<Py<GeneratorGuard>> = OnceLock::new();
@@ -67,23 +71,50 @@ impl GeneratorGuard {
 pub struct Shim {
     function: Py<PyAny>,
     guard: Option<Py<GeneratorGuard>>,
+    slot: Slot,
+}
+
+impl Shim {
+    #[inline]
+    fn around<T>(&self, call: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+        excuses::with(Excuse::Inputs, || {
+            if let Some(guard) = self.guard.as_ref().map(Py::get)
+                && guard.claimed_in.load(Relaxed) != stint::count_input()
+            {
+                Python::attach(|py| guard.ensure(py))?;
+            }
+            call()
+        })
+    }
+}
+
+impl Callee for Shim {
+    fn slot(&self) -> &Slot {
+        &self.slot
+    }
+
+    #[inline]
+    fn call<'py>(&self, py: Python<'py>, arguments: Arguments) -> PyResult<Bound<'py, PyAny>> {
+        self.around(|| arguments.forward(self.function.bind(py)))
+    }
 }
 
 #[pymethods]
 impl Shim {
     #[new]
     #[pyo3(signature = (function, guard=None))]
-    fn new(function: Py<PyAny>, guard: Option<Py<GeneratorGuard>>) -> Self {
-        Shim { function, guard }
+    fn new(function: Bound<'_, PyAny>, guard: Option<Py<GeneratorGuard>>) -> PyResult<Bound<'_, Self>> {
+        let (py, slot) = (function.py(), Slot::around::<Self>(&function));
+        Shim { function: function.unbind(), guard, slot }.into_object(py)
     }
 
     #[pyo3(signature = (*args, **keywords))]
-    fn __call__(&self, args: &Bound<PyTuple>, keywords: Option<&Bound<PyDict>>) -> PyResult<Py<PyAny>> {
-        crate::nondeterminism::excuses::with(upwell_interpose::Excuse::Inputs, || {
-            self.guard.is_some().then(tally::add);
-            self.guard.iter().try_for_each(|guard| guard.get().ensure(args.py()))?;
-            crate::host::call_or_stay(self.function.bind(args.py()), args, keywords).map(Bound::unbind)
-        })
+    fn __call__<'py>(
+        &self,
+        args: &Bound<'py, PyTuple>,
+        keywords: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        self.around(|| crate::host::call_or_stay(self.function.bind(args.py()), args, keywords))
     }
 
     fn __reduce__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {

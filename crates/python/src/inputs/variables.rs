@@ -11,9 +11,9 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
-use pyo3::types::{PyDict, PyTuple, PyType};
+use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
 use pyo3::{ffi, intern, prelude::*};
-use upwell_client::{Recorder, Site, TaskContext};
+use upwell_client::{Recorder, Site, TaskContext, stint};
 use upwell_interpose::exempt;
 use upwell_protocol::session::Warning;
 use upwell_protocol::{Map, Set, TaskId};
@@ -34,6 +34,9 @@ type ByStep = Map<Option<TaskId>, Value>;
 /// What earlier attempts read, by name, where this process has something else.
 static FORMER: LazyLock<Mutex<Map<Vec<u8>, ByStep>>> = LazyLock::new(Mutex::default);
 static SET_BY_PROGRAM: LazyLock<Mutex<Set<Vec<u8>>>> = LazyLock::new(Mutex::default);
+/// The names that the program has looked up in the latest stint to do so, and of which it was shown the present values.
+/// To look one up again is no news.
+static SETTLED: LazyLock<Mutex<(u64, Set<Vec<u8>>)>> = LazyLock::new(Mutex::default);
 
 fn site_of(name: &[u8]) -> Site {
     Site::of(&("variable", name))
@@ -101,6 +104,16 @@ unsafe extern "C" fn look_up(table: *mut ffi::PyObject, name: *mut ffi::PyObject
     // SAFETY: Python calls a slot with its lock held, and with living objects.
     let [table, name] = [table, name].map(|it| unsafe { Bound::from_borrowed_ptr(Python::assume_attached(), it) });
     let py = table.py();
+    let is_settled = |(stint, names): &(u64, Set<Vec<u8>>)| {
+        *stint == stint::current() && name.cast_exact::<PyBytes>().is_ok_and(|it| names.contains(it.as_bytes()))
+    };
+    if SETTLED.try_lock().is_some_and(|it| is_settled(&it)) {
+        // SAFETY: a dict has that slot, and the table is one.
+        let value =
+            unsafe { (*ffi::PyDict_Type.tp_as_mapping).mp_subscript.unwrap_unchecked()(table.as_ptr(), name.as_ptr()) };
+        (!value.is_null()).then(upwell_interpose::note_secret);
+        return value;
+    }
     let call = || crate::host::call_or_stay(&table.getattr(intern!(py, "look_up"))?, &PyTuple::new(py, [name])?, None);
     call().map_err(|error| error.restore(py)).map_or(std::ptr::null_mut(), Bound::into_ptr)
 }
@@ -126,12 +139,27 @@ impl Variables {
     }
 
     #[staticmethod]
+    fn settle(name: &[u8]) {
+        let Some(mut settled) = SETTLED.try_lock() else { return };
+        if std::mem::replace(&mut settled.0, stint::current()) != stint::current() {
+            settled.1.clear();
+        }
+        settled.1.insert(name.into());
+    }
+
+    #[staticmethod]
+    fn unsettle() {
+        SETTLED.lock().1.clear();
+    }
+
+    #[staticmethod]
     fn has_shown_former() -> bool {
         !FORMER.lock().is_empty()
     }
 
     #[staticmethod]
     fn note_change(name: &[u8], is_programs: bool) {
+        Self::unsettle();
         recorder().filter(|_| is_programs).map(|it| it.is_first_at(site_of(name)));
         (is_programs && entries::is_credential(name)).then(|| SET_BY_PROGRAM.lock().insert(name.into()));
         FORMER.lock().get_mut(name).map(ByStep::clear);

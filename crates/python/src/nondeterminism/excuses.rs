@@ -10,6 +10,7 @@ use crate::host::call_or_stay;
 pub const ALL_KINDS: [Excuse; 4] = [Excuse::None, Excuse::Inputs, Excuse::Loading, Excuse::All];
 
 /// The thread has at least this excuse meanwhile.
+#[inline]
 pub fn with<T>(excuse: Excuse, work: impl FnOnce() -> T) -> T {
     let before = set_excuse(excuse);
     set_excuse(before.max(excuse));

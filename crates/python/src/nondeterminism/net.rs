@@ -47,7 +47,7 @@ pub fn prepare(installed: &[OsString]) -> io::Result<()> {
     upwell_snapshot::ON_RESTORED_THREAD.get_or_init(|| crate::restored_threads::begin);
     upwell_snapshot::RESUME_WAIT.get_or_init(|| upwell_interpose::resume_wait);
     upwell_interpose::set_rewriter(super::draws::rewrite);
-    upwell_interpose::set_clock_recorder(crate::inputs::read_native_clock);
+    upwell_interpose::set_clock_recorder(crate::inputs::NATIVE_CLOCKS);
     crate::files::observe();
     upwell_interpose::prepare((ffi::Py_IsInitialized as *const ()).addr(), &installed)
 }

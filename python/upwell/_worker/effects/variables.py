@@ -56,6 +56,8 @@ class _Table(dict[bytes, bytes]):
                 input_stream.id == _MAIN or importing.importer() is not None
             ):
                 _ever_read.setdefault(name, {}).setdefault(input_stream.id, value)
+            if value == present:
+                Variables.settle(name)
         if value is None:
             raise KeyError(name)
         return value
@@ -71,6 +73,7 @@ class _Table(dict[bytes, bytes]):
             raise KeyError(name)
 
     def __iter__(self) -> Iterator[bytes]:
+        Variables.unsettle()
         _walked[:] = reversed(shown := self._shown())
         return iter(shown)
 

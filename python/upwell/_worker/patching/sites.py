@@ -12,13 +12,11 @@ from typing import Any
 
 from upwell._core.recording import site_of
 from upwell._core.sources.ownership import is_installed
-from upwell._native import Recorder, Shim
+from upwell._native import Recorder, Shim, Sites
 
 _ENGINE = os.path.dirname(os.path.dirname(os.path.dirname(__file__))) + os.sep
 _STANDARD = os.path.dirname(os.__file__) + os.sep
 _IMPORTER = "<frozen importlib"
-_FRAMES_IN_SITE = 5
-"""Enough to get from `os.urandom`, through `secrets` and `random`, to the code that wanted it."""
 _CALL = (lambda function, args, keywords: function(*args, **keywords)).__code__
 
 _packages: list[str] = []
@@ -90,21 +88,19 @@ def _is_compared(code: CodeType, call_offset: int) -> bool:
     return all(user_of(it.offset).opname == "COMPARE_OP" for it in loads)
 
 
-def at(frame: FrameType | None, *what: object, depth: int = _FRAMES_IN_SITE) -> int:
+def _work_out(frame: FrameType | None, what: object, depth: int) -> int:
     """Folders are left out, since they differ between machines, and so is whoever imports a module or runs the step."""
     places: list[object] = []
     while frame and len(places) < depth:
         code = frame.f_code
         if code.co_filename.startswith((_ENGINE, _IMPORTER)):
             break
-        places.append((code.co_filename, code.co_name, frame.f_lineno))
+        places.append((os.path.basename(code.co_filename), code.co_name, frame.f_lineno))
         frame = frame.f_back
-    return _site(tuple(places), what)
+    return site_of(places, what)
 
 
-@functools.lru_cache(4096)
-def _site(places: Any, what: object) -> int:
-    return site_of([(os.path.basename(filename), *rest) for filename, *rest in places], what)
+at = Sites(_work_out).at
 
 
 def call_from(frame: FrameType | None, function: Any, /, *args: Any, **keywords: Any) -> Any:

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from upwell._core.recording import excused, pause
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import Nondeterminism, Recorder, few_random_bytes
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import room
@@ -22,10 +22,14 @@ _SEED_BYTES = 32
 
 _REFUSAL = b"no room to record this: "
 
-real_urandom = excused(os.urandom)
+_urandom = excused(os.urandom)
 draws = 0
 _inherited: tuple[bytes, Iterator[int]] | None = None
 """In a step's forked child, which can record nothing: a seed that is recorded, and the count of draws from it."""
+
+
+def real_urandom(size: int) -> bytes:
+    return few_random_bytes(size) if 0 <= size < 256 else _urandom(size)
 
 
 def install() -> None:
