@@ -1,0 +1,1 @@
+"""The common ways of using the API, each timed by itself."""
