@@ -5,6 +5,7 @@
 //! request.
 
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -23,8 +24,10 @@ fn place_in(memory: BorrowedFd) -> Option<u64> {
     (rustix::fs::fstat(memory).ok()?.st_size as u64).checked_sub(SIZE_BYTES)
 }
 
-pub fn publish(memory: BorrowedFd, until_us: u64) {
-    _ = place_in(memory).map(|at| rustix::io::pwrite(memory, [TAG, until_us.to_ne_bytes()].as_flattened(), at));
+/// To the last words of a mapping of that memory. A `pwrite` would wait for every client that is filling a blob.
+pub fn publish([tag, until]: &[AtomicU64; 2], until_us: u64) {
+    until.store(until_us, SeqCst);
+    tag.store(u64::from_ne_bytes(TAG), SeqCst);
 }
 
 /// None if nobody has published one there.

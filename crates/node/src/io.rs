@@ -129,6 +129,8 @@ pub enum Output {
         from: Option<PartialBlob>,
         piece: Box<Piece>,
     },
+    /// More has come of a blob that is to be persisted, so its file may be written that far. No input follows.
+    DraftBlob(PartialBlob),
     /// All of its pieces have come, and from now on it is the blob. No input follows.
     CompleteBlob(PartialBlob),
     DropPartial(PartialBlob),

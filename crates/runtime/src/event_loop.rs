@@ -1,7 +1,6 @@
 //! One incarnation of a node: the event loop. Each turn reads all that is ready, tells the node, does what it says,
 //! and writes once to each connection.
 
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
@@ -549,10 +548,11 @@ impl<C: Core> EventLoop<C> {
                     None => inbox.push(Input::PieceSent { ticket, has_arrived: false }),
                 }
             }
+            Output::DraftBlob(partial) => {
+                self.partials.get(partial).iter().for_each(|it| self.blobs.draft(partial.blob, it))
+            }
             Output::CompleteBlob(partial) => {
-                let buffer = self.partials.remove(partial).expect("its pieces have arrived").buffer();
-                self.blobs.remove(partial.blob);
-                self.blobs.insert(partial.blob, self.blobs.store.in_shared(buffer));
+                self.blobs.complete(partial.blob, &self.partials.remove(partial).expect("its pieces have arrived"))
             }
             Output::DropPartial(partial) => drop(self.partials.remove(partial)),
             Output::PersistBlob { blob, purpose } => self.blobs.persist(blob, purpose.into(), inbox),
@@ -613,7 +613,7 @@ impl<C: Core> EventLoop<C> {
         self.peers.flush(now, &mut self.inbox);
         self.in_band.poll(now, &mut self.inbox);
         self.volumes.iter_mut().flatten().for_each(VolumeWriter::flush);
-        self.write_lease.renew(now, self.core.heard_at(), self.blobs.store.arena.as_fd());
+        self.write_lease.renew(now, self.core.heard_at(), self.blobs.store.arena.last_words());
         self.event_log.poll(now);
         self.blobs.scrub(now);
         self.blobs.trim(now);

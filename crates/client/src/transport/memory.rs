@@ -16,6 +16,8 @@ use crate::threads::fork::{Birthplace, Uninherited};
 
 /// The most pieces that Linux takes in one write.
 const PIECES_PER_WRITE: usize = 1024;
+/// A write locks the whole of the memory, so other clients wait for about so much.
+const WRITE_BYTES: usize = 512 << 10;
 
 /// Mapped read-only, so that no stray write of a user's can change a value. It lives as long as any pin does.
 pub struct Memory {
@@ -47,11 +49,11 @@ impl Memory {
 
     /// Fills room that the node has allocated. The kernel copies, which spares a page fault for every page.
     pub fn write(&self, mut offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
-        let mut slices: Vec<_> =
-            pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
+        let mut slices: Vec<_> = pieces.iter().flat_map(|piece| piece.chunks(WRITE_BYTES)).map(IoSlice::new).collect();
         let mut left = &mut slices[..];
         while !left.is_empty() {
-            let batch = &left[..left.len().min(PIECES_PER_WRITE)];
+            let starts = left.iter().scan(0, |end, slice| Some(std::mem::replace(end, *end + slice.len())));
+            let batch = &left[..starts.take(PIECES_PER_WRITE).take_while(|start| *start < WRITE_BYTES).count()];
             let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, batch, offset))?;
             offset += written as u64;
             IoSlice::advance_slices(&mut left, written);

@@ -26,6 +26,7 @@ use self::entry::Entry;
 use self::pulls::{Pull, Pulls};
 use self::pushing::PushCredits;
 use self::retention::Suspects;
+use crate::Output;
 use crate::context::Outbox;
 use crate::trackers::Trackers;
 use crate::transfer::{Arrival, Downloads, MIN_PIECE_BYTES, RepairWrites, Stock, Uploads};
@@ -185,6 +186,9 @@ impl Blobs {
             (Arrival::Advanced, Some(view)) => {
                 let askers = self.entries.get(&blob).into_iter().flat_map(|entry| &entry.askers);
                 askers.for_each(|asker| self.offer(blob, *asker, view, out));
+                if self.will_persist_at_once(blob, view.cluster_config.durability) {
+                    out.push(Output::DraftBlob(piece.of));
+                }
             }
             _ => {}
         }

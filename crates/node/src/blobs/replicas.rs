@@ -94,6 +94,12 @@ impl Blobs {
         }
     }
 
+    /// For a blob that is arriving.
+    pub(super) fn will_persist_at_once(&self, blob: BlobId, durability: Durability) -> bool {
+        let is_due = |entry: &Entry| entry.kept && !entry.persisted && entry.purpose != Purpose::Repair;
+        durability != Durability::None && self.entries.get(&blob).is_some_and(is_due)
+    }
+
     pub fn unkeep(&mut self, blob: BlobId) {
         self.entries.entry(blob).and_modify(|entry| entry.kept = false);
         self.copy_sizes.remove(blob);

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, atomic::AtomicU64};
 use std::{io, slice, thread, time::Duration};
 
 use memmap2::{MmapOptions, MmapRaw};
 use offset_allocator::{Allocation, Allocator, ext::min_allocator_size};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create};
-use upwell_link::bequest::is_bequeathed;
+use upwell_link::{bequest::is_bequeathed, boot::TRAILER_BYTES};
 use upwell_protocol::INLINE_LIMIT_BYTES;
 
 use super::pages::{Pages, STRETCH_BYTES};
@@ -36,9 +36,9 @@ impl Arena {
     pub fn new(size_bytes: u64) -> io::Result<Arc<Self>> {
         let units = (size_bytes / UNIT_BYTES).clamp(1, UNITS_LIMIT);
         let memory = memfd_create("upwell-store", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        ftruncate(&memory, units * UNIT_BYTES + upwell_link::boot::TRAILER_BYTES)?;
+        ftruncate(&memory, units * UNIT_BYTES + TRAILER_BYTES)?;
         fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        let map = MmapOptions::new().len((units * UNIT_BYTES) as usize).map_raw(&memory)?;
+        let map = MmapOptions::new().map_raw(&memory)?;
         let blobs = (2 * (size_bytes / INLINE_LIMIT_BYTES as u64)).clamp(BLOBS_FLOOR, BLOBS_LIMIT);
         let allocator = Mutex::new(Allocator::with_max_allocs(units as u32, blobs as u32));
         Ok(Arc::new(Arena { memory, map, allocator, pages: Mutex::default(), bequeathed: Mutex::default() }))
@@ -55,6 +55,12 @@ impl Arena {
         let extent = Extent { arena: self.clone(), allocation, size_bytes: size_bytes as usize };
         self.pages.lock().unwrap().occupy(extent.span());
         Some(Buffer::Shared(extent))
+    }
+
+    /// No blob lies there.
+    pub fn last_words(&self) -> &[AtomicU64; 2] {
+        // SAFETY: the mapping ends with them, and its length is a multiple of a word.
+        unsafe { &*self.map.as_ptr().add(self.map.len()).cast::<[AtomicU64; 2]>().sub(1) }
     }
 
     pub fn resident_bytes(&self) -> u64 {
@@ -107,7 +113,7 @@ impl Arena {
     /// Rounded up to one of the allocator's classes, or else a blob's hole would not be offered to the next blob of
     /// the same size.
     fn units(&self, size_bytes: u64) -> Option<u32> {
-        let capacity = self.map.len() as u64 / UNIT_BYTES;
+        let capacity = (self.map.len() as u64 - TRAILER_BYTES) / UNIT_BYTES;
         let exact = Some(size_bytes.div_ceil(UNIT_BYTES).max(1)).filter(|units| *units <= capacity)?;
         Some(min_allocator_size(exact as u32)).filter(|units| u64::from(*units) <= capacity)
     }

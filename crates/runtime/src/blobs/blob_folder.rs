@@ -4,7 +4,7 @@
 //! Freeing blocks can stop a disk for milliseconds, and every save on the machine would wait.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -12,7 +12,8 @@ use std::{io, mem};
 
 use upwell_protocol::{BlobId, ObjectId, Purpose};
 
-use super::files;
+use super::draft::Draft;
+use super::files::HEADER_BYTES;
 use super::space::Space;
 use crate::disk::{self, DRAFT_SUFFIX, direct};
 use crate::os::{self, threads::Chores};
@@ -57,15 +58,6 @@ impl From<Purpose> for WriteMode {
     }
 }
 
-/// A blob that is written, and does not last until [`BlobFolder::commit`].
-pub struct Draft {
-    file: File,
-    /// `None` if it has its name already.
-    written_as: Option<PathBuf>,
-    path: PathBuf,
-    size_bytes: u64,
-}
-
 impl BlobFolder {
     pub fn new(folder: PathBuf, space: Arc<Space>, janitor: Chores) -> Arc<Self> {
         Arc::new(BlobFolder { folder, space, janitor, spares: Mutex::default(), spare_bytes: AtomicU64::default() })
@@ -85,10 +77,9 @@ impl BlobFolder {
     }
 
     /// Blocks. `None` if there is no room for it just now.
-    pub fn draft(&self, blob: BlobId, bytes: &[u8], write_mode: WriteMode) -> io::Result<Option<Draft>> {
+    pub fn draft(&self, blob: BlobId, size_bytes: usize, write_mode: WriteMode) -> io::Result<Option<Draft>> {
         let path = self.folder.join(format!("{blob}-{:016x}", os::random()?));
-        let header = files::header(&path, bytes);
-        let end = direct::whole_blocks((header.len() + bytes.len()) as u64);
+        let end = direct::whole_blocks((HEADER_BYTES + size_bytes) as u64);
         let (old_bytes, written_as) = self.take_spare(end).unwrap_or_else(|| (0, as_draft(&path)));
         let file = if write_mode == WriteMode::Replicated {
             direct::open_cached(&written_as)
@@ -98,24 +89,15 @@ impl BlobFolder {
         if !self.space.claim(&file, old_bytes, end) {
             return fs::remove_file(written_as).map(|()| None);
         }
-        let piece_bytes = if write_mode == WriteMode::Hurried { end as usize } else { direct::PIECE_BYTES };
-        direct::write(&file, 0, end, [&header, bytes], piece_bytes)?;
-        let mut written_as = Some(written_as);
-        if let Some(draft) = written_as.take_if(|_| write_mode == WriteMode::Replicated) {
-            // A power cut may now leave a torn file under this name, which its checksum will show.
-            fs::rename(draft, &path)?;
-        }
-        Ok(Some(Draft { file, written_as, path, size_bytes: end.max(old_bytes) }))
+        Ok(Some(Draft::new(file, written_as, path, end.max(old_bytes), self.janitor.clone())))
     }
 
     /// Blocks. Drafts that are committed together share the writing of the file system's own records.
-    pub fn commit(self: &Arc<Self>, drafts: Vec<Draft>) -> io::Result<Vec<BlobFile>> {
+    pub fn commit(self: &Arc<Self>, mut drafts: Vec<Draft>) -> io::Result<Vec<BlobFile>> {
         drafts.iter().try_for_each(|draft| draft.file.sync_data().map(|()| disk::pulse::beat()))?;
-        drafts
-            .iter()
-            .try_for_each(|draft| draft.written_as.iter().try_for_each(|from| fs::rename(from, &draft.path)))?;
+        drafts.iter_mut().try_for_each(Draft::take_name)?;
         disk::sync_folder(&self.folder)?;
-        Ok(drafts.into_iter().map(|draft| self.file(draft.path, draft.size_bytes)).collect())
+        Ok(drafts.into_iter().map(|draft| self.file(draft.path.clone(), draft.file_bytes)).collect())
     }
 
     pub fn has_spares(&self) -> bool {

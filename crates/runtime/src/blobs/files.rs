@@ -17,7 +17,7 @@ use crate::disk::direct;
 use crate::os::threads::Chores;
 
 /// The size and then the checksum.
-const HEADER_BYTES: usize = 16;
+pub const HEADER_BYTES: usize = 16;
 /// How much of a file is in memory at once while it is checked.
 const CHECK_BYTES: u64 = 1 << 20;
 /// Spill files are only ever appended to, so a new one is begun before offsets outgrow the file system.
@@ -115,13 +115,13 @@ pub fn is_damage(error: &io::Error) -> bool {
 }
 
 /// What a persisted blob's bytes follow.
-pub fn header(path: &Path, bytes: &[u8]) -> Vec<u8> {
-    [bytes.len() as u64, xxh3_64_with_seed(bytes, seed_of(path))].map(u64::to_le_bytes).concat()
+pub fn header(size_bytes: usize, checksum: u64) -> Vec<u8> {
+    [size_bytes as u64, checksum].map(u64::to_le_bytes).concat()
 }
 
 /// After a power loss, a file that was used again may have its old name and its new bytes. So a checksum holds under
 /// one name only.
-fn seed_of(path: &Path) -> u64 {
+pub fn seed_of(path: &Path) -> u64 {
     xxh3_64_with_seed(path.file_name().unwrap_or_default().as_encoded_bytes(), CHECKSUM_SEED)
 }
 

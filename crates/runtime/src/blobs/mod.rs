@@ -2,6 +2,7 @@
 
 mod arena;
 mod blob_folder;
+mod draft;
 mod files;
 mod pages;
 mod partial;
@@ -17,12 +18,14 @@ use std::{env, io, sync::Arc};
 pub use arena::Buffer;
 use blob_folder::BlobFolder;
 pub use blob_folder::{BlobFile, WriteMode};
+use draft::HeadStart;
 use files::{OnDisk, SpillFiles};
 pub use partial::{Partial, Partials};
 use persister::Persister;
 use scrub::Rounds;
 use space::Space;
 pub use space::reserve_bytes;
+use store::is_large;
 pub use store::{Content, Store};
 use tracing::warn;
 use upwell_node::Input;
@@ -68,7 +71,7 @@ struct Stored {
 }
 
 enum FileState {
-    None,
+    None(HeadStart),
     Writing,
     Written(Arc<OnDisk>),
 }
@@ -151,8 +154,25 @@ impl Blobs {
 
     /// The first bytes to be stored under an ID are the ones that stay.
     pub fn insert(&mut self, blob: BlobId, content: Arc<Content>) {
+        self.insert_with(blob, content, HeadStart::default());
+    }
+
+    /// Has a large blob's file written as far as its bytes have come.
+    pub fn draft(&self, blob: BlobId, partial: &Arc<Partial>) {
+        if let Some(persistence) = self.persistence.as_ref().filter(|_| is_large(partial.size_bytes() as u64)) {
+            persistence.large.add_part(blob, partial);
+        }
+    }
+
+    /// It replaces any other bytes of that ID.
+    pub fn complete(&mut self, blob: BlobId, partial: &Partial) {
+        self.remove(blob);
+        self.insert_with(blob, self.store.in_shared(partial.buffer()), partial.head_start.clone());
+    }
+
+    fn insert_with(&mut self, blob: BlobId, content: Arc<Content>, head_start: HeadStart) {
         let Entry::Vacant(entry) = self.table.entry(blob) else { return };
-        entry.insert(Stored { content: content.clone(), file: FileState::None });
+        entry.insert(Stored { content: content.clone(), file: FileState::None(head_start) });
         if content.private_bytes().is_some_and(|bytes| !is_swapped(bytes)) {
             self.spill(&content);
         }
@@ -181,16 +201,14 @@ impl Blobs {
 
     pub fn persist(&mut self, blob: BlobId, write_mode: WriteMode, inbox: &mut Inbox) {
         let Some(stored) = self.table.get_mut(&blob) else { return inbox.push(News::Missing(blob)) };
-        let persistence = match (&stored.file, &self.persistence) {
+        let (persistence, head_start) = match (&stored.file, &self.persistence) {
             (FileState::Writing, _) => return,
             (FileState::Written(_), _) | (_, None) => return inbox.push(Input::BlobPersisted(blob)),
-            (FileState::None, Some(persistence)) => persistence,
+            (FileState::None(head_start), Some(persistence)) => (persistence, head_start.clone()),
         };
         stored.file = FileState::Writing;
-        match stored.content.priority() {
-            Priority::Urgent => persistence.small.add(blob, write_mode, &stored.content),
-            Priority::Normal => persistence.large.add(blob, write_mode, &stored.content),
-        }
+        let persister = if is_large(stored.content.size_bytes) { &persistence.large } else { &persistence.small };
+        persister.add(blob, write_mode, &stored.content, head_start);
     }
 
     pub fn is_writing(&self, blob: BlobId, content: &Arc<Content>) -> bool {
@@ -281,7 +299,7 @@ impl Blobs {
     /// Replaces a damaged file from memory. If the bytes are not there, this ends in [`News::Damaged`].
     pub fn rewrite(&mut self, blob: BlobId, inbox: &mut Inbox) {
         if let Some(Stored { file: file @ FileState::Written(_), .. }) = self.table.get_mut(&blob) {
-            *file = FileState::None;
+            *file = FileState::None(HeadStart::default());
             self.persist(blob, WriteMode::Gentle, inbox);
         }
     }

@@ -9,6 +9,7 @@ use rangemap::RangeSet;
 use upwell_protocol::{Map, PartialBlob};
 
 use super::Buffer;
+use super::draft::HeadStart;
 
 /// A slot is locked while its room is being made, which may take a spill. The map never is.
 #[derive(Default)]
@@ -29,6 +30,7 @@ pub struct Partial {
     claimed: Mutex<RangeSet<usize>>,
     /// Shared by the threads that are between claiming and having written.
     writing: RwLock<()>,
+    pub(super) head_start: HeadStart,
 }
 
 impl Partials {
@@ -65,7 +67,8 @@ impl Partial {
     fn new(mut buffer: Buffer) -> Self {
         let bytes = buffer.bytes_mut();
         let (start, size_bytes) = (bytes.as_mut_ptr() as usize, bytes.len());
-        Partial { buffer: Arc::new(buffer), start, size_bytes, claimed: Mutex::default(), writing: RwLock::default() }
+        let (claimed, writing, head_start) = Default::default();
+        Partial { buffer: Arc::new(buffer), start, size_bytes, claimed, writing, head_start }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -99,6 +102,12 @@ impl Partial {
         let is_written = range.end <= self.size_bytes && self.claimed.lock().unwrap().gaps(&range).next().is_none();
         // SAFETY: the range lies in the buffer, its writers have finished, and no byte is written twice.
         is_written.then(|| unsafe { slice::from_raw_parts((self.start + range.start) as *const u8, range.len()) })
+    }
+
+    /// The bytes up to the first that has not been written.
+    pub fn beginning(&self) -> &[u8] {
+        let end = self.claimed.lock().unwrap().get(&0).map_or(0, |range| range.end);
+        self.read(0..end).expect("they were claimed")
     }
 
     /// Call only once every byte has been written.

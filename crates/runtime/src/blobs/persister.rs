@@ -6,11 +6,13 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use upwell_protocol::BlobId;
+use upwell_protocol::{BlobId, Need};
 
 use super::blob_folder::{BlobFolder, WriteMode};
+use super::draft::HeadStart;
 use super::space::Space;
-use super::{Content, Store};
+use super::store::is_large;
+use super::{Content, Partial, Store};
 use crate::disk::{At, pulse::Pulse};
 use crate::mailbox::{Event, Mailbox, News};
 use crate::os::threads::{self, Joined, Priority};
@@ -23,10 +25,16 @@ const GROUP_BLOBS: usize = 32;
 /// How often a blob for which there is no room is tried again.
 const ROOM_RETRY_GAP: Duration = Duration::from_millis(50);
 
+enum Job {
+    Whole(Order),
+    Part(BlobId, Weak<Partial>),
+}
+
 struct Order {
     blob: BlobId,
     write_mode: WriteMode,
     content: Weak<Content>,
+    head_start: HeadStart,
     size_bytes: u64,
     space: Arc<Space>,
 }
@@ -39,7 +47,7 @@ impl Drop for Order {
 
 /// Dropping it waits for the thread, which skips what is left once the store is closed.
 pub struct Persister {
-    orders: Sender<Order>,
+    orders: Sender<Job>,
     space: Arc<Space>,
     pub pulse: Pulse,
     _thread: Joined,
@@ -69,7 +77,8 @@ impl Persister {
                 if retried_at.elapsed() >= ROOM_RETRY_GAP {
                     (retries, retried_at) = (mem::take(&mut waiting), Instant::now());
                 }
-                let mut orders = retries.into_iter().chain(first.ok()).chain(queue.try_iter()).peekable();
+                let mut orders =
+                    retries.into_iter().map(Job::Whole).chain(first.ok()).chain(queue.try_iter()).peekable();
                 while orders.peek().is_some() {
                     if let Err(error) = persist_group(&mut orders, &mut waiting, &blob_folder, &store, &own, &mailbox)
                         .at(&blob_folder.folder)
@@ -83,16 +92,21 @@ impl Persister {
     }
 
     /// Answered by [`News::Persisted`] once there is room, unless the content is dropped first.
-    pub fn add(&self, blob: BlobId, write_mode: WriteMode, content: &Arc<Content>) {
+    pub fn add(&self, blob: BlobId, write_mode: WriteMode, content: &Arc<Content>, head_start: HeadStart) {
         let (size_bytes, space) = (content.size_bytes, self.space.clone());
         space.queued_bytes.fetch_add(size_bytes, Relaxed);
-        let _ = self.orders.send(Order { blob, write_mode, content: Arc::downgrade(content), size_bytes, space });
+        let content = Arc::downgrade(content);
+        let _ = self.orders.send(Job::Whole(Order { blob, write_mode, content, head_start, size_bytes, space }));
+    }
+
+    pub fn add_part(&self, blob: BlobId, partial: &Arc<Partial>) {
+        let _ = self.orders.send(Job::Part(blob, Arc::downgrade(partial)));
     }
 }
 
 /// Those for which there is no room are added to `waiting`.
 fn persist_group(
-    orders: &mut impl Iterator<Item = Order>,
+    orders: &mut impl Iterator<Item = Job>,
     waiting: &mut Vec<Order>,
     blob_folder: &Arc<BlobFolder>,
     store: &Store,
@@ -100,18 +114,30 @@ fn persist_group(
     mailbox: &Mailbox,
 ) -> io::Result<()> {
     let (mut blobs, mut drafts, mut size_bytes) = (Vec::new(), Vec::new(), 0);
-    for order in orders.take(GROUP_BLOBS) {
+    for job in orders.take(GROUP_BLOBS) {
+        let order = match job {
+            Job::Whole(order) => order,
+            Job::Part(blob, partial) => {
+                if let Some(partial) = partial.upgrade().filter(|_| !store.is_closed()) {
+                    pulse.during(|| write_part(blob, &partial, blob_folder))?;
+                }
+                continue;
+            }
+        };
         let Some(content) = order.content.upgrade().filter(|_| !store.is_closed()) else { continue };
-        if !blob_folder.space.may_claim(order.size_bytes) {
+        let begun = order.head_start.lock().unwrap().take();
+        if begun.is_none() && !blob_folder.space.may_claim(order.size_bytes) {
             waiting.push(order);
             continue;
         }
         let Some(buffer) = store.load_for_copy(&content) else { continue };
-        let write_mode = if content.priority() == Priority::Urgent { order.write_mode } else { WriteMode::Gentle };
-        let Some(draft) = pulse.during(|| blob_folder.draft(order.blob, buffer.bytes(), write_mode))? else {
+        let write_mode = if is_large(order.size_bytes) { WriteMode::Gentle } else { order.write_mode };
+        let begin = || blob_folder.draft(order.blob, buffer.bytes().len(), write_mode);
+        let Some(mut draft) = begun.map_or_else(|| pulse.during(begin), |draft| Ok(Some(draft)))? else {
             waiting.push(order);
             continue;
         };
+        pulse.during(|| draft.finish(buffer.bytes(), write_mode))?;
         if write_mode == WriteMode::Replicated {
             mailbox.tell(News::Replicated(order.blob, content.clone()));
         }
@@ -128,4 +154,13 @@ fn persist_group(
         }
     }
     Ok(())
+}
+
+/// Only where there is room to spare, since the rest may never come.
+fn write_part(blob: BlobId, partial: &Partial, blob_folder: &BlobFolder) -> io::Result<()> {
+    let (mut draft, space) = (partial.head_start.lock().unwrap(), &blob_folder.space);
+    if draft.is_none() && !space.is_tight() && space.has_room(2 * partial.size_bytes() as i128, Need::Data) {
+        *draft = blob_folder.draft(blob, partial.size_bytes(), WriteMode::Gentle)?;
+    }
+    draft.as_mut().map_or(Ok(()), |draft| draft.extend(partial.beginning()))
 }

@@ -16,13 +16,17 @@ use super::files::{OnDisk, SpillFiles, is_damage};
 use crate::log::Throttle;
 use crate::mailbox::{Event, Mailbox, News};
 use crate::memory;
-use crate::os::{clock, threads::Priority};
+use crate::os::clock;
 
 /// Larger blobs are persisted by a thread of their own, so that they never delay the small ones.
 const SMALL_LIMIT_BYTES: u64 = 2 << 20;
 /// One eviction is worth looking at so many contents. For each further one the evictor rests, ten times what it cost.
 const CONTENTS_PER_EVICTION: usize = 256;
 const REST_PER_CONTENT: Duration = Duration::from_micros(1);
+
+pub fn is_large(size_bytes: u64) -> bool {
+    size_bytes > SMALL_LIMIT_BYTES
+}
 
 type Contents = Mutex<Map<u64, Weak<Content>>>;
 
@@ -216,7 +220,7 @@ impl Store {
     /// Whether the machine could spare the shared memory for such a blob.
     pub fn can_afford(&self, size_bytes: u64) -> bool {
         let fresh_bytes = || size_bytes.checked_sub(self.arena.spare_bytes());
-        size_bytes <= SMALL_LIMIT_BYTES || fresh_bytes().is_none_or(memory::can_spare)
+        !is_large(size_bytes) || fresh_bytes().is_none_or(memory::can_spare)
     }
 
     /// The node's life is over, but its drivers may still be reading their pins. So no room is used again.
@@ -267,10 +271,6 @@ impl Evictor {
 }
 
 impl Content {
-    pub fn priority(&self) -> Priority {
-        if self.size_bytes <= SMALL_LIMIT_BYTES { Priority::Urgent } else { Priority::Normal }
-    }
-
     /// Where its bytes are, if that is the node's heap.
     pub fn private_bytes(&self) -> Option<*const u8> {
         let places = self.places.lock().unwrap();

@@ -3,7 +3,7 @@
 //! The lease is shorter than any silence for which a node is declared dead. A node that finds it run out may have been
 //! frozen for that long, so it waits until a neighbour or the leader has heard it again.
 
-use std::os::fd::BorrowedFd;
+use std::sync::atomic::AtomicU64;
 
 use upwell_link::write_lease::{self, UNLIMITED};
 use upwell_protocol::{Duration, Time, Timeouts};
@@ -29,9 +29,9 @@ impl WriteLease {
     }
 
     /// For each turn. `heard_at` is when this node is last known to have been heard, unless it is alone.
-    pub fn renew(&mut self, now: Time, heard_at: Option<Time>, memory: BorrowedFd) {
+    pub fn renew(&mut self, now: Time, heard_at: Option<Time>, place: &[AtomicU64; 2]) {
         if let Some(until_us) = self.next(now, write_lease::now_us(), heard_at) {
-            write_lease::publish(memory, until_us);
+            write_lease::publish(place, until_us);
         }
     }
 

@@ -262,6 +262,45 @@ fn blobs_of_every_size_are_relayed_piece_by_piece_in_any_order() {
 }
 
 #[test]
+fn a_large_blob_is_written_while_it_arrives_and_has_a_file_only_once_it_is_whole() {
+    let (dirs, key) = ([(); 2].map(|()| tempdir().unwrap()), Key::generate());
+    let [from, to] = dirs.each_ref().map(|dir| Rig::new(dir.path(), &key));
+    let send = |number, range| {
+        from.order([Output::SendPiece { to: to.at.address, ticket: 0, from: None, piece: piece(number, range) }]);
+        hear!(to, Input::PieceArrived(_));
+        to.order([Output::DraftBlob(piece(number, 0..0).of)]);
+    };
+    let is_begun = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() >= 2 << 20);
+    // The last fills its pieces exactly.
+    let sizes_bytes = [3 * MB, 3 * MB + 1, (3 << 20) - 16];
+    for (number, size_bytes) in (0..).zip(sizes_bytes) {
+        from.put(&mut from.local_driver(), number, size_bytes);
+        [MB..2 * MB + MB / 2, 0..MB].into_iter().for_each(|it| send(number, it.start as u64..it.end as u64));
+        let count = number.max(1) as usize;
+        await_files(dirs[1].path(), |files| files.len() == count && files.iter().all(is_begun));
+        let partial = piece(number, 0..0).of;
+        if number == 0 {
+            to.order([Output::DropPartial(partial)]);
+            await_files(dirs[1].path(), <[_]>::is_empty);
+            continue;
+        }
+        send(number, 2 * MB as u64..size_bytes as u64);
+        to.order([
+            Output::CompleteBlob(partial),
+            Output::PersistBlob { blob: blob(number), purpose: Purpose::Awaited },
+        ]);
+        hear!(to, Input::BlobPersisted(persisted) if persisted == blob(number));
+    }
+    from.put(&mut from.local_driver(), 3, 3 * MB);
+    send(3, 0..3 * MB as u64 - 1);
+    await_files(dirs[1].path(), |files| files.len() == 3 && files.iter().all(is_begun));
+
+    assert_eq!(Vec::from_iter(to.restart().1.blobs.into_keys()), [blob(1), blob(2)]);
+    await_files(dirs[1].path(), |files| files.len() == 2);
+    assert!(to.get(&mut to.local_driver(), &[1, 2]) == [1, 2].map(|it| pattern(it, sizes_bytes[it as usize])));
+}
+
+#[test]
 fn a_piece_that_cannot_be_delivered_is_reported() {
     let (dirs, key) = ([tempdir().unwrap(), tempdir().unwrap()], Key::generate());
     let (rig, stranger) = (Rig::new(dirs[0].path(), &key), Rig::new(dirs[1].path(), &Key::generate()));
