@@ -1,9 +1,12 @@
-"""Counts what an empty task and an empty call cost their worker and the log. A change that adds to that fails here."""
+"""Counts what an empty task and an empty call cost their worker and the log. A change that adds to that fails here.
 
-import collections
+A checkpoint may come between any two steps, so the typical step counts.
+"""
+
 import os
 import re
 import shutil
+import statistics
 import subprocess
 import sys
 from pathlib import Path
@@ -31,18 +34,19 @@ def begin_counting():
     """Python's calls of the engine's own functions, native ones included."""
 
     def count(frame, event, callee):
+        if event == "c_call" and callee.__qualname__ == "Session.next_order":
+            count.steps.append(0)
         is_native = event == "c_call" and hasattr(upwell._native, callee.__qualname__.partition(".")[0])
-        if is_native or (event == "call" and frame.f_code.co_filename.startswith(ENGINE)):
-            count.calls[callee.__qualname__ if is_native else frame.f_code.co_name] += 1
+        count.steps[-1] += is_native or (event == "call" and frame.f_code.co_filename.startswith(ENGINE))
 
-    count.calls = collections.Counter()
+    count.steps = [0]
     sys.setprofile(count)
 
 
 def end_counting():
     count = sys.getprofile()
     sys.setprofile(None)
-    return count.calls
+    return count.steps
 
 
 @upwell.remote(num_cpus=0)
@@ -82,24 +86,19 @@ def start_worker(own_cluster, monkeypatch):
     return start
 
 
-def of_each_step(counts):
-    """Without what came only now and then."""
-    return {name: round(count / STEPS) for name, count in counts.items() if count > STEPS / 2}
-
-
 @pytest.mark.parametrize(("kind", "most"), [("task", 37), ("call", 38)])
 def test_an_empty_step_makes_few_calls_in_python(start_worker, kind, most):
     worker = start_worker(kind)
     worker.run(begin_counting)
     worker.run_empty_steps()
-    calls = of_each_step(worker.run(end_counting))
-    assert calls["_run"] == 1
-    assert sum(calls.values()) <= most, calls
+    steps = worker.run(end_counting)
+    assert len(steps) > STEPS
+    assert 0 < statistics.median(steps) <= most
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="It needs strace")
-@pytest.mark.parametrize(("kind", "others"), [("task", {"getcwd": 1}), ("call", {})])
-def test_an_empty_step_makes_few_system_calls_and_one_message(start_worker, tmp_path, kind, others):
+@pytest.mark.parametrize(("kind", "after_reading"), [("task", "getcwd sendto"), ("call", "sendto")])
+def test_an_empty_step_makes_few_system_calls_and_one_message(start_worker, tmp_path, kind, after_reading):
     worker = start_worker(kind)
     process = worker.run(pid)
     with subprocess.Popen(["strace", "-o", tmp_path / "trace", "-p", str(process)]) as tracer:
@@ -107,10 +106,10 @@ def test_an_empty_step_makes_few_system_calls_and_one_message(start_worker, tmp_
         worker.run_empty_steps()
         tracer.terminate()
     trace = BEGINNING.sub("", (tmp_path / "trace").read_text())
-    calls = of_each_step(collections.Counter(re.findall(r"^(?:--- )?(\w+)", trace, re.MULTILINE)))
-    waits = "ppoll", "sched_yield"  # How long it spins depends on the machine's load.
-    assert {name: count for name, count in calls.items() if name not in waits} == {"recvfrom": 1, "sendto": 1} | others
-    assert sum(map(int, re.findall(r"^sendto.* = (\d+)$", trace, re.MULTILINE))) / STEPS <= 56
+    waits = {"ppoll", "sched_yield"}  # How long it spins depends on the machine's load.
+    names = " ".join(it for it in re.findall(r"^(?:--- )?(\w+)", trace, re.MULTILINE) if it not in waits)
+    assert statistics.mode(map(str.strip, names.split("recvfrom"))) == after_reading
+    assert statistics.median(map(int, re.findall(r"^sendto.* = (\d+)$", trace, re.MULTILINE))) <= 56
 
 
 @pytest.mark.parametrize(("kind", "most"), [("task", 300), ("call", 260)])
