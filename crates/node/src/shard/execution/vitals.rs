@@ -28,7 +28,7 @@ impl Vitals {
             cx.event_buffer.note(cx.now, subject(work_item), What::Started);
             return Vitals::default();
         }
-        let first = work_item.savepoint().map_or(work_item.indices().start, |(index, _)| index);
+        let first = work_item.savepoint().map_or(0, |(index, _)| index).max(work_item.indices().start);
         let first = if work_item.current_chain().is_some() { work_item.indices().end } else { first };
         let steps = (first..work_item.indices().end).filter_map(|index| work_item.step(index));
         let steps = steps.filter(|step| matches!(step.progress, Progress::Finished(_))).count() as u64;
