@@ -10,3 +10,6 @@ so the case of another user in K291's test passes by a replay, and may never res
 **What was left open.** `reruns/actor_gives_up_root.py` shows it. No fix has been tried.
 
 **Fix.** It was as guessed. A replay opens the real files ahead of any change of user, group or root.
+
+**It came back** when a lasting obstacle to a snapshot began to fail its step. The net took `setuid` for an unknown call, so the actor needed a snapshot, which its new user could not write. Only the long suite runs this program.
+A replay gives up the same rights, so those calls now count for nothing. An actor that has given up root and does need a snapshot still fails, with the cause.

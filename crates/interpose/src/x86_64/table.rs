@@ -38,6 +38,8 @@ static TABLE: [Option<Row>; NUMBERS] = table! {
         SYS_pkey_mprotect SYS_futex SYS_set_robust_list SYS_get_robust_list SYS_set_tid_address SYS_rseq SYS_arch_prctl
         SYS_nanosleep SYS_clock_nanosleep SYS_sched_yield SYS_restart_syscall SYS_pause SYS_sigaltstack SYS_rt_sigaction
         SYS_rt_sigprocmask SYS_rt_sigreturn SYS_rt_sigsuspend SYS_setitimer SYS_alarm SYS_umask SYS_setrlimit;
+    // A replay gives up the same rights.
+    Harmless, false: SYS_setuid SYS_setgid SYS_setreuid SYS_setregid SYS_setresuid SYS_setresgid SYS_setgroups;
     // A process may die at any moment, so its end tells nobody anything.
     Harmless, false: SYS_exit SYS_exit_group;
     // Who and where it is. Libraries ask so as to size their pools, and to see whether they have been forked.

@@ -9,11 +9,13 @@ from __future__ import annotations
 import functools
 import os
 import pickle
+import re
 import sys
 import threading
 import time
 import zlib
 from collections.abc import Callable
+from posix import getpid
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
@@ -363,8 +365,9 @@ def compare_written(site: int, checksum: int) -> None:
 
 
 def _refuse_other_draws_change(path: str) -> None:
-    """The log has another change in its place."""
-    if Nondeterminism.has_drawn() and not children.is_child and not Recorder.sees_marker():
+    """The log has another change in its place. A library's name for its scratch may just have another PID."""
+    is_by_pid = str(getpid()) in re.findall(r"\d+", os.path.basename(path))
+    if Nondeterminism.has_drawn() and not (is_by_pid or children.is_child or Recorder.sees_marker()):
         _refuse_difference(f"it came to a change to {path} in place of those that it had made")
 
 
