@@ -335,8 +335,9 @@ fn await_holder(descriptor: RawFd, scope: Scope, reservation: Reservation) -> Op
             thread::sleep(5 * cutting::TICK);
         }
         let gives_up = || is_gone() || began.elapsed() > ROUND;
-        let ask = |session| Worker(session).await_end(&Plain, reservation.until, gives_up).ok();
-        !is_gone() && crate::inputs::session().and_then(ask).unwrap_or(true)
+        // A question that fails, as when this worker's own node has died, says nothing of the holder.
+        let ask = |session| Worker(session).await_end(&Plain, reservation.until, gives_up).unwrap_or(false);
+        !is_gone() && crate::inputs::session().is_none_or(ask)
     });
     let waited = waits().remove(&reservation.until).flatten().unwrap_or_default() + ROUND;
     let waited = (!is_gone()).then_some((!has_ended).then_some(waited))?;
