@@ -33,6 +33,7 @@ use crate::net::SharedClock;
 use crate::net::{ContactLookup, InBand, IoThreads, Parcel, PeerAcceptor, Peers, Receivers, Senders, Source, Voucher};
 use crate::os::threads::{self, Priority};
 use crate::os::{self, clock, clock::Alarm, signals};
+use crate::rests::Rests;
 use crate::sessions::write_lease::WriteLease;
 use crate::sessions::{Acceptor, ForkServer, Sessions, crowding};
 use crate::timekeeper::{self, Timekeeper};
@@ -141,6 +142,7 @@ pub struct EventLoop<C> {
     memory: Gauge,
     event_log: EventLog,
     spinner: Spinner,
+    rests: Rests,
     mailbox: Mailbox,
     mail: Receiver<Event>,
     inbox: Inbox,
@@ -239,6 +241,7 @@ impl<C: Core> EventLoop<C> {
             memory: gauge,
             event_log: EventLog::default(),
             spinner: Spinner::new(SPIN_WINDOW),
+            rests: Rests::new(Instant::now(), options.resources.cpu as f32 / upwell_protocol::UNIT as f32),
             blobs,
             volumes,
             _scrubber,
@@ -277,6 +280,7 @@ impl<C: Core> EventLoop<C> {
             self.io_threads.set_in_use(|| self.spinner.wants_help());
             self.log_stall(took, "a turn of the node's loop took long");
             self.outwait_hung_disk()?;
+            self.rest(woke_at);
             self.wait(&mut events)?;
             woke_at = Instant::now();
             let now = clock::now();
@@ -307,14 +311,22 @@ impl<C: Core> EventLoop<C> {
         since.is_some_and(|since| since + self.disk_max_wait <= clock::now())
     }
 
+    fn has_work_left(&self) -> bool {
+        !self.inbox.is_empty() || self.peers.is_busy() || self.sessions.is_busy()
+    }
+
+    /// A replay goes ahead of the other workers, and so would wait for nothing else.
+    fn rest(&mut self, woke_at: Instant) {
+        let length = self.rests.length(woke_at, || self.sessions.worker_pids(), os::process::time_in_line);
+        if !length.is_zero() && !self.has_work_left() && !self.sessions.has_replays() {
+            thread::sleep(length.saturating_sub(woke_at.elapsed()));
+        }
+    }
+
     fn wait(&mut self, events: &mut Events) -> io::Result<()> {
         let deadline =
             earliest([self.core.deadline(), self.peers.deadline(), self.sessions.deadline(), self.blobs.deadline()]);
-        let busy = !self.inbox.is_empty()
-            || self.peers.is_busy()
-            || self.sessions.is_busy()
-            || deadline.is_some_and(|deadline| deadline <= clock::now());
-        if busy {
+        if self.has_work_left() || deadline.is_some_and(|deadline| deadline <= clock::now()) {
             return self.listen(events, Some(Duration::ZERO));
         }
         if let Some(deadline) = deadline {

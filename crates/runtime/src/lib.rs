@@ -19,6 +19,7 @@ mod memory;
 mod net;
 mod options;
 mod os;
+mod rests;
 mod sessions;
 #[cfg(test)]
 mod tests;

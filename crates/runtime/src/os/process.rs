@@ -106,6 +106,12 @@ impl Process {
     }
 }
 
+/// How long the main thread of a process has waited for a core, in all its life.
+pub fn time_in_line(pid: u32) -> Option<Duration> {
+    let line = fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+    line.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+}
+
 impl AsFd for Process {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()

@@ -55,6 +55,10 @@ impl Favours {
         self.0.extract_if(move |_, (until, _)| *until <= now).map(|(id, (_, usual))| (id, usual))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.0.values().map(|(until, _)| *until).min()
     }

@@ -436,6 +436,15 @@ impl Sessions {
         self.worker_cpu_us
     }
 
+    pub fn worker_pids(&self) -> Vec<u32> {
+        let workers = self.lines.iter().filter(|(_, line)| line.state.role == Role::Worker);
+        workers.filter_map(|(_, line)| Some(line.state.process.as_ref()?.pid())).collect()
+    }
+
+    pub fn has_replays(&self) -> bool {
+        !self.favours.is_empty()
+    }
+
     pub fn is_busy(&self) -> bool {
         self.lines.is_busy()
     }
