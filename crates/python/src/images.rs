@@ -106,7 +106,8 @@ pub fn capture_image<'py>(
     match captured.map_err(|why| declined(py, why))? {
         Captured::Writing(writer) => {
             let (pause_s, descriptor) = (writer.pause().as_secs_f64(), writer.descriptor());
-            Ok(Bound::new(py, ImageWriter { writer: Some(writer), pause_s, descriptor, awaits_reference })?.into_any())
+            let writer = ImageWriter { writer: Some(writer), reference: None, pause_s, descriptor, awaits_reference };
+            Ok(Bound::new(py, writer)?.into_any())
         }
         Captured::Resumed(resumed) => Ok(Bound::new(py, Resumed::of(py, resumed, process))?.into_any()),
     }
@@ -154,6 +155,8 @@ fn keep_event_loops_running(py: Python, old_process: u32) {
 #[pyclass(module = "upwell._native")]
 pub struct ImageWriter {
     writer: Option<Writer>,
+    /// The writer reads it in the node's store, so it stays on loan.
+    reference: Option<Py<PyAny>>,
     #[pyo3(get)]
     pause_s: f64,
     #[pyo3(get)]
@@ -177,6 +180,7 @@ impl ImageWriter {
     }
 
     fn give_reference(&mut self, py: Python, image: Bound<PyAny>) -> PyResult<()> {
+        self.reference.get_or_insert_with(|| image.clone().unbind());
         let image = Buffers::of(slice::from_ref(&image))?;
         let image = image.slices()[0];
         py.detach(|| self.writer.iter_mut().for_each(|writer| writer.give_reference(image)));
@@ -185,6 +189,7 @@ impl ImageWriter {
 
     fn wait(&mut self, py: Python) -> PyResult<Written> {
         let writer = self.writer.take().ok_or_else(|| PyValueError::new_err("its outcome has been taken"))?;
+        let _reference = self.reference.take();
         let written = py.detach(|| writer.wait()).map_err(|why| declined(py, why))?;
         Written::read(py, &written.index, written.cpu.as_secs_f64())
     }

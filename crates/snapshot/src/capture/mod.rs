@@ -136,6 +136,9 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
     }
     let own = [out.as_raw_fd(), report.as_raw_fd(), outcome.as_raw_fd()];
     Rseq::find();
+    let is_inherited = |it: &maps::Mapping| it.is_shared && layout::is_left(it, options);
+    let mappings = options.awaits_reference.then(maps::own).transpose()?.unwrap_or_default();
+    let inherited = mappings.into_iter().filter(is_inherited).map(|it| it.range).collect();
     Ok(match if Tree::is_wanted(options) { fork_tree(options, own) } else { fork_alone(options, own) }? {
         // SAFETY: `restore` gave that address, and nothing else takes it.
         Forked::Restored(handover) => Captured::Resumed(unsafe { Handover::take(handover) }),
@@ -144,6 +147,7 @@ pub unsafe fn capture(out: BorrowedFd, options: &Options) -> Result<Captured, De
             parent: incarnation(),
             outcome,
             awaits_reference: options.awaits_reference,
+            inherited,
             pause: began.elapsed(),
         }),
     })
@@ -220,6 +224,8 @@ pub struct Writer {
     parent: (u32, u32),
     outcome: UnixStream,
     awaits_reference: bool,
+    /// The shared mappings that are left, which the writer has at the same addresses.
+    inherited: Vec<Range<usize>>,
     pause: Duration,
 }
 
@@ -235,9 +241,14 @@ impl Writer {
     }
 
     /// A whole image of a sibling, which will be kept. If the writer has failed, `wait` says why.
+    ///
+    /// One that is in a shared mapping which is left is read where it lies, so it must not change until `wait` returns.
     pub fn give_reference(&mut self, image: &[u8]) {
         if std::mem::take(&mut self.awaits_reference) && self.own_child().is_some() {
-            for mut rest in [&image.len().to_ne_bytes(), image] {
+            let start = image.as_ptr().expose_provenance();
+            let is_inherited = self.inherited.iter().any(|it| it.start <= start && start + image.len() <= it.end);
+            let (address, copy) = if is_inherited { (start, &[][..]) } else { (0, image) };
+            for mut rest in [[image.len(), address].map(usize::to_ne_bytes).as_flattened(), copy] {
                 while !rest.is_empty() {
                     match rustix::io::retry_on_intr(|| send(&self.outcome, rest, SendFlags::NOSIGNAL)) {
                         Ok(bytes) => rest = &rest[bytes..],

@@ -1,11 +1,13 @@
 //! The forked child that writes an image.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
 use std::os::fd::{FromRawFd, RawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, SystemTime};
+use std::{ptr, slice};
 
 use super::layout::{self, PrivatelyShared};
 use super::memory::Frozen;
@@ -141,13 +143,20 @@ impl<'a> WorkItem<'a> {
         Ok(index)
     }
 
-    fn receive_reference(&self) -> io::Result<Option<Vec<u8>>> {
+    fn receive_reference(&self) -> io::Result<Option<Cow<'static, [u8]>>> {
         // SAFETY: in this process nothing else uses it.
-        let (mut link, mut length) = (ManuallyDrop::new(unsafe { File::from_raw_fd(self.report) }), [0; 8]);
-        link.read_exact(&mut length)?;
-        let mut image = vec![0; usize::from_ne_bytes(length)];
-        link.read_exact(&mut image)?;
-        Ok(Some(image).filter(|image| !image.is_empty()))
+        let (mut link, mut head) = (ManuallyDrop::new(unsafe { File::from_raw_fd(self.report) }), [[0; 8]; 2]);
+        link.read_exact(head.as_flattened_mut())?;
+        Ok(match head.map(usize::from_ne_bytes) {
+            [0, _] => None,
+            [length, 0] => {
+                let mut image = vec![0; length];
+                link.read_exact(&mut image)?;
+                Some(image.into())
+            }
+            // SAFETY: this process has inherited that mapping, and never unmaps it.
+            [length, at] => Some(unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(at), length) }.into()),
+        })
     }
 }
 

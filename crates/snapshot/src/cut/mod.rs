@@ -317,7 +317,9 @@ impl State {
     }
 
     fn seal(&mut self) {
-        if self.sealed.capacity() > MAX_KEPT_BYTES {
+        // A chain's first delta has whole pages, and so is several times as large as the next.
+        let max_kept_bytes = if self.page_index.cuts() <= 2 { 0 } else { MAX_KEPT_BYTES };
+        if self.sealed.capacity() > max_kept_bytes {
             self.sealed = Vec::new();
         }
         self.link = delta::seal(self.link, &mut self.sealed, |out| {
@@ -325,7 +327,7 @@ impl State {
             self.packer.pack(&self.changes.bytes, out);
         });
         self.chain_bytes += self.sealed.len();
-        if self.changes.bytes.capacity() > MAX_KEPT_BYTES {
+        if self.changes.bytes.capacity() > max_kept_bytes {
             self.changes = Changes::default();
         }
     }

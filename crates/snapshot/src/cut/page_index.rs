@@ -61,6 +61,10 @@ impl PageIndex {
         self.cuts > 0
     }
 
+    pub fn cuts(&self) -> u32 {
+        self.cuts
+    }
+
     /// Whether the process had any page of its own there at the last cut.
     pub fn holds_any(&self, range: &Range<usize>) -> bool {
         self.held.get(self.held.partition_point(|held| held.end <= range.start)).is_some_and(|it| it.start < range.end)

@@ -64,6 +64,14 @@ impl<'a> Blocks<'a> {
     /// By its place among the pages that this image holds.
     pub fn page(&mut self, page: u32) -> Result<&Page, Refused> {
         let (number, place) = Location::split(page);
+        self.block(number)?.get(place).ok_or_else(|| damaged("a page is missing"))
+    }
+
+    pub fn block_of_reference(&mut self, number: usize) -> Result<&[Page], Refused> {
+        self.reference.as_mut().ok_or_else(|| damaged("a block is missing"))?.block(number)
+    }
+
+    fn block(&mut self, number: usize) -> Result<&[Page], Refused> {
         let cached = self.cache.iter().position(|(cached, _)| *cached == number).and_then(|it| self.cache.remove(it));
         let block = match cached {
             Some(block) => block,
@@ -75,6 +83,6 @@ impl<'a> Blocks<'a> {
             }
         };
         self.cache.push_front(block);
-        self.cache[0].1.get(place).ok_or_else(|| damaged("a page is missing"))
+        Ok(&self.cache[0].1)
     }
 }

@@ -22,8 +22,11 @@ const ADDRESSES_EACH: usize = 1 << 32;
 
 pub fn write(files: &FileCatalog, pages: &mut PageWriter<impl Write>) -> io::Result<()> {
     for (place, (needed, file)) in files.files.iter().enumerate().filter(|(_, (needed, _))| needed.is_carried()) {
-        let mut page = [0; PAGE_BYTES];
+        let (mut page, mut known) = ([0; PAGE_BYTES], pages.digests_of(needed).into_iter());
         for offset in (0..needed.bytes as usize).step_by(PAGE_BYTES) {
+            if known.next().is_some_and(|digest| pages.add_if_known(address_of(place) + offset, digest)) {
+                continue;
+            }
             let (part, padding) = page.split_at_mut(PAGE_BYTES.min(needed.bytes as usize - offset));
             file.as_ref().expect("a carried file is kept open").read_exact_at(part, offset as u64)?;
             padding.fill(0);
@@ -45,6 +48,10 @@ pub fn locate(address: usize) -> Option<(FileId, u64)> {
 }
 
 impl OpenedFile {
+    pub fn is_stand_in(&self) -> bool {
+        self.stands_in_for.is_some()
+    }
+
     pub fn fill(&self, offset: u64, pages: &[u8]) -> io::Result<()> {
         let Some(needed) = &self.stands_in_for else { return Ok(()) };
         self.file.write_all_at(&pages[..pages.len().min(needed.bytes.saturating_sub(offset) as usize)], offset)

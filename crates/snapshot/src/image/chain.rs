@@ -1,11 +1,11 @@
 //! Folds an image and its deltas into the process as it was at the last cut.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::changes::{self, ZEROS};
 use super::delta::{self, Edit, Item, Summary, Tip};
 use super::files::NeededFile;
+use super::pages::digests_by_address;
 use super::{Digest, FileId, Index, Manifest, Requirements, carried, digest, read_pages};
 use crate::Refused;
 use crate::sys::PAGE_BYTES;
@@ -106,30 +106,40 @@ impl Chain {
         Ok(histories)
     }
 
-    /// Gives `place` every page that the process had at the last cut. The first of the images is the base.
+    /// Gives `place` every page that the process had at the last cut, but for those of files that are not `needed`. The
+    /// first of the images is the base.
     pub(crate) fn fold(
         &self,
         images: &[(Index, &[u8])],
+        needed: impl Fn(FileId) -> bool,
         mut place: impl FnMut(Place, &[u8]) -> Result<(), Refused>,
     ) -> Result<Tip, Refused> {
-        let mut digests = Vec::new();
-        self.read_pages(images, &(0..usize::MAX), |address, pages| {
+        let file_in = |slot: FileId| self.slots.iter().position(|it| *it == Some(slot.0)).map(FileId);
+        let changed =
+            BTreeSet::from_iter(self.histories()?.into_keys().filter_map(|it| Some(carried::locate(it)?.0.0)));
+        // The base has the digests of a file that no delta has changed.
+        let is_wanted = |address| {
+            carried::locate(address)
+                .is_none_or(|(slot, _)| changed.contains(&slot.0) || file_in(slot).is_none_or(&needed))
+        };
+        let mut digests = digests_by_address(images.iter().map(|(index, _)| index))?;
+        digests.retain(|(address, _)| !is_wanted(*address));
+        self.read_pages(images, &is_wanted, |address, pages| {
             let each = (address..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
             digests.extend(each.map(|(address, page)| (address, digest(page))));
             let Some((slot, offset)) = carried::locate(address) else { return place(Place::Memory(address), pages) };
-            let file = self.slots.iter().position(|it| *it == Some(slot.0)).ok_or_else(unreadable)?;
-            place(Place::File(FileId(file), offset), pages)
+            place(Place::File(file_in(slot).ok_or_else(unreadable)?, offset), pages)
         })?;
         digests.sort_unstable_by_key(|(address, _)| *address);
         let files = self.manifest.requirements.files.iter().cloned().zip(self.slots.iter().copied()).collect();
         Ok(Tip { link: self.link, chain_bytes: self.bytes, pages: digests, files })
     }
 
-    /// The same for only those that are stored at the `wanted` addresses.
+    /// The same for only those whose address in the image `is_wanted`.
     pub(crate) fn read_pages(
         &self,
         images: &[(Index, &[u8])],
-        wanted: &Range<usize>,
+        is_wanted: &dyn Fn(usize) -> bool,
         mut give: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
     ) -> Result<(), Refused> {
         let histories = self.histories()?;
@@ -138,7 +148,7 @@ impl Chain {
             history.changes.iter().try_for_each(|change| changes::apply(change, &mut page)).ok_or_else(unreadable)?;
             Ok::<changes::Page, Refused>(page)
         };
-        read_pages(images, wanted, |start, pages| {
+        read_pages(images, is_wanted, |start, pages| {
             let mut from = 0;
             for (address, history) in histories.range(start..start + pages.len()) {
                 let offset = address - start;
@@ -153,7 +163,7 @@ impl Chain {
             if from < pages.len() { give(start + from, &pages[from..]) } else { Ok(()) }
         })?;
         for (address, history) in
-            histories.range(wanted.clone()).filter(|(_, it)| it.has_left_base && !it.changes.is_empty())
+            histories.iter().filter(|(at, it)| is_wanted(**at) && it.has_left_base && !it.changes.is_empty())
         {
             give(*address, &latest(&ZEROS, history)?)?;
         }
@@ -187,6 +197,6 @@ impl Tip {
         let base = indexes.first().ok_or_else(|| Refused::Failed("no image was given".into()))?;
         let files = base.manifest.requirements.files.iter().zip(0..);
         let files = files.map(|(file, slot)| (file.clone(), file.is_carried().then_some(slot))).collect();
-        Ok(Tip { link: base.id.0, chain_bytes: 0, pages: super::pages::digests_by_address(indexes)?, files })
+        Ok(Tip { link: base.id.0, chain_bytes: 0, pages: digests_by_address(indexes)?, files })
     }
 }

@@ -139,6 +139,11 @@ impl NeededFile {
         self.stamp.is_some()
     }
 
+    /// A file that is only read may yet be stored to through another's map, which need leave no date.
+    pub(super) fn is_unchanging(&self) -> bool {
+        self.purpose == Purpose::Engine && self.is_settled()
+    }
+
     /// Whether a machine that would do for the one would do for the other.
     pub fn is_same_need(&self, other: &NeededFile) -> bool {
         let is_alike = |it: &NeededFile| (it.purpose, it.is_carried(), (!it.is_carried()).then_some(it.digest));

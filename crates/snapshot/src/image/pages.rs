@@ -10,7 +10,7 @@ use zstd::bulk::Compressor;
 
 use super::blocks::Blocks;
 use super::changes::{Page, ZEROS};
-use super::{COMPRESSION_LEVEL, Digest, ImageId, Index, digest, words};
+use super::{COMPRESSION_LEVEL, Digest, ImageId, Index, NeededFile, carried, digest, words};
 use crate::Refused;
 use crate::sys::PAGE_BYTES;
 
@@ -162,6 +162,17 @@ impl<'a, W: Write> PageWriter<'a, W> {
         location.map(|location| self.refer(address, location)).is_some()
     }
 
+    /// Of all the pages of a file that an earlier image has carried just as it is now, as each does the engine.
+    pub fn digests_of(&self, file: &NeededFile) -> Vec<Digest> {
+        let find = |first: usize| {
+            let slot = self.earlier[first].files().iter().position(|it| it == file && it.is_unchanging())?;
+            let mut digests = digests_by_address(&self.earlier[first..]).ok()?;
+            digests.retain(|(address, _)| carried::locate(*address).is_some_and(|(it, _)| it.0 == slot));
+            (digests.len() as u64 == file.bytes.div_ceil(PAGE_BYTES as u64)).then_some(digests)
+        };
+        (0..self.earlier.len()).find_map(find).into_iter().flatten().map(|(_, digest)| digest).collect()
+    }
+
     fn refer(&mut self, address: usize, location: Location) {
         match self.table.runs.last_mut() {
             Some(run) if run.is_followed_by(address, location) => run.pages += 1,
@@ -214,8 +225,9 @@ impl Run {
 }
 
 /// Of every page in the first image, in order. The others must include those that it needs.
-pub fn digests_by_address(indexes: &[Index]) -> Result<Vec<(usize, Digest)>, Refused> {
-    let (newest, mut digests) = (&indexes[0], Vec::new());
+pub fn digests_by_address<'a>(indexes: impl IntoIterator<Item = &'a Index>) -> Result<Vec<(usize, Digest)>, Refused> {
+    let indexes = Vec::from_iter(indexes);
+    let (newest, mut digests) = (indexes[0], Vec::new());
     let find = |id: &ImageId| indexes.iter().find(|it| it.id == *id).ok_or(Refused::MissingBase(id.to_string()));
     let holders = [newest.id].iter().chain(newest.needs()).map(find).collect::<Result<Vec<_>, _>>()?;
     for run in &newest.manifest.pages.runs {
@@ -228,24 +240,33 @@ pub fn digests_by_address(indexes: &[Index]) -> Result<Vec<(usize, Digest)>, Ref
     Ok(digests)
 }
 
-/// Gives `place` each run of the first image's pages at the `wanted` addresses. The others must include those that it
+/// Gives `place` each run of the first image's pages whose address `is_wanted`. The others must include those that it
 /// needs.
 pub fn read_pages(
     images: &[(Index, &[u8])],
-    wanted: &std::ops::Range<usize>,
+    is_wanted: &dyn Fn(usize) -> bool,
     mut place: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
 ) -> Result<(), Refused> {
     let damaged = |why: &str| Refused::Damaged(why.into());
     let newest = &images[0].0;
-    let holders = [newest.id].into_iter().chain(newest.needs().iter().copied());
-    let mut holders = holders.map(|id| Blocks::of(id, images)).collect::<Result<Vec<_>, _>>()?;
+    let (mut own, reference) = (Blocks::of(newest.id, images)?, newest.likenesses.as_ref().map(|it| it.reference));
+    let holder_of = |id: &ImageId| (Some(*id) != reference).then(|| Blocks::of(*id, images)).transpose();
+    let mut others = newest.needs().iter().map(holder_of).collect::<Result<Vec<_>, _>>()?;
     let mut runs_by_block = BTreeMap::<_, Vec<&Run>>::new();
-    for run in newest.manifest.pages.runs.iter().filter(|run| wanted.contains(&run.address)) {
+    for run in newest.manifest.pages.runs.iter().filter(|run| is_wanted(run.address)) {
         runs_by_block.entry((run.first.image as usize, run.first.page as usize / BLOCK_PAGES)).or_default().push(run);
     }
-    let mut block = Vec::with_capacity(BLOCK_PAGES);
+    // So a block of the reference is unpacked once, both for its own pages and for those that differ from them.
+    let mut runs_by_block = Vec::from_iter(runs_by_block);
+    runs_by_block.sort_by_key(|(_, runs)| runs[0].address);
+    let mut unpacked = Vec::with_capacity(BLOCK_PAGES);
     for ((image, number), runs) in runs_by_block {
-        holders.get_mut(image).ok_or_else(|| damaged("a block is missing"))?.unpack(number, &mut block)?;
+        let block = match image.checked_sub(1).map(|place| others.get_mut(place)) {
+            None => own.unpack(number, &mut unpacked).map(|()| &unpacked[..])?,
+            Some(Some(Some(other))) => other.unpack(number, &mut unpacked).map(|()| &unpacked[..])?,
+            Some(Some(None)) => own.block_of_reference(number)?,
+            Some(None) => return Err(damaged("a block is missing")),
+        };
         for run in runs {
             let start = run.first.page as usize % BLOCK_PAGES * PAGE_BYTES;
             let pages = block.as_flattened().get(start..start + run.pages * PAGE_BYTES);

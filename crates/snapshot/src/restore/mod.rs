@@ -19,7 +19,7 @@ use self::handover::Draft;
 pub use self::handover::Handover;
 pub use self::staging::Staging;
 use crate::descriptors::Reopened;
-use crate::image::{Chain, Index, LibraryCache, OpenedFile, Place, carried, read_pages};
+use crate::image::{Chain, FileId, Index, LibraryCache, OpenedFile, Place, carried, read_pages};
 use crate::threads::{Rseq, or_die};
 use crate::tree::{self, Revival};
 use crate::{Refused, arch, process, sys};
@@ -36,9 +36,10 @@ impl Pages<'_> {
         wanted: &std::ops::Range<usize>,
         place: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
     ) -> Result<(), Refused> {
+        let is_wanted = |address| wanted.contains(&address);
         match self.chain {
-            Some(chain) => chain.read_pages(self.images, wanted, place),
-            None => read_pages(self.images, wanted, place),
+            Some(chain) => chain.read_pages(self.images, &is_wanted, place),
+            None => read_pages(self.images, &is_wanted, place),
         }
     }
 }
@@ -187,14 +188,18 @@ unsafe fn replace_process(
         Place::Memory(address) if tree::addresses_of(0).contains(&address) => staging.fill(address, pages),
         Place::Memory(_) => Ok(()),
     };
+    // Half of a small image is the engine, which is nearly always here already.
+    let is_needed = |file: FileId| files.get(file.0).is_none_or(OpenedFile::is_stand_in);
     let sequel = match &chain {
         Some(chain) => {
-            postcard::to_stdvec(&(chain.attachments(), chain.fold(&indexed, fill)?)).map_err(io::Error::other)?
+            let tip = chain.fold(&indexed, is_needed, fill)?;
+            postcard::to_stdvec(&(chain.attachments(), tip)).map_err(io::Error::other)?
         }
         None => {
             let place =
                 |address| carried::locate(address).map_or(Place::Memory(address), |(file, at)| Place::File(file, at));
-            read_pages(&indexed, &(0..usize::MAX), |address, pages| fill(place(address), pages)).map(|()| Vec::new())?
+            let is_wanted = |address| carried::locate(address).is_none_or(|(file, _)| is_needed(file));
+            read_pages(&indexed, &is_wanted, |address, pages| fill(place(address), pages)).map(|()| Vec::new())?
         }
     };
     assert!(sequel.len() <= max_sequel_bytes);

@@ -13,15 +13,13 @@ const MAX_USERS: u32 = 1 << 12;
 
 /// Adds the addresses of the owners of the locks that begin in `memory`, before `end`. It is to be at `address`.
 pub fn find(memory: &[u8], end: usize, address: usize, owners: &mut Vec<usize>) {
-    let words = memory.as_chunks::<4>().0;
-    for place in (0..end / 4).step_by(2).filter(|place| u32::from_ne_bytes(words[*place]) & 3 != 0) {
-        let fields =
-            |count: usize| words.get(place..place + count).map(|it| it.iter().map(|it| u32::from_ne_bytes(*it)));
-        let mut lock = [u32::MAX; LOCK_BYTES / 4];
-        if u32::from_ne_bytes(words[place]) < 8 * MAX_USERS {
-            let present = fields(lock.len()).or_else(|| fields(words.len() - place)).into_iter().flatten();
-            lock.iter_mut().zip(present).for_each(|(field, value)| *field = value);
-            owners.extend(owner_of(&lock).map(|field| address + (place + field) * 4));
+    // SAFETY: any four bytes are a number.
+    let ([], words, _) = (unsafe { memory.align_to::<u32>() }) else { panic!("pages are aligned") };
+    for place in (0..end / 8).map(|pair| 2 * pair) {
+        // One test with no branch, since most words of a Python heap are small numbers that could begin a lock.
+        let [first, _, third, ..] = words[place..] else { break };
+        if (first & 3 != 0) & (first < 8 * MAX_USERS) & (1..=MAX_THREAD_ID).contains(&third) {
+            owners.extend(owner_of(&words[place..]).map(|field| address + (place + field) * 4));
         }
     }
 }

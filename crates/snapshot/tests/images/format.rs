@@ -63,6 +63,36 @@ fn an_image_has_only_the_words_that_differ_from_its_reference_and_a_later_one_le
 }
 
 #[test]
+fn a_reference_in_memory_that_the_writer_shares_is_read_where_it_lies() {
+    alone(|folder| {
+        let [reference, base, store] = ["reference", "base", "store"].map(|name| folder.join(name));
+        let memory = map(8 * MIB, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1);
+        memory.copy_from_slice(&nondeterminism(1, 8 * MIB));
+        capture(&reference, &options(), drop).unwrap();
+        memory.iter_mut().step_by(1000).for_each(|byte| *byte = !*byte);
+        let file = File::options().read(true).write(true).create_new(true).open(&store).unwrap();
+        file.set_len(fs::metadata(&reference).unwrap().len()).unwrap();
+        let shared = map(file.metadata().unwrap().len() as usize, libc::MAP_SHARED, file.as_raw_fd());
+        drop(file);
+
+        let (out, leave_mappings) = (File::create(&base).unwrap(), vec![store.to_str().unwrap().into()]);
+        let options = Options { awaits_reference: true, leave_mappings, ..options() };
+        // SAFETY: no restored process runs.
+        let captured = unsafe { upwell_snapshot::capture(out.as_fd(), &options) };
+        let Ok(Captured::Writing(mut writer)) = captured else { panic!("{captured:?}") };
+        shared.copy_from_slice(&fs::read(&reference).unwrap());
+        // A copy could not be sent from there.
+        // SAFETY: this process reads it no more.
+        assert_eq!(unsafe { libc::mprotect(shared.as_mut_ptr().cast(), shared.len(), libc::PROT_NONE) }, 0);
+        writer.give_reference(shared);
+        writer.wait().unwrap();
+
+        assert!(fs::metadata(&base).unwrap().len() < MIB as u64 / 2);
+        trial(&[&fs::read(base).unwrap(), &fs::read(reference).unwrap()]).unwrap();
+    });
+}
+
+#[test]
 fn an_image_that_is_changed_anywhere_or_cut_short_is_refused() {
     alone(|folder| {
         let path = image(folder, || {});
