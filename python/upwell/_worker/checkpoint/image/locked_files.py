@@ -34,6 +34,7 @@ from upwell._native import (
     claim_file,
     has_only_changes_of,
     keep_claims,
+    open_descriptors,
     read_without_yielding,
 )
 from upwell._worker.effects.files import handles, maps
@@ -168,7 +169,7 @@ def locks_of(descriptor: int) -> list[Lock]:
 
 def _unrecorded_files() -> list[File]:
     files = []
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
+    for descriptor in (it.number for it in open_descriptors() if it.is_file):
         with contextlib.suppress(OSError):
             status = os.fstat(descriptor)
             if descriptor > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink and not handles.find(descriptor):

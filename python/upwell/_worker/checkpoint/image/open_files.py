@@ -19,7 +19,7 @@ from typing import NamedTuple
 from upwell._core import script_files
 from upwell._core.process import process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import ChildMaps, ProtectedMaps, Recorder
+from upwell._native import ChildMaps, ProtectedMaps, Recorder, open_descriptors
 from upwell._worker.checkpoint.image import locked_files
 from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity, is_database
 from upwell._worker.effects.files import handles, maps
@@ -28,6 +28,8 @@ from upwell._worker.effects.sqlite import open_databases
 from upwell._worker.replay import disks, made, native_reads, owned
 
 _IN_MEMORY = "/memfd:"
+_STORE = "/memfd:upwell-store (deleted)"
+"""The node's, which the session sees to."""
 _REMOVED = b" (deleted)"
 _STAND_IN = b"/memfd:shared-stand-in"
 """What a restore makes of a removed file."""
@@ -47,7 +49,7 @@ class _File(NamedTuple):
 
 
 def _regions() -> list[tuple[bytes, bytes, bytes, bytes]]:
-    regions = _WRITABLE_MAP.findall(ChildMaps.table())
+    regions = _WRITABLE_MAP.findall(b"\n".join(it for it in ChildMaps.table().split(b"\n") if b" rw-s " in it))
     aliases = {alias for _, _, alias in ProtectedMaps.all()}
     _mapped_files.intersection_update(file for _, _, file, _ in regions)
     _mapped_files.update(file for start, _, file, name in regions if int(start, 16) in aliases or _STAND_IN in name)
@@ -87,8 +89,8 @@ def _removed_maps(files: list[_File], doomed: list[str]) -> tuple[list[_File], l
 
 
 def _opened(access: int) -> list[_File]:
-    files = []
-    for descriptor in map(int, os.listdir("/proc/self/fd")):
+    files, listed = [], (it for it in open_descriptors() if it.flags & os.O_ACCMODE == access)
+    for descriptor in (it.number for it in listed if it.path.startswith("/") and it.path != _STORE):
         with contextlib.suppress(OSError):
             flags, status = fcntl.fcntl(descriptor, fcntl.F_GETFL), os.fstat(descriptor)
             if descriptor > 2 and flags & os.O_ACCMODE == access and stat.S_ISREG(status.st_mode):
