@@ -20,6 +20,7 @@ from typing import NoReturn
 
 from upwell import _launch, _native
 from upwell._core.high_descriptors import out_of_the_way
+from upwell._worker.checkpoint.image import limits
 from upwell._worker.checkpoint.pickle import origins
 from upwell._worker.effects import class_ids, nondeterminism, randomness, shims, terminals
 from upwell._worker.effects.processes import cluster_children, leftovers, segments
@@ -31,6 +32,8 @@ from upwell._worker.steps import lineage
 
 _WORKER_NICENESS = 10
 """Workers give way to the node. Their fork server does not, or a busy machine could take minutes to start it."""
+_FORK_NICENESS = -8
+"""Replays are favoured at -5, and would starve the workers that other replays wait for. It takes the same right."""
 _FORK_RETRY_S = 0.1
 _SIGNAL_CHECK_S = 2.0
 """A signal that comes just before a wait begins is not handled until that ends."""
@@ -69,8 +72,12 @@ def main() -> None:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGPWR])
         _native.Leftovers.outlive_parent()
     while (keys := _await_requests(control, others, surroundings, variables)) is not None:
+        niceness = os.getpriority(os.PRIO_PROCESS, 0)
         for origin in others.poll(keys) if others else [Origin(key, has_variables=True) for key in keys]:
-            if not _fork(reports):
+            _set_niceness(niceness + _FORK_NICENESS)
+            if _fork(reports):
+                _set_niceness(niceness)
+            else:
                 if others:
                     others.close(origin)
                 else:
@@ -78,7 +85,7 @@ def main() -> None:
                     with contextlib.suppress(OSError):
                         os.chdir(directory)
                 surroundings.origin = origin
-                _become_worker(socket, reports, (node, server_pid), surroundings)
+                _become_worker(socket, reports, (node, server_pid), surroundings, niceness + _WORKER_NICENESS)
     if starter:  # Its workers would die with it.
         with contextlib.suppress(ChildProcessError):
             while True:
@@ -171,7 +178,14 @@ def _fork(reports: int) -> int:
             time.sleep(_FORK_RETRY_S)
 
 
-def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surroundings: Surroundings) -> NoReturn:
+def _set_niceness(niceness: int) -> None:
+    with contextlib.suppress(PermissionError):  # A sandbox may forbid even a rise.
+        os.setpriority(os.PRIO_PROCESS, 0, niceness)
+
+
+def _become_worker(
+    socket: str, control: int, ancestors: tuple[int, int], surroundings: Surroundings, niceness: int
+) -> NoReturn:
     node, server_pid = ancestors
     try:
         _native.die_with_parent()
@@ -187,8 +201,8 @@ def _become_worker(socket: str, control: int, ancestors: tuple[int, int], surrou
             _native.allow_tracing_by(node)  # For `upwell stack`.
             if "PYTHONBREAKPOINT" not in os.environ:
                 sys.breakpointhook = _refuse_breakpoint
-            with contextlib.suppress(PermissionError):  # A sandbox may forbid it.
-                os.nice(_WORKER_NICENESS)
+            _set_niceness(niceness)
+            limits.note_usual_niceness()
             with out_of_the_way():
                 worker = Worker(socket, surroundings)
             nondeterminism.begin()

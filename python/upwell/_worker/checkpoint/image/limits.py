@@ -27,6 +27,15 @@ def _present() -> list[Any]:
     return [read() for read, _ in _SETTINGS]
 
 
+_usual_niceness: int | None = None
+
+
+def note_usual_niceness() -> None:
+    """Before the worker connects. One that is to recover something is favoured from then on."""
+    global _usual_niceness
+    _usual_niceness = _niceness()
+
+
 def _niceness() -> int:
     return os.getpriority(os.PRIO_PROCESS, 0)
 
@@ -36,7 +45,7 @@ class Limits:
         self._given = _present()
         """By the machine."""
         self._chosen: dict[int, Any] = {}
-        self._usual = self._nicest = _niceness()
+        self._usual = self._nicest = _niceness() if _usual_niceness is None else _usual_niceness
         """Only a rise counts: a node makes a worker less nice while it recovers."""
 
     def before_snapshot(self) -> list[int]:
