@@ -1523,6 +1523,9 @@ class Capturer:
     def on_long_step(self, listener: Callable[[], None]) -> None:
         """It is called between two of the main thread's bytecodes, now and then, while an undeclared step is long."""
 
+    def put_off_reminders(self, seconds: float) -> None:
+        """Those calls, for the step that is running."""
+
     def cursor(self) -> bytes | None:
         """Where the inputs of the thread's step stand. None while it has yet to get past its history."""
 

@@ -71,6 +71,13 @@ impl Capturer<'_> {
         Ok(())
     }
 
+    pub fn put_off_reminders(self, delay: std::time::Duration) -> Result<(), Error> {
+        let mut state = self.0.submitter.exchange.open()?;
+        let until = state.now() + delay;
+        state.pool.long_steps.put_off(until);
+        Ok(())
+    }
+
     pub fn saves(self) -> bool {
         self.0.submitter.saves
     }

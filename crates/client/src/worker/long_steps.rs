@@ -22,13 +22,21 @@ pub struct LongSteps {
     /// To be called without the session's lock: a new thread needs the loader's, and `dlopen` takes ours under that.
     pub due: Option<Listener>,
     look_at: Option<Time>,
+    is_put_off: bool,
 }
 
 impl LongSteps {
     /// An undeclared step begins. Returns how soon the IO thread must be up, unless it will be anyway.
     pub fn handle_step(&mut self, now: Time) -> Option<Duration> {
-        let is_unwatched = self.look_at.is_none() && self.listener.is_some();
+        let is_unwatched = (std::mem::take(&mut self.is_put_off) || self.look_at.is_none()) && self.listener.is_some();
         is_unwatched.then(|| *self.look_at.insert(now + LONG_STEP) - now)
+    }
+
+    /// The step that is running can have no use for a reminder before then.
+    pub fn put_off(&mut self, until: Time) {
+        if self.look_at.is_some_and(|at| at < until) {
+            (self.look_at, self.is_put_off) = (Some(until), true);
+        }
     }
 
     /// Returns how soon to call again.

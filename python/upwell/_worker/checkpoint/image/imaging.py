@@ -426,6 +426,8 @@ class Snapshotter:
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
+        if not (is_due or actor) and (early_s := self._pace.take_earliness_s()):
+            self.capturer.put_off_reminders(early_s)
         if is_due and not leftovers.may_be_starting_up():
             moments.at_next(sys._getframe().f_back, lambda: self._interrupt(run))
 

@@ -17,10 +17,17 @@ VARIABLE = "UPWELL_SNAPSHOT_INTERVAL_S"
 _SHARE = 0.027
 """Of the work item's processor time, which its snapshots may cost."""
 _LEAST_REPLAY_S = 1.5
+_LEAST_WORK_S = 0.25
+"""A restore costs about half as much."""
 _IDLE_DISCOUNT = 20
 """So much time that is spent waiting counts as one part of work, so that no history is kept for ever."""
+_CROWDED_RATIO = 8
+"""One that waits for a core for one part in so many of its time has none to spare, however heavy its history is.
+Twenty on one core would each take their share of the clock, and so half of that core."""
 _INSTALMENTS = 40
 """A whole image is paid for over so many intervals, or else it would be followed by a very long one."""
+_FIRST_DELTA_EXCESS = 0.8
+"""So is this much of the delta that follows it."""
 _FIRST_RATIO = 8
 """The first is put off until the work has cost this many times as much."""
 _WHOLE_COST_S_PER_BYTE = 2e-9
@@ -62,6 +69,7 @@ class Pace:
         self._interval_s: float | None = None
         self._owed_s = 0.0
         self._queued_before_s: float | None = None
+        self._early_s, self._follows_whole = 0.0, False
         self._args_bytes = Checkpoint.args_bytes()
         self.failures = 0
         """In a row."""
@@ -77,24 +85,33 @@ class Pace:
             return waited_s >= chosen_s
         if is_pressing and self._do_arguments_cost_more():
             return True
-        idle_s = waited_s if is_pressing else waited_s / _IDLE_DISCOUNT if has_history else 0
-        slept_s = clocks.slept_s - self._slept_s if has_history else 0
-        work_s = max(time.process_time() - self._cpu_s + slept_s, idle_s)
-        # On a crowded machine a replay would queue for a core as well.
-        queued_s = _queued_s()
+        ran_s, queued_s = time.process_time() - self._cpu_s, _queued_s()
         if self._queued_before_s is None:
             self._queued_before_s = queued_s
-        replay_s = work_s + queued_s - self._queued_before_s
+        queued_s -= self._queued_before_s
+        idle_s = waited_s / _IDLE_DISCOUNT if has_history or is_pressing else 0
+        if is_pressing:
+            idle_s = max(idle_s, waited_s - _CROWDED_RATIO * queued_s)
+        work_s = max(ran_s + (clocks.slept_s - self._slept_s if has_history else 0), idle_s)
+        replay_s = work_s + queued_s  # On a crowded machine a replay would queue for a core as well.
         if self._interval_s is not None:
             return replay_s >= _LEAST_REPLAY_S and work_s >= self._interval_s
+        self._early_s = max(first_after_s - replay_s, 0) / 2
         return replay_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
 
+    def take_earliness_s(self) -> float:
+        """For how long after that answer it is pointless to ask again."""
+        early_s, self._early_s = self._early_s, 0.0
+        return early_s
+
     def note_cost(self, cost_s: float, *, is_whole: bool = False) -> None:
-        self._owed_s += cost_s if is_whole else 0
+        """The delta that follows a whole image has whole pages too, and costs several times what the next will."""
+        owed_s = cost_s if is_whole else cost_s * _FIRST_DELTA_EXCESS if self._follows_whole else 0
+        self._owed_s += owed_s
         instalment_s = self._owed_s / _INSTALMENTS
         self._owed_s -= instalment_s
-        self._interval_s = (instalment_s + (0 if is_whole else cost_s)) / _SHARE
-        self.failures = 0
+        self._interval_s = max((instalment_s + cost_s - owed_s) / _SHARE, _LEAST_WORK_S)
+        self.failures, self._follows_whole = 0, is_whole
 
     def _do_arguments_cost_more(self) -> bool:
         size_bytes = Checkpoint.args_bytes() - self._args_bytes
