@@ -1,0 +1,37 @@
+# Crowded nodes: rests, and images that go by work
+
+## The problem
+
+The main job puts twenty simulators on each core. With no engine its shape keeps 95% useful. `5b4d25da` kept 39% on eight one-core nodes, and 27% on 32, where a simulator also stalled for 34 s.
+
+## Why 32 nodes are worse than eight
+
+One run of each at `aff43536`, on a quiet virtual machine of 32 cores, under `perf`. Each node was pinned to a core, and an eighth of them froze after 50 s.
+
+| | 32 nodes | 8 nodes, run second |
+|---|---|---|
+| Useful in the first 50 s, % | 18.2 | 22.4 |
+| % of the cores in the first 25 s: clearing and copying new pages | 13.9 | Under 2 |
+| The same, later | 7.8 | Under 2 |
+| % of the cores in the first 25 s: images | 21.1 | 15.8 |
+| Memory for each node, GB | 2.9 | 2.1 |
+| Longest stall of a simulator that moved; of one that stayed, s | 10.2; 37.0 | 5.4; 5.0 |
+
+- **Memory is dear the first time that it is touched.** The 32 took 92 GB that the hypervisor had yet to back, and the eight used pages that those had left. That is inferred from where the time went. So a fresh machine pays for every megabyte that a node grows by.
+- **The long stalls were no recoveries.** The longest, of 48 s, came before the fault. Tasks queued for a node's one slot, on eight nodes too, where their p99 was 32 s.
+- **A restore took 2.3 s for nine steps to replay,** with three or four on each survivor. So it was the fetch and the unpacking, and not the replay.
+
+## What changed
+
+RESULTS
+
+## What was weighed, and left
+
+| | Why not |
+|---|---|
+| Rests whenever the cores are never idle, as the first trial had it | One busy program beside a chain of quick calls would add 6 ms to each call |
+| The machine's count of runnable threads as the sign | It is wrong for a node that is pinned, or in a container. The workers' own waits for a core are not |
+| Plugging the holes in the fork server's heap | A worker copies 6 to 16 MB of it, but the holes come to 0.3. The rest is counts of references, all over the engine's modules |
+| The node making a worker nicer once it has connected | The favour of a replay comes with its first order, so the worker is starved for no more than its greeting |
+| The engine as an object of its own | It is half of each reference, which every survivor fetches. An image must run the engine that took it, so that object needs an owner and a life of its own. Not built |
+| A larger share for an actor that changes a gigabyte | To be back in 10 s it would spend about a quarter of its time on images |
