@@ -23,7 +23,16 @@ One run of each at `aff43536`, on a quiet virtual machine of 32 cores, under `pe
 
 ## What changed
 
-RESULTS
+| Change | Where |
+|---|---|
+| The loop rests for up to 6 ms while more than three workers wait for each core, but not during a replay | `runtime/src/rests.rs` |
+| An actor that waits for a core has its images by its work, and not by the clock. The costly first delta no longer puts off the second for a minute | `image/pace.py` |
+| A task is not reminded of savepoints until one could be due | `long_steps.rs` |
+| A writer reads its reference in the store, and does not read the engine again | `snapshot/src/capture` |
+| A restore unpacks no file that is in place, and each block of the reference once | `snapshot/src/image` |
+| A capture no longer lists the process's maps three times for the sake of the store's descriptor | `image/open_files.py` |
+| The buffers of a chain's first deltas are freed | `snapshot/src/cut` |
+| The fork server goes ahead of replays while it forks | `_worker/__main__.py` |
 
 ## What was weighed, and left
 
