@@ -16,4 +16,4 @@ A new folder for each life would have had `wandb sync` send the early steps twic
 **A task's savepoint inside `wandb.init`** made its test fail in three runs of three, in three ways: wandb took the restored process for a fork, its connection was refused, or the run was empty.
 Its loop is now told the new PID, and a task takes no snapshot there. An actor that dies in the middle of `wandb.init` has not been tried.
 
-**It came back** when a replay that comes to another change after a draw began to raise. wandb makes a link by way of a name with its PID. A name that has this process's PID is now let through.
+**It came back** when a replay that comes to another change after a draw began to raise. wandb makes a link by way of a name with its PID, and writes that to its own log. Once a package has been told its PID, a name or a file that shows it is no longer compared.

@@ -9,10 +9,9 @@ from typing import Any
 from upwell._core.recording import replayed, replayed_aside, site_of, unrecorded
 from upwell._native import Nondeterminism, Recorder
 from upwell._worker.effects.files import questions
-from upwell._worker.effects.identity import pids
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import native_reads, outside
+from upwell._worker.replay import native_reads, outside, pids
 
 _GAUGES = {
     "os": "times getloadavg statvfs",

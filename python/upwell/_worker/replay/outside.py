@@ -9,13 +9,11 @@ from __future__ import annotations
 import functools
 import os
 import pickle
-import re
 import sys
 import threading
 import time
 import zlib
 from collections.abc import Callable
-from posix import getpid
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
@@ -25,7 +23,7 @@ from upwell._core.recording import recall, record, replayed, replayed_aside, sit
 from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import children, disks, markers, native_races, notices, open_transactions
+from upwell._worker.replay import children, disks, markers, native_races, notices, open_transactions, pids
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
@@ -366,7 +364,7 @@ def compare_written(site: int, checksum: int) -> None:
 
 def _refuse_other_draws_change(path: str) -> None:
     """The log has another change in its place. A library's name for its scratch may just have another PID."""
-    is_by_pid = str(getpid()) in re.findall(r"\d+", os.path.basename(path))
+    is_by_pid = pids.is_shown_in(os.fsencode(os.path.basename(path)))
     if Nondeterminism.has_drawn() and not (is_by_pid or children.is_child or Recorder.sees_marker()):
         _refuse_difference(f"it came to a change to {path} in place of those that it had made")
 

@@ -47,6 +47,7 @@ from upwell._worker.replay import (
     outside,
     own_addresses,
     owned,
+    pids,
     rebuilding,
     repeats,
 )
@@ -240,7 +241,7 @@ class Handle:
         self._unsure: list[tuple[int, bytes | None]] = []
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
         self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
-        self._checksums = checksums.Checksums(token)
+        self._checksums, self._shows_pid = checksums.Checksums(token), False
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
         self._ending: tuple[bool | None] | None = None
@@ -475,8 +476,9 @@ class Handle:
         data, self._is_changed = _bytes_of(data), True
         self._unfinished_bytes += len(data)
         try:
+            self._shows_pid = self._shows_pid or pids.is_shown_in(data)
             # A trace may hold readings of the machine's own clocks, which are meant to differ.
-            is_compared = not self.is_trace and checksums.are_compared()
+            is_compared = not (self.is_trace or self._shows_pid) and checksums.are_compared()
             if is_compared and not self._is_author:
                 self._checksums.compare(data)
             count = self._write(data)
@@ -502,7 +504,8 @@ class Handle:
         if outside.may_write_otherwise():
             self._checksum = zlib.crc32(own_addresses.as_at_first(data), self._checksum)
         if not self._is_author:
-            outside.compare_written(self._token, self._checksum)
+            if not self._shows_pid:
+                outside.compare_written(self._token, self._checksum)
             return self._write_once(data)
         if not self._leaves_out(self.tell(), data):
             return write(self.descriptor, data)
@@ -1048,9 +1051,9 @@ class Handle:
         if heirs := self._find_heirs():
             return self._leave_open(heirs, close_descriptor, is_logged=is_logged or self._is_outlived)
         is_news = self._is_changed and not is_logged
-        if self._is_author:
+        if self._is_author and not self._shows_pid:
             outside.compare_written(self._token, self._checksum)
-        if checksums.are_compared():
+        if checksums.are_compared() and not self._shows_pid:
             self._checksums.compare_all()
         try:
             # A finished call has written it all. Its replay may close the file sooner, as garbage.

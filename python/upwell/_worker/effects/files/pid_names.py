@@ -14,9 +14,8 @@ from types import FrameType
 
 from upwell._core.recording import recall, record, unrecorded
 from upwell._native import Recorder
-from upwell._worker.effects.identity import pids
 from upwell._worker.patching import sites
-from upwell._worker.replay import disks, owned
+from upwell._worker.replay import disks, owned, pids
 
 
 def first_name(frame: FrameType, path: str) -> str:

@@ -12,10 +12,10 @@ from typing import Any
 from upwell._core import recording
 from upwell._core.recording import locate, told
 from upwell._native import ChildChanges, Nondeterminism, Recorder
-from upwell._worker.effects.identity import pids, thread_ids
+from upwell._worker.effects.identity import thread_ids
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import owned
+from upwell._worker.replay import owned, pids
 
 _SOURCES = {
     "os": ("getpid", "getppid"),
@@ -110,6 +110,7 @@ def _record(name: str, module: Any) -> None:
         may_show = author is sites.Author.PACKAGE and not sites.only_compares(frame)
         may_show &= frame.f_code.co_filename not in pids.file_namers
         if may_show and Recorder.is_recording() and not sites.is_importing(frame):
+            pids.is_told_to_package = True
             Nondeterminism.note()
         return pids.for_library()
 

@@ -6,6 +6,7 @@ It may also hand the number to others, so it must be told the truth. It is given
 from __future__ import annotations
 
 import os
+import re
 from posix import getpid
 from typing import Any
 
@@ -15,6 +16,13 @@ _earlier: set[int] = set()
 """All the numbers that have stood for this process, once it has been restored."""
 file_namers: set[str] = set()
 """The modules that have named a file by it. A replay sees to those names, so their asking is no nondeterminism."""
+is_told_to_package = False
+"""One has been told the real one, for more than to compare it."""
+
+
+def is_shown_in(text: Any) -> bool:
+    """Whether these bytes have what a package was told, and so differ in a replay for no harm."""
+    return is_told_to_package and re.search(rb"(?<!\d)(?<!\d\.)%d(?!\.?\d)" % getpid(), text) is not None
 
 
 class _Pid(int):
