@@ -44,7 +44,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 
 **Fast paths that were deleted, since they gave wrong answers.** [Bookings](bookings.md) · [hotlines](hotlines.md) · [exclusive sessions](exclusive-sessions.md) · [kept children](kept-children.md)
 
-**Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) · [crowded nodes](crowded-nodes.md) ·
+**Scale.** [Each failure, with and without its defence](failures-of-scale.md) · [200 real nodes](crowds.md) · [rests, and images that go by work](rests-and-images.md) ·
 [what every node wants at once](popular-things.md) · [when the network is full](congestion.md) · [large values in pieces](flow-control.md) · [nodes that tipped over](parcels.md) · [overflow that lasts](standing-credit.md) · [replaying on a crowded machine](crowded-replays.md) · [128 and 480 nodes with pickles](runs-before-images.md)
 
 **What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [what was under way at a death](unknown-outcomes.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·

@@ -1,7 +1,7 @@
 //! On a crowded node the loop rests between turns, so that one wake-up, packet and sync serve many messages.
 //!
 //! A rest is a small part of what a worker waits for its core anyway. So a node whose cores are merely full takes none.
-//! See `journal/crowded-nodes.md`.
+//! See `journal/rests-and-images.md`.
 
 use std::time::{Duration, Instant};
 
