@@ -106,3 +106,15 @@ promotions, which a node does on its own thread, are charged only in that way.
 
 **Left out.** The store never spills, no packet is lost, every machine is as fast as the next, and the dead stay dead. No driver follows the
 rollouts. The tables above and in [the entry on the first runs at scale](first-scale-runs.md) were made before cores and links could fill.
+
+## Running it
+
+```sh
+make scale              # up to 80 simulated nodes, and then `make endurance`
+make scale SCALE=full   # 2,000 simulated nodes: some hours on eight cores, and about 40 GB
+make endurance          # real nodes: old actors, long queues, spilling, and memory over time
+```
+
+The simulation runs the real node code against [a model](simulating-at-scale.md) of machines, network and Python. Its tails are shorter than real ones, so it says nothing about P5.
+
+Neither has been repeated at full size on the present engine. The journal has the earlier results, for [2,000 simulated nodes](first-scale-runs.md) and for [an hour's run and actors with millions of calls](long-runs.md).

@@ -75,6 +75,9 @@ class JobNotes:
     def submitted(
         self, driver: str, name: str | None, script: str, owner: str, command: str, linger_ms: int | None
     ) -> None: ...
+    def queued(self, driver: str, beside: bytes, claim: tuple[int, int, int]) -> str:
+        """Returns the ID of an object that is ready once the job may run. It is derived from that of a `put`."""
+
     def runs(self, driver: str, result: bytes) -> None:
         """The job is listed from now on, and ends with this result."""
 

@@ -151,6 +151,7 @@ pub struct Run {
 }
 
 #[derive(Args)]
+#[command(group = clap::ArgGroup::new("claim").multiple(true))]
 pub struct Submit {
     #[command(flatten)]
     pub target: Target,
@@ -179,6 +180,15 @@ pub struct Submit {
     /// Wait for `upwell resume`, with the actors alive, at an error that the job's code does not catch
     #[arg(long)]
     pub pause_on_error: bool,
+    /// Wait until so many CPUs are free of other jobs' claims, and of other programs' actors and groups
+    #[arg(long, group = "claim", value_parser = claimed)]
+    pub cpus: Option<f64>,
+    /// The same for GPUs
+    #[arg(long, group = "claim", value_parser = claimed)]
+    pub gpus: Option<f64>,
+    /// A job goes ahead of those with a lower number, and has them parked if that makes room for it [default: 0]
+    #[arg(long, requires = "claim", allow_negative_numbers = true)]
+    pub priority: Option<i32>,
     /// Run a module, as `python -m` does. All that follows is its arguments
     #[arg(short, value_name = "MODULE", num_args = 1.., allow_hyphen_values = true, conflicts_with = "script")]
     pub module: Vec<OsString>,
@@ -443,6 +453,10 @@ fn variable(text: &str) -> Result<(String, String), String> {
             std::env::var(text).map(|value| (text.into(), value)).map_err(|_| "this shell has no such variable".into())
         }
     }
+}
+
+fn claimed(text: &str) -> Result<f64, String> {
+    text.parse().ok().filter(|it| (0.0..=1e9).contains(it)).ok_or("expected a number, of 0 or more".into())
 }
 
 fn linger_s(text: &str) -> Result<f64, String> {

@@ -8,9 +8,9 @@ use std::{fs, path::PathBuf, thread, time::Duration};
 use serde_json::json;
 use upwell_client::Viewing;
 use upwell_link::{KEY_FILE_VARIABLE, boot, tls::Tls};
-use upwell_protocol::jobs::{Entry, JobReport, Origin, Stream};
-use upwell_protocol::{CallerId, ObjectId};
-use upwell_watch::{Line, jobs as listed};
+use upwell_protocol::jobs::{Claim, Entry, JobReport, Origin, Stream};
+use upwell_protocol::{CallerId, ObjectId, UNIT};
+use upwell_watch::{Line, admission::Scene, jobs as listed};
 
 use crate::args::{Mode, Resume, Run, Submit, Wait};
 use crate::error::{At, Error};
@@ -61,13 +61,19 @@ fn drill(Run { mode, cpus, gpus, resources, script, .. }: &Run, python: &Python)
 }
 
 pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
-    let Submit { target, mode, wait, name, working_dir, exclude, env, linger_s, pause_on_error, module, script } = args;
+    let Submit {
+        target, mode, wait, name, working_dir, exclude, env, linger_s, pause_on_error, module, script, ..
+    } = args;
     if let Some(name) = name {
         refuse_if_taken(name, target)?;
     }
     let working_dir = working_dir.as_ref().map(|folder| folder.as_os_str().as_bytes());
     let linger_ms = linger_s.is_finite().then_some((linger_s * 1e3) as u64);
+    let claim = claim_of(args);
+    let scene = claim.is_some().then(|| Ok::<_, Error>(Scene::of(&mut watch::line(target)?)?)).transpose()?;
     let options = json!({
+        "forecast": scene.zip(claim.as_ref()).and_then(|(scene, claim)| scene.forecast(claim)),
+        "claim": claim.map(|Claim { resources, priority }| (resources.cpu, resources.gpus(), priority)),
         "name": name, "working_dir": working_dir, "excludes": exclude, "variables": env, "linger_ms": linger_ms,
         "pause_on_error": pause_on_error, "is_module": !module.is_empty(),
     });
@@ -75,6 +81,11 @@ pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
     let mut command = driver(python, if *wait { "run" } else { "submit" }, target)?;
     command.env(OPTIONS_VARIABLE, options.to_string()).envs(environment_of(mode));
     Err(command.args(module).args(script).exec()).at(&python.executable)
+}
+
+fn claim_of(Submit { cpus, gpus, priority, .. }: &Submit) -> Option<Claim> {
+    let units = |amount: &Option<f64>| (amount.unwrap_or_default() * UNIT as f64).round() as i64;
+    cpus.or(*gpus).map(|_| Claim::new(units(cpus), units(gpus), priority.unwrap_or_default()))
 }
 
 /// Of two jobs that are submitted at once, the second is refused by the cluster's registry of names.

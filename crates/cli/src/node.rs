@@ -8,7 +8,7 @@ use upwell_client::Viewing;
 use upwell_link::{Address, Fingerprint, KEY_FILE_VARIABLE, Key, tls::Tls};
 use upwell_protocol::{Awaited, ClusterConfig, Durability, NodeId, PYTHON_LABEL, Resources, SPOT_LABEL, View};
 use upwell_runtime::{Listening, Options};
-use upwell_watch::Site;
+use upwell_watch::{Line, Site, admission};
 
 use crate::args::{self, DEFAULT_COPIES, DEFAULT_RETENTION_S, Node};
 use crate::error::{At, Error};
@@ -87,6 +87,8 @@ fn standalone(args: &Node, python: &Python) -> Result<(), Error> {
             listening.address,
             dir.display()
         ));
+        let (line, socket, node) = (Line::new(vec![listening.address], &key), listening.socket.clone(), listening.node);
+        std::thread::spawn(move || admission::usher(line, &socket, node));
         if let Some((listener, address)) = http {
             say(format_args!("It serves /metrics, its probes and the dashboard at http://{address}"));
             let site = Site::new(vec![listening.address], key.clone(), Some(listening.socket.clone()));

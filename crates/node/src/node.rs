@@ -172,6 +172,10 @@ impl Node {
                 let notice = Notice::Job(JobNote { at_ms, news: JobNews::Stopped }.into());
                 self.with_shard(now, job.shard, |shard, cx| shard.notify_once_saved(cx, job, notice))
             }
+            Input::Command(Command::SetStanding { job, standing, at_ms }) => {
+                let notice = Notice::Job(JobNote { at_ms, news: JobNews::Stands(standing) }.into());
+                self.with_shard(now, job.shard, |shard, cx| shard.notify_once_saved(cx, job, notice))
+            }
             Input::Command(Command::DeleteJob(job)) => {
                 let notice = Notice::of_job(JobNews::Deleted);
                 self.with_shard(now, job.shard, |shard, cx| shard.notify_once_saved(cx, job, notice))

@@ -400,6 +400,8 @@ pub enum Command {
     MarkStopped { job: crate::CallerId, at_ms: u64 },
     /// Have it forget a job that has ended, with its output.
     DeleteJob(crate::CallerId),
+    /// Have it start, park or resume a job that has a claim.
+    SetStanding { job: crate::CallerId, standing: crate::jobs::Standing, at_ms: u64 },
 }
 
 /// One node's account of the cluster.

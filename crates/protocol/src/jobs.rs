@@ -2,10 +2,12 @@
 //!
 //! A job is known by the driver that submitted it, whose shard keeps its entry and its output. See journal/jobs.md.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CallerId, ObjectId, Spec, TaskId};
+use crate::{CallerId, GroupId, ObjectId, Resources, Spec, TaskId};
 
 /// A longer stretch of a script's stream is sent as several notes.
 pub const MAX_NOTE_BYTES: usize = 256 << 10;
@@ -46,6 +48,55 @@ pub enum JobNews {
     /// An operator is about to stop it.
     Stopped,
     Deleted,
+    /// The shard makes this object, which the script's actor needs, and seals it once the job may run.
+    Queued {
+        ticket: ObjectId,
+        value: Bytes,
+        claim: Claim,
+    },
+    Stands(Standing),
+}
+
+/// The part of the cluster that a job waits for, and that is counted as its own while it runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub resources: Resources,
+    pub priority: i32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Queued,
+    Running,
+    /// Its actors and groups are suspended, or about to be.
+    Parked,
+    /// It runs, since it would not let go of what it held.
+    Unparkable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    pub claim: Claim,
+    pub standing: Standing,
+    pub since_ms: u64,
+}
+
+/// On one node. Where there is no driver, the work is detached.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holdings {
+    /// This leaves out what is in a group.
+    pub by_driver: BTreeMap<Option<CallerId>, Holding>,
+    pub reserved: Vec<(GroupId, Resources)>,
+    /// Of the groups that were made here.
+    pub owners: Vec<(GroupId, Option<CallerId>)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Holding {
+    pub lasting: Resources,
+    pub by_tasks: Resources,
+    /// One of its actors could not be brought back as it is.
+    pub keeps_no_history: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +179,10 @@ pub enum JobQuery {
     Output { driver: CallerId, from: u64 },
     /// By a `Vec` of [`crate::metrics::Reading`]s.
     Metrics,
+    /// By a `bool`: whether a job is queued or parked.
+    HasWaiting,
+    /// By [`Holdings`].
+    Holdings,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -154,6 +209,8 @@ pub struct JobReport {
     pub ending: Option<Ending>,
     /// Some of its actors may be alive.
     pub may_have_actors: bool,
+    /// `None` unless it has a claim.
+    pub turn: Option<Turn>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -163,6 +220,20 @@ pub struct Page {
     pub saved: u64,
     pub all: u64,
     pub job: JobReport,
+}
+
+impl Claim {
+    /// The amounts are in [`crate::UNIT`]s.
+    pub fn new(cpu: i64, gpus: i64, priority: i32) -> Self {
+        let other = (gpus > 0).then(|| ("GPU".to_owned(), gpus)).into_iter().collect();
+        Claim { resources: Resources { cpu, other }, priority }
+    }
+}
+
+impl Standing {
+    pub fn waits(self) -> bool {
+        matches!(self, Standing::Queued | Standing::Parked)
+    }
 }
 
 impl JobNews {

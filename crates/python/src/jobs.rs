@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pyo3::{exceptions::PyValueError, prelude::*};
-use upwell_client::{TaskContext, Worker};
-use upwell_protocol::jobs::{Description, JobNews, Stream};
+use upwell_client::{Outgoing, TaskContext, Worker};
+use upwell_protocol::jobs::{Claim, Description, JobNews, Stream};
 use upwell_protocol::metrics::{Change, Measures, MetricKind, Series};
 use upwell_protocol::{ObjectId, session::Notice, watch::Remark};
 
@@ -16,6 +16,8 @@ type SeriesParts = (String, String, String, Vec<(String, String)>);
 
 #[pyclass(frozen, module = "upwell._native")]
 pub struct JobNotes(Arc<upwell_client::Session>);
+
+const PICKLED_NONE: &[u8] = b"\x80\x05N.";
 
 fn stream_of(descriptor: u8) -> Stream {
     if descriptor == 1 { Stream::Stdout } else { Stream::Stderr }
@@ -47,6 +49,16 @@ impl JobNotes {
     ) -> PyResult<()> {
         let news = JobNews::Submitted(Description { name, script, owner, command, linger_ms });
         self.0.notify(text::parse_id(driver)?, Notice::of_job(news)).or_raise()
+    }
+
+    fn queued(&self, driver: &str, beside: [u8; 24], claim: (i64, i64, i32)) -> PyResult<String> {
+        let ticket = ObjectId::from_bytes(beside).task.result(1);
+        let news = JobNews::Queued {
+            ticket,
+            value: Outgoing::plain(PICKLED_NONE).to_bytes(),
+            claim: Claim::new(claim.0, claim.1, claim.2),
+        };
+        self.0.notify(text::parse_id(driver)?, Notice::of_job(news)).or_raise().map(|()| ticket.to_string())
     }
 
     fn runs(&self, driver: &str, result: [u8; 24]) -> PyResult<()> {

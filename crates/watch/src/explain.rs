@@ -1,10 +1,11 @@
 //! Why a task or an actor is waiting, followed to its root, and what has happened to it.
 
 use serde::Serialize;
-use upwell_protocol::jobs::JobReport;
+use upwell_protocol::jobs::{Claim, JobReport};
 use upwell_protocol::watch::{Outcome, Query, State, WorkItemReport};
 use upwell_protocol::{ActorId, CallerId, NodeId, ObjectId, View};
 
+use crate::admission::Scene;
 use crate::line::{Error, Line, Sighting, unix_s};
 use crate::{congestion, jobs, words};
 
@@ -67,8 +68,14 @@ fn find_job(line: &mut Line, text: &str) -> Result<Option<JobReport>, Error> {
 pub fn explain_any(line: &mut Line, text: &str) -> Result<Explanation, Error> {
     let (id, link) = match (find_job(line, text)?, text.parse::<CallerId>()) {
         (Some(job), _) => {
-            let link = Link { id: job.id.to_string(), state: jobs::state(&job), text: jobs::summary(&job) };
-            (job.ending.is_none().then_some(job.result), link)
+            let mut link = Link { id: job.id.to_string(), state: jobs::state(&job), text: jobs::summary(&job) };
+            let turn = job.turn.as_ref().filter(|turn| turn.standing.waits() && job.ending.is_none());
+            if let Some(Claim { resources, priority }) = turn.map(|turn| &turn.claim) {
+                let why = Scene::of(line)?.reason_of(job.driver).unwrap_or("for a moment longer".into());
+                link.text +=
+                    &format!(" It asks for {resources} with priority {priority}, and is {} {why}.", link.state);
+            }
+            ((job.ending.is_none() && turn.is_none()).then_some(job.result), link)
         }
         (None, Ok(driver)) => {
             let query = Query { driver: Some(driver), tasks: 1, ..Query::default() };
@@ -156,6 +163,13 @@ pub fn explain(line: &mut Line, subject: ObjectId) -> Result<Explanation, Error>
         explanation.chain.push(
             work_item.map_or_else(|| absent(id, &sightings, &view), |(node, work_item)| link(work_item, node, &view)),
         );
+        if let Some((_, WorkItemReport { state: State::Queued, demand: Some(demand), driver, .. })) = work_item
+            && demand.constraints.bundle_slot.is_none()
+            && let Some(holders) = Scene::of(line)?.holders_of(&demand.resources, *driver)
+            && let Some(link) = explanation.chain.last_mut()
+        {
+            link.text += &format!(" In use: {holders}.");
+        }
         seen.push(id.task);
         next = work_item.and_then(|(_, work_item)| awaited_by(work_item));
     }

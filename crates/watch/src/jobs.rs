@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use upwell_protocol::jobs::{Block, Entry, Exit, JobQuery, JobReport, Listing, Origin, Page, Stream};
+use upwell_protocol::jobs::{Block, Entry, Exit, JobQuery, JobReport, Listing, Origin, Page, Standing, Stream};
 use upwell_protocol::{CallerId, NodeId, ObjectId, Peer, codec};
 
 use crate::line::{Error, Line, unix_s};
@@ -69,7 +69,10 @@ pub fn exit_status(job: &JobReport) -> Option<u8> {
 }
 
 pub fn state(job: &JobReport) -> &'static str {
+    let standing = job.turn.as_ref().map(|turn| turn.standing);
     match exit_status(job) {
+        None if standing == Some(Standing::Queued) => "queued",
+        None if standing == Some(Standing::Parked) => "parked",
         None if job.pause.is_some() => "paused",
         None => "running",
         Some(0) => "ended",

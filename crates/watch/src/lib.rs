@@ -2,6 +2,7 @@
 //!
 //! All the work of watching is here, on the watcher's side. A node only counts, and answers when it is asked.
 
+pub mod admission;
 mod congestion;
 mod explain;
 mod history;

@@ -78,8 +78,11 @@ impl Sighting {
 
 /// What programs have measured, as the node behind this socket has it.
 pub(crate) fn local_readings(socket: &str) -> Vec<upwell_protocol::metrics::Reading> {
-    let finding = upwell_client::inquire_local(socket, Inquiry::Jobs(JobQuery::Metrics), ANSWER_TIMEOUT);
-    finding.ok().and_then(|finding| codec::decode(&finding.ok()?).ok()).unwrap_or_default()
+    ask_of_local_jobs(socket, JobQuery::Metrics).unwrap_or_default()
+}
+
+pub(crate) fn ask_of_local_jobs<T: DeserializeOwned>(socket: &str, query: JobQuery) -> Option<T> {
+    codec::decode(&upwell_client::inquire_local(socket, Inquiry::Jobs(query), ANSWER_TIMEOUT).ok()?.ok()?).ok()
 }
 
 /// With several at a time, and in no order.

@@ -35,7 +35,7 @@ pub struct ProgramRow {
     pub driver: String,
     pub name: Option<String>,
     /// "running" while it has unfinished work, else "idle" while its driver is connected, and else "ended". A submitted
-    /// job goes by its script: "running" or "paused", and then "ended" with status 0, or "failed" or "stopped".
+    /// job goes by its script: "queued", "running", "parked" or "paused", and then "ended" with status 0, or "failed" or "stopped".
     pub state: &'static str,
     /// Only a submitted job has these three.
     pub owner: Option<String>,

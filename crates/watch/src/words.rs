@@ -53,7 +53,7 @@ pub fn why(work_item: &WorkItemReport, view: &View) -> String {
         State::Serving(_) => "is busy with a call".into(),
         State::Replaying { left } => format!("is recovering, with {left} step(s) left to replay"),
         State::Idle => "is idle".into(),
-        State::Suspended => "is suspended, until it is called or its driver is in touch again".into(),
+        State::Suspended => "is suspended, since its job is parked or its driver is out of touch".into(),
         State::Dead(reason) => format!("has ended: {reason}"),
     }
 }

@@ -49,12 +49,14 @@ def submit(project: Project) -> str:
 
         resuming.leave_plan(project, stored)
     session.offer_source(driver, _IS_JOB, b"")
+    notes, tickets = JobNotes(session), []
+    notes.submitted(driver, project.name, project.script, owner(), project.command, project.linger_ms)
+    if project.claim:
+        tickets.append(upwell.ObjectRef.from_hex(notes.queued(driver, upwell.put(None)._id, project.claim)))
     try:
-        host = script.new_host(project.name)
+        host = script.new_host(project.name, *tickets)
     except ActorAlreadyExistsError:
         raise Refusal(f"the name {project.name} is taken, by a job that has just been submitted") from None
-    notes = JobNotes(session)
-    notes.submitted(driver, project.name, project.script, owner(), project.command, project.linger_ms)
     with upwell.batch():
         result = script.submit(host, project.path, project.source, project.argv, project.entry)
         notes.runs(driver, result._id)
@@ -200,6 +202,8 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
             assert project is not None
             job = submit(project)
             print(job, file=sys.stderr if verb == "run" else sys.stdout, flush=True)
+            if project.forecast:
+                print(f"upwell: queued {project.forecast}", file=sys.stderr, flush=True)
             return wait(job, follower) if verb == "run" else 0
     except (OSError, RayError, Refusal, SessionLost, SyntaxError, UnicodeDecodeError) as error:
         return f"upwell: {error}"

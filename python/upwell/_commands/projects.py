@@ -33,6 +33,8 @@ class Project:
         self.name: str | None = options["name"]
         self.linger_ms: int | None = options["linger_ms"]
         self.may_pause: bool = options["pause_on_error"]
+        self.claim: tuple[int, int, int] | None = options["claim"] and tuple(options["claim"])
+        self.forecast: str | None = options["forecast"]
         self.argv = words
         self.folder = None if options["working_dir"] is None else _folder_at(os.fsdecode(bytes(options["working_dir"])))
         self.runtime_env: dict[str, Any] = {"env_vars": dict(options["variables"])}

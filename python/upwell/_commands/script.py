@@ -82,10 +82,10 @@ class _Arguments(list[str]):
             self.entry = entry
 
 
-def new_host(job_name: str | None = None) -> Any:
+def new_host(job_name: str | None = None, *tickets: ObjectRef[Any]) -> Any:
     """It has the job's name for as long as it lives, so that of two jobs which ask for one at once, one is refused."""
-    host: Any = remote(num_cpus=0)(SubmittedScript)
-    return (host.options(name=job_name, namespace=_NAMESPACE) if job_name else host).remote()
+    host: Any = remote(num_cpus=0)(QueuedScript if tickets else SubmittedScript)
+    return (host.options(name=job_name, namespace=_NAMESPACE) if job_name else host).remote(*tickets)
 
 
 def submit(
@@ -119,6 +119,14 @@ class SubmittedScript:
         # Frames that never return lead to the script's globals, so Python would not let go of them by itself.
         _on_finalising = weakref.ref(sys.modules["__main__"], lambda _: _release(namespace))
         script.end_in_order(_execute(path, source, argv, entry, namespace), namespace)
+
+
+class QueuedScript(SubmittedScript):
+    def __init__(self, _ticket: object) -> None:
+        """So the job has no process until that is ready."""
+
+
+QueuedScript.__name__ = SubmittedScript.__name__
 
 
 class Script:

@@ -1,8 +1,8 @@
 //! Tells a watcher of the jobs that a node's shards list, and of the metrics that they keep. It can only read.
 
-use upwell_protocol::jobs::{JobQuery, JobReport, Listing, Page};
+use upwell_protocol::jobs::{Holdings, JobQuery, JobReport, Listing, Page};
 use upwell_protocol::{CallerId, Lsn, codec};
-use upwell_store::tables::jobs;
+use upwell_store::tables::{WorkItem, jobs};
 
 use super::Shard;
 use super::log::Mark;
@@ -20,9 +20,30 @@ pub(crate) fn answer<'a>(shards: impl Iterator<Item = &'a Shard>, query: &JobQue
             codec::encode(&Listing { shards: shards.iter().map(|shard| shard.shard_log.shard).collect(), jobs })
         }
         JobQuery::Output { driver, from } => codec::encode(&shards.iter().find_map(|shard| page(shard, driver, from))),
+        JobQuery::HasWaiting => codec::encode(&shards.iter().any(|it| it.shard_log.tables().jobs().has_waiting())),
+        JobQuery::Holdings => {
+            let mut holdings = Holdings::default();
+            shards.iter().for_each(|shard| add_holdings(shard, &mut holdings));
+            codec::encode(&holdings)
+        }
         JobQuery::Metrics => {
             let readings = |shard: &&'a Shard| shard.shard_log.tables().metrics().readings(shard.shard_log.shard);
             codec::encode(&Vec::from_iter(shards.iter().flat_map(readings)))
+        }
+    }
+}
+
+fn add_holdings(shard: &Shard, holdings: &mut Holdings) {
+    let (tables, executor) = (shard.shard_log.tables(), &shard.executor);
+    let holder = |work_item: &WorkItem| (!work_item.is_detached).then_some(work_item.spec().driver);
+    holdings.reserved.extend(tables.groups().reserved());
+    holdings.owners.extend(tables.groups().planned().filter_map(|it| Some((it, holder(tables.work_item(it.task)?)))));
+    let tasks = executor.attempts.keys().filter(|id| !executor.instances.contains_key(id));
+    for work_item in executor.instances.keys().chain(tasks).filter_map(|id| tables.work_item(*id)) {
+        let (holding, is_actor) = (holdings.by_driver.entry(holder(work_item)).or_default(), work_item.actor.is_some());
+        holding.keeps_no_history |= is_actor && work_item.spec().keeps_no_history();
+        if work_item.spec().group().is_none() {
+            (if is_actor { &mut holding.lasting } else { &mut holding.by_tasks }).add(&work_item.demand().resources);
         }
     }
 }

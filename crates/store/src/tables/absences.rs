@@ -13,7 +13,7 @@ use upwell_protocol::{CallerId, GroupId, ShardId};
 use super::delivery::Delivery;
 use super::record::ShardMessage;
 use super::work_item::WorkItem;
-use super::{Effect, orphan_sets};
+use super::{Effect, Tables, orphan_sets};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Absences(BTreeMap<CallerId, Absence>);
@@ -40,14 +40,23 @@ impl Absences {
     pub fn driver_of(&self, group: GroupId) -> Option<CallerId> {
         self.0.iter().find(|(_, absence)| absence.groups.contains(&group)).map(|(driver, _)| *driver)
     }
+}
 
-    /// Whether the work item is an idle actor of an absent driver's program, which could be brought back as it is.
+impl Tables {
+    /// Whether the driver is absent as a job that is to make room for another.
+    pub fn is_parked(&self, driver: CallerId) -> bool {
+        self.jobs.heard_parked.contains(&driver) && self.absences.0.contains_key(&driver)
+    }
+
+    /// Whether the work item is an actor of an absent driver's program, which could be brought back as it is, and is
+    /// idle or parked.
     pub fn may_suspend(&self, work_item: &WorkItem) -> bool {
         let is_restorable = || work_item.group().is_none() && !work_item.spec().keeps_no_history();
-        self.0.contains_key(&work_item.spec().driver)
+        self.absences.0.contains_key(&work_item.spec().driver)
             && work_item.actor.as_ref().is_some_and(|actor| !actor.options().detached && is_restorable())
             && !work_item.is_detached
-            && !work_item.indices().rev().any(|index| work_item.is_open(index))
+            && (self.is_parked(work_item.spec().driver)
+                || !work_item.indices().rev().any(|index| work_item.is_open(index)))
     }
 }
 
@@ -55,10 +64,17 @@ impl Absences {
 pub(super) fn announce(d: &mut Delivery, driver: CallerId, is_absent: bool, shards: Vec<ShardId>) {
     let tables = &*d.tables;
     let absence = is_absent.then(|| Absence { groups: orphan_sets::groups(tables, driver).collect() });
-    shards.into_iter().for_each(|shard| d.send(shard, ShardMessage::Absence(driver, absence.clone())));
+    let is_parked = tables.jobs.parked().contains(&driver);
+    let message = |absence: Option<Absence>| match absence {
+        Some(absence) if is_parked => ShardMessage::Parked(driver, absence),
+        absence => ShardMessage::Absence(driver, absence),
+    };
+    shards.into_iter().for_each(|shard| d.send(shard, message(absence.clone())));
 }
 
-pub(super) fn hear(d: &mut Delivery, driver: CallerId, absence: Option<Absence>) {
+pub(super) fn hear(d: &mut Delivery, driver: CallerId, absence: Option<Absence>, is_parked: bool) {
+    let parked = &mut d.tables.jobs.heard_parked;
+    _ = if is_parked { parked.insert(driver) } else { parked.remove(&driver) };
     match absence {
         Some(absence) => d.tables.absences.0.insert(driver, absence),
         None => d.tables.absences.0.remove(&driver),

@@ -158,7 +158,8 @@ impl Delivery<'_> {
             ShardMessage::Value(_) => {}
             ShardMessage::Entered(call) => tables.objects.seal(call.completion(), Value::done(), Marks::at(self.lsn)),
             ShardMessage::Spent(spent) => super::abandonment::read(self, spent),
-            ShardMessage::Absence(driver, absence) => absences::hear(self, driver, absence),
+            ShardMessage::Absence(driver, absence) => absences::hear(self, driver, absence, false),
+            ShardMessage::Parked(driver, absence) => absences::hear(self, driver, Some(absence), true),
             ShardMessage::OrphanSet(driver, word) => orphan_sets::read(self, from, driver, word),
             ShardMessage::Warn(driver, warning) => warnings::receive(self, driver, warning),
             ShardMessage::Job(driver, note) => super::jobs::receive(self, driver, *note),

@@ -109,6 +109,11 @@ impl Groups {
         self.reservations.range((group, 0)..=(group, Round::MAX)).map(|((_, round), it)| (*round, it))
     }
 
+    /// Those that this shard owns.
+    pub fn planned(&self) -> impl Iterator<Item = GroupId> {
+        self.plans.keys().copied()
+    }
+
     /// What this node has promised to each group.
     pub fn reserved(&self) -> BTreeMap<GroupId, Resources> {
         let mut reserved = BTreeMap::<_, Resources>::new();

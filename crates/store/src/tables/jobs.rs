@@ -1,13 +1,17 @@
 //! The jobs that this shard's drivers have submitted: what each is, how it has ended, and what it has printed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use upwell_protocol::jobs::{Description, Ending, Entry, Exit, JobNews, JobNote, JobReport, Origin, Stream};
-use upwell_protocol::{Body, CallerId, Lsn, ObjectId, TaskId};
+use upwell_protocol::jobs::{
+    Description, Ending, Entry, Exit, JobNews, JobNote, JobReport, Origin, Standing, Stream, Turn,
+};
+use upwell_protocol::{Body, CallerId, Failure, Lsn, ObjectId, TaskId, Value};
 
 use super::delivery::Delivery;
 use super::job_output::JobOutput;
+use super::objects::Marks;
 use super::{Effect, Tables, orphan_sets};
 
 /// Of the output of one job, and of all in a shard, compressed. It is in every snapshot of the shard.
@@ -21,6 +25,11 @@ pub struct Jobs {
     /// The result that each running job ends with, which is held.
     awaited: BTreeMap<ObjectId, CallerId>,
     output_bytes: usize,
+    /// Those that queued jobs wait for, which are held.
+    tickets: BTreeMap<CallerId, (ObjectId, Bytes)>,
+    parked: BTreeSet<CallerId>,
+    /// The jobs of any shard whose absences say so.
+    pub(super) heard_parked: BTreeSet<CallerId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +46,7 @@ pub struct Job {
     #[serde(skip)]
     ended_at: Lsn,
     pub output: JobOutput,
+    turn: Option<Turn>,
 }
 
 impl Jobs {
@@ -49,14 +59,15 @@ impl Jobs {
     }
 
     pub(super) fn holds(&self) -> impl Iterator<Item = ObjectId> {
-        self.awaited.keys().copied()
+        self.awaited.keys().chain(self.tickets.values().map(|(ticket, _)| ticket)).copied()
     }
 
-    /// One that has not got as far as its script never was a job.
-    pub(super) fn note_departure(&mut self, driver: CallerId) {
-        if self.get(driver).is_some_and(|job| job.results.is_none()) {
-            self.remove(driver);
-        }
+    pub fn has_waiting(&self) -> bool {
+        !(self.tickets.is_empty() && self.parked.is_empty())
+    }
+
+    pub fn parked(&self) -> &BTreeSet<CallerId> {
+        &self.parked
     }
 
     pub(super) fn note_closing(&mut self, driver: CallerId) {
@@ -143,6 +154,7 @@ pub fn report(tables: &Tables, driver: CallerId, is_saved: impl Fn(Lsn) -> bool)
         is_stopped: job.is_stopped,
         pause: tables.sources.pause_of(driver).filter(|_| ending.is_none()).map(str::to_owned),
         ending,
+        turn: job.turn.clone(),
         may_have_actors: orphan_sets::has_wards(tables, driver),
     })
 }
@@ -150,9 +162,10 @@ pub fn report(tables: &Tables, driver: CallerId, is_saved: impl Fn(Lsn) -> bool)
 pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news }: JobNote) {
     let (jobs, lsn) = (&mut d.tables.jobs, d.lsn);
     if let JobNews::Submitted(description) = news {
-        let (results, exits, is_stopped, ending, ended_at, output) = Default::default();
+        let (results, exits, is_stopped, ending, ended_at, output, turn) = Default::default();
         let (submitted_ms, heard_ms) = (at_ms, at_ms);
-        let job = Job { description, submitted_ms, heard_ms, results, exits, is_stopped, ending, ended_at, output };
+        let job =
+            Job { description, submitted_ms, heard_ms, results, exits, is_stopped, ending, ended_at, output, turn };
         jobs.by_driver.entry(driver).or_insert(job);
         return;
     }
@@ -177,6 +190,53 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
         JobNews::Stopped => job.is_stopped |= !job.has_ended(),
         JobNews::Deleted if job.has_ended() => jobs.remove(driver),
         JobNews::Deleted => {}
+        JobNews::Queued { ticket, value, claim } => {
+            if job.turn.is_none() && ticket.task.caller == driver && !d.tables.objects.contains(ticket) {
+                job.turn = Some(Turn { claim, standing: Standing::Queued, since_ms: at_ms });
+                jobs.tickets.insert(driver, (ticket, value));
+                d.tables.objects.create(ticket);
+            }
+        }
+        JobNews::Stands(standing) => stand(d, driver, standing, at_ms),
+    }
+}
+
+fn stand(d: &mut Delivery, driver: CallerId, standing: Standing, at_ms: u64) {
+    let jobs = &mut d.tables.jobs;
+    let job = jobs.by_driver.get_mut(&driver).filter(|job| !job.has_ended());
+    let Some(turn) = job.and_then(|job| job.turn.as_mut()) else { return };
+    let text = match (turn.standing, standing) {
+        (Standing::Queued, Standing::Running) => None,
+        (Standing::Running, Standing::Parked) => Some("the job is being parked, to make room for a more urgent one\n"),
+        (Standing::Parked, Standing::Running) => Some("the job goes on\n"),
+        (Standing::Parked, Standing::Unparkable) => {
+            Some("the job goes on, since it could not give up all that it holds\n")
+        }
+        _ => return,
+    };
+    (turn.standing, turn.since_ms) = (standing, at_ms);
+    if let Some(text) = text {
+        let entry = Entry { at_ms, stream: Stream::Stderr, origin: Origin::Engine, bytes: text.into() };
+        jobs.write(driver, |job| job.output.add(d.lsn, &entry));
+    }
+    end_wait(d, driver, true);
+    d.tables.jobs.parked.extend((standing == Standing::Parked).then_some(driver));
+}
+
+fn end_wait(d: &mut Delivery, driver: CallerId, may_run: bool) {
+    let Tables { jobs, objects, .. } = &mut *d.tables;
+    jobs.parked.remove(&driver);
+    if let Some((ticket, value)) = jobs.tickets.remove(&driver) {
+        objects.seal(ticket, if may_run { Value::inline(value) } else { Failure::Expired.into() }, Marks::at(d.lsn));
+        objects.release_all([ticket]);
+    }
+}
+
+/// One that has not got as far as its script never was a job.
+pub(super) fn note_departure(d: &mut Delivery, driver: CallerId) {
+    if d.tables.jobs.get(driver).is_some_and(|job| job.results.is_none()) {
+        end_wait(d, driver, false);
+        d.tables.jobs.remove(driver);
     }
 }
 
@@ -209,5 +269,6 @@ pub(super) fn note_sealed(d: &mut Delivery, result: ObjectId) {
     });
     jobs.drop_oldest();
     objects.release_all([result]);
+    end_wait(d, driver, false);
     d.effects.push(Effect::JobEnded(driver));
 }

@@ -177,6 +177,7 @@ pub(super) fn bounce(d: &mut Delivery, shard_message: ShardMessage) {
         | ShardMessage::Group(..)
         | ShardMessage::OrphanSet(..)
         | ShardMessage::Absence(..)
+        | ShardMessage::Parked(..)
         | ShardMessage::Lent(_)
         | ShardMessage::Release(_)
         | ShardMessage::Warn(..)

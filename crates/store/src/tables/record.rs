@@ -442,6 +442,8 @@ pub(super) enum ShardMessage {
     Job(CallerId, Box<JobNote>),
     /// What has been counted of the open steps of a work item that follows.
     Counted(TaskId, super::metrics::OpenSteps),
+    /// An absence, of a job that is to make room for another.
+    Parked(CallerId, Absence),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -70,7 +70,7 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             let is_driver = tables.leases.get(caller).is_some_and(|lease| lease.driver);
             tables.leases.end(caller, &mut tables.objects);
             if is_driver {
-                tables.jobs.note_departure(caller);
+                super::jobs::note_departure(d, caller);
                 streams::stop_pacing_for(d, caller);
             }
             orphan_sets::note_departure(d, caller);

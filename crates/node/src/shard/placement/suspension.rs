@@ -4,7 +4,7 @@
 //! its idle actors so when it comes to place them, and its groups after a while.
 //!
 //! A driver that has gone for good counts as absent too, once its work waits only for groups that find no room. What its
-//! program gives up is no loan.
+//! program gives up is no loan. Nor is what a parked job gives up, which is absent for as long as it is parked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -148,7 +148,7 @@ impl Suspension {
         let Some(work_item) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_some()) else {
             return false;
         };
-        let is_suspended = shard_log.tables().absences().may_suspend(work_item)
+        let is_suspended = shard_log.tables().may_suspend(work_item)
             || (work_item.group().is_some() && self.is_suspended(id))
             || self.is_recalled(id);
         _ = if is_suspended { self.suspended.insert(id) } else { self.suspended.remove(&id) };
@@ -196,6 +196,7 @@ impl Suspension {
         }
         self.look_at_loans(cx.now, shard_log, executor);
         let mut steps = self.look_at_actors(cx.now, shard_log, executor);
+        self.gone.extend(shard_log.tables().absences().drivers().filter(|it| shard_log.tables().is_parked(*it)));
         self.loans.retain(|driver, _| !self.gone.contains(driver));
         self.gone.retain(|driver| shard_log.tables().absences().drivers().any(|it| it == *driver));
         self.look_at_groups(cx, shard_log, executor);
@@ -204,8 +205,7 @@ impl Suspension {
         self.look_at = (!is_over).then_some(cx.now + LOOK_GAP);
         let tables = shard_log.tables();
         let stays = |id: &TaskId| {
-            let may_stay =
-                |work_item| tables.absences().may_suspend(work_item) || self.needed_at.contains_key(&id.group());
+            let may_stay = |work_item| tables.may_suspend(work_item) || self.needed_at.contains_key(&id.group());
             tables.work_item(*id).is_some_and(may_stay) || self.is_recalled(*id)
         };
         let (staying, woken): (BTreeSet<_>, _) = self.suspended.iter().copied().partition(stays);
@@ -325,7 +325,12 @@ impl Suspension {
         // A shard that has joined since must hear of them too.
         let has_grown = std::mem::replace(&mut self.shards_told, cx.view.shards.len()) != cx.view.shards.len();
         let repeated = announced().filter(|_| has_grown).map(|it| (it, true));
-        let changes: Vec<_> = repeated.chain(over).chain(new).collect();
+        let parked = tables.jobs().parked();
+        let to_park = parked.iter().filter(|it| !tables.is_parked(**it)).map(|it| (*it, true));
+        let to_resume = announced().filter(|it| tables.is_parked(*it) && !parked.contains(it));
+        let turns = to_park.chain(to_resume.map(|it| (it, false)));
+        let changes: Vec<_> =
+            repeated.chain(over.filter(|(it, _)| !parked.contains(it))).chain(new).chain(turns).collect();
         self.announce_at = unannounced().map(|(_, since)| since + ABSENT_AFTER).filter(|at| *at > now).min();
         for (driver, is_absent) in changes {
             let shards = cx.view.shards.keys().copied().collect();
@@ -356,18 +361,16 @@ impl Suspension {
         let hosted: BTreeSet<_> = executor.instances.keys().copied().collect();
         for actor in hosted {
             let instance = executor.instances.get_mut(&actor).expect("it was just listed");
-            let work_item = tables.work_item(actor).filter(|work_item| tables.absences().may_suspend(work_item));
-            let idle_for = work_item.map(|work_item| (work_item.indices().end, instance.submissions)).map_or(
-                Duration::ZERO,
-                |end| {
-                    let since =
-                        before.get(&actor).filter(|(earlier, _)| *earlier == end).map_or(now, |(_, since)| *since);
-                    self.idle.insert(actor, (end, since));
-                    now - since
-                },
-            );
+            let work_item = tables.work_item(actor).filter(|work_item| tables.may_suspend(work_item));
+            let is_parked = work_item.is_some_and(|work_item| tables.is_parked(work_item.spec().driver));
+            let end = |it: &WorkItem| if is_parked { (0, 0) } else { (it.indices().end, instance.submissions) };
+            let idle_for = work_item.map(end).map_or(Duration::ZERO, |end| {
+                let since = before.get(&actor).filter(|(earlier, _)| *earlier == end).map_or(now, |(_, since)| *since);
+                self.idle.insert(actor, (end, since));
+                now - since
+            });
             let recalled_until = self.recalled_until(actor);
-            let is_due = idle_for >= ACTOR_IDLE || recalled_until.is_some();
+            let is_due = idle_for >= ACTOR_IDLE || is_parked || recalled_until.is_some();
             let is_overdue =
                 idle_for >= CHECKPOINT_TIMEOUT || recalled_until.is_some_and(|it| it <= now + LENDERS_START);
             if std::mem::replace(&mut instance.is_suspending, is_due) != is_due {
@@ -397,7 +400,7 @@ impl Suspension {
         self.needed_at = owned.map(|group| (group, before.get(&group).copied().unwrap_or(cx.now))).collect();
         let active = tables.open_work_items().filter(|work_item| {
             !work_item.is_dead()
-                && (executor.instances.contains_key(&work_item.spec().id) || !tables.absences().may_suspend(work_item))
+                && (executor.instances.contains_key(&work_item.spec().id) || !tables.may_suspend(work_item))
         });
         let needed: BTreeSet<_> =
             active.filter_map(|work_item| work_item.spec().group()).filter(|it| groups.contains(it)).collect();

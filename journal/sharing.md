@@ -1,0 +1,20 @@
+# Jobs that share a cluster
+
+**The problem.** A second job's actors took the two spare CPUs. The first could not evaluate, nor the second start the rest, and both stood until they were stopped.
+
+| Who decides which job runs | Why not |
+|---|---|
+| Each queued script, by polling | A sweep of a thousand jobs would take a thousand processes |
+| A detached Python actor | It would run its first release's code for good, and belong to the job that made it |
+| A placement group for each claim | No priorities, and a job's own groups would not fit inside it |
+| **A thread beside a node, which keeps no state** | Chosen. It reads what `upwell list` could, and tells each job's shard how that job stands |
+
+Only the last was built. Every node asks itself once a second whether a job waits in its shards. The one that lists the first waiting job makes the plan, and does nothing while a shard or a node is silent. Two may both take themselves for that one, so a plan must hold for two looks. Should both still act, two jobs run that do not fit, as any two could before.
+
+**Queueing.** The script's actor takes a *ticket* as its argument. The job's shard makes that object, and seals it when told, so the queue is as durable as any call.
+The order is strict, since filling gaps needs run times that nobody knows. Tasks are not counted against a claim: they give their cores back, and programs share them evenly.
+
+**Parking** is the suspension that an absent driver's idle actors already had. A parked job is announced as absent, and its actors leave as at a drain, busy or not. One that is still in a call after 15 s loses its worker, and is replayed later. So parking loses what a death would, and a [known issue](../docs/known-issues.md) of recovery is one of parking.
+The urgent job starts only once the room is free. A parked job's task might wait for a suspended actor while it holds a GPU or a bundle, so a job that holds anything after a minute goes on, and is not asked again.
+
+**Not done.** A claim is not packed into nodes, so six free CPUs on three machines admit a job whose actor needs four. There are no quotas, and anyone with the key may give any priority.

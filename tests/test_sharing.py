@@ -1,0 +1,157 @@
+"""Jobs that claim a part of a cluster: they queue, and a more urgent one has others parked."""
+
+import pytest
+
+from support import until, write_files
+
+TRAINING = """
+    import os, random, sys, time, ray
+    from ray.util.placement_group import placement_group
+
+    name, count, kind = sys.argv[1], int(sys.argv[2]), sys.argv[3]
+
+    @ray.remote(num_cpus=1)
+    class Simulator:
+        def __init__(self):
+            self.draws = []
+
+        def step(self):
+            self.draws.append(random.random())
+            return len(self.draws), sum(self.draws), self.draws[-1]
+
+        def loop(self, path):
+            for number in range(10**9):
+                with open(path, "a") as file:
+                    print(number, file=file)
+                time.sleep(0.05)
+
+    group = placement_group([{"CPU": 1}] * count) if kind == "group" else "default"
+    simulators = [Simulator.options(placement_group=group).remote() for _ in range(count)]
+    looping = simulators.pop().loop.remote(f"{name}-loop") if kind == "loop" else None
+    totals, step = [0.0] * len(simulators), 0
+    while not os.path.exists(f"{name}-gate"):
+        step += 1
+        for index, (steps, total, draw) in enumerate(ray.get([it.step.remote() for it in simulators])):
+            totals[index] += draw
+            assert (steps, round(total, 9)) == (step, round(totals[index], 9))
+        print("step", step)
+        time.sleep(0.05)
+"""
+
+
+class Lab:
+    def __init__(self, cluster, folder):
+        self.cluster, self.folder = cluster, write_files(folder, {"train.py": TRAINING})
+
+    def submit(self, name, count, *flags, kind="plain"):
+        """Returns what it was told."""
+        words = "--name", name, "--linger-s", 0, *flags, "train.py", self.folder / name, count, kind
+        done = self.cluster.run("submit", *words, cwd=self.folder)
+        assert done.returncode == 0, done.stderr
+        return done.stderr.strip()
+
+    def steps(self, name):
+        lines = self.cluster.run("logs", name).stdout.splitlines()
+        return [int(line.split()[1]) for line in lines if line.startswith("step ")]
+
+    def await_progress(self, name):
+        before = len(self.steps(name))
+        until(lambda: len(self.steps(name)) > before + 3)
+
+    def states(self):
+        return {row["name"]: row["state"] for row in self.cluster.listed("jobs")}
+
+    def finish(self, name):
+        (self.folder / f"{name}-gate").touch()
+        done = self.cluster.run("wait", name)
+        assert done.returncode == 0, done.stderr
+        assert (steps := self.steps(name)) == list(range(1, len(steps) + 1))
+
+
+@pytest.fixture
+def lab(own_cluster, tmp_path):
+    own_cluster.up(3, 1)
+    return Lab(own_cluster, tmp_path)
+
+
+def test_jobs_start_in_order_of_priority_as_they_fit_through_a_death_and_a_restart(lab):
+    assert lab.submit("first", 2, "--cpus", 2) == ""
+    lab.await_progress("first")
+    assert lab.submit("huge", 9, "--cpus", 9, "--gpus", 1).startswith("upwell: queued until the cluster has {CPU: 9")
+    assert lab.submit("late", 3, "--cpus", 3, "--priority", -1) == "upwell: queued behind first"
+    assert lab.submit("second", 3, "--cpus", 3) == "upwell: queued behind first"
+    assert lab.submit("dropped", 1, "--cpus", 1) == "upwell: queued behind second"
+    scripts = [row["state"] for row in lab.cluster.listed("actors") if row["label"] == "SubmittedScript"]
+    assert sorted(scripts) == ["running", *["waiting"] * 4]
+    lab.cluster.kill(lab.cluster.job("second")["driver"][:8])
+    lab.cluster.command("up")
+    lab.cluster.down()
+    lab.cluster.command("up")
+    until(lambda: "with priority -1, and is queued behind second" in lab.cluster.run("explain", "late").stdout)
+    lab.cluster.command("stop", "dropped")
+    lab.finish("first")
+    lab.await_progress("second")
+    expected = {"first": "ended", "second": "running", "dropped": "stopped", "late": "queued", "huge": "queued"}
+    assert lab.states() == expected
+    lab.finish("second")
+    lab.await_progress("late")
+    lab.finish("late")
+
+
+@pytest.mark.parametrize("kind", ["plain", "loop", "group"])
+def test_an_urgent_job_has_another_parked_which_loses_nothing_though_a_node_dies(lab, kind):
+    lab.submit("patient", 3, "--cpus", 3, kind=kind)
+    lab.await_progress("patient")
+    assert lab.submit("urgent", 3, "--cpus", 3, "--priority", 10) == "upwell: queued until patient is parked"
+    lab.await_progress("urgent")
+    assert lab.states() == {"patient": "parked", "urgent": "running"}
+    assert "is parked behind urgent" in lab.cluster.command("explain", "patient")
+    lab.cluster.kill(lab.cluster.job("patient")["driver"][:8])
+    lab.cluster.command("up")
+    lab.await_progress("urgent")
+    before = lab.steps("patient")
+    lab.await_progress("urgent")
+    assert lab.steps("patient") == before
+    lab.finish("urgent")
+    lab.await_progress("patient")
+    if kind == "loop":
+        written = (path := lab.folder / "patient-loop").read_text()
+        until(lambda: len(path.read_text()) > len(written))
+        assert (numbers := path.read_text().split()) == list(map(str, range(len(numbers))))
+    lab.finish("patient")
+    said = lab.cluster.run("logs", "patient")
+    assert all(it in said.stdout + said.stderr for it in ("is being parked", "goes on"))
+
+
+def test_a_job_may_be_parked_again_and_again_and_stopped_meanwhile(lab):
+    lab.submit("patient", 2, "--cpus", 2)
+    for number in range(4):
+        lab.await_progress("patient")
+        lab.submit(name := f"urgent-{number}", 2, "--cpus", 2, "--priority", 1)
+        lab.await_progress(name)
+        if number < 3:
+            lab.finish(name)
+    lab.cluster.command("stop", "patient")
+    assert lab.states()["patient"] == "stopped"
+    assert (steps := lab.steps("patient")) == list(range(1, len(steps) + 1))
+    lab.finish(name)
+    assert lab.submit("next", 3, "--cpus", 3) == ""
+    lab.await_progress("next")
+
+
+def test_a_job_without_a_claim_is_waited_for_and_is_named_as_the_holder(lab):
+    lab.submit("plain", 2)
+    lab.await_progress("plain")
+    assert lab.submit("polite", 2, "--cpus", 2, "--priority", 5) == "upwell: queued behind plain"
+    lab.submit("pushy", 2)
+    said = "In use: {CPU: 2} by plain and {CPU: 1} by its own program."
+    until(lambda: said in lab.cluster.command("explain", "pushy"))
+    lab.cluster.command("stop", "pushy")
+    lab.finish("plain")
+    lab.await_progress("polite")
+
+
+@pytest.mark.parametrize("flags", ["--cpus=-1", "--cpus=nan", "--gpus=all", "--priority=1", "--cpus=1 --priority=high"])
+def test_a_bad_claim_is_refused(shared_cluster, flags):
+    done = shared_cluster.run("submit", *flags.split(), "train.py")
+    assert done.returncode == 2 and flags.split()[-1].partition("=")[0] in done.stderr
