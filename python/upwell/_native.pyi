@@ -998,6 +998,10 @@ class Nondeterminism:
         """Native code's reads of this file are not noted from now on, nor `with_writes` its writes."""
 
     @staticmethod
+    def mark_as_sink(descriptor: int, /) -> None:
+        """Only the engine reads what is written there, even once the process has children."""
+
+    @staticmethod
     def mark_as_unrecorded(descriptor: int, /) -> None:
         """They are noted again."""
 

@@ -32,8 +32,8 @@ pub use self::platform::{
     POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, call_if, disarm, exempt, has_postponed_signals,
     hold_handlers, is_accounted_for, is_claimed, is_exempt, is_exposed, is_in_handler, is_installed,
     is_recorded_caller, is_rewritten, is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded,
-    may_use_engine, note_secret, obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client, set_claimed,
-    set_excuse, shares_data, start, suspend_watch, take_look, take_secret, watch_for_secrets,
+    mark_as_sink, may_use_engine, note_secret, obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client,
+    set_claimed, set_excuse, shares_data, start, suspend_watch, take_look, take_secret, watch_for_secrets,
 };
 pub use self::report::{
     Cause, cause, count, note, set_listener, take, take_descriptor_change, take_draw, take_threads,

@@ -38,6 +38,8 @@ pub fn mark_as_closed(_descriptor: i32) {}
 
 pub fn mark_as_output(_descriptor: i32) {}
 
+pub fn mark_as_sink(_descriptor: i32) {}
+
 pub fn adopt_thread() {}
 
 pub fn is_unknown(_descriptor: i32) -> bool {

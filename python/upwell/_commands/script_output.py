@@ -18,7 +18,7 @@ from upwell._core.objects import get
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._core.serialization import dumps
-from upwell._native import JobNotes, ObjectRef, Spooler
+from upwell._native import JobNotes, Nondeterminism, ObjectRef, Spooler
 from upwell._worker.run.output import needs_cut
 from upwell.exceptions import RayError
 
@@ -144,6 +144,7 @@ class _Stream:
         self.pipe, writing = os.pipe()
         os.set_blocking(self.pipe, False)
         os.dup2(writing, self.descriptor)
+        Nondeterminism.mark_as_sink(self.descriptor)
         os.close(writing)
 
     def divert_again(self, rest: bytes) -> None:

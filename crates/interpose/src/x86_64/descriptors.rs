@@ -48,6 +48,11 @@ pub fn mark_as_output(descriptor: c_int) {
     mark(descriptor as usize, Output);
 }
 
+/// Only the engine reads what is written there, even once the process has children.
+pub fn mark_as_sink(descriptor: c_int) {
+    mark(descriptor as usize, Sink);
+}
+
 /// A replay will read the same from this file, until it is closed. `with_writes`, it will also make it afresh.
 pub fn mark_as_recorded(descriptor: c_int, with_writes: bool) {
     mark(descriptor as usize, if with_writes { Rewritten } else { Recorded });

@@ -37,7 +37,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 pub use self::descriptors::{
-    is_accounted_for, is_rewritten, is_unknown, mark_as_closed, mark_as_output, mark_as_recorded,
+    is_accounted_for, is_rewritten, is_unknown, mark_as_closed, mark_as_output, mark_as_recorded, mark_as_sink,
 };
 pub use self::paths::{is_in_installation, is_installed};
 pub use self::postponed::{

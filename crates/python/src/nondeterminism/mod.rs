@@ -315,6 +315,11 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
+    fn mark_as_sink(descriptor: i32) {
+        upwell_interpose::mark_as_sink(descriptor);
+    }
+
+    #[staticmethod]
     fn mark_as_unrecorded(descriptor: i32) {
         upwell_interpose::mark_as_closed(descriptor);
     }
