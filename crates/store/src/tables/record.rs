@@ -282,6 +282,8 @@ pub enum Record {
         work_item: Option<TaskId>,
         measures: Box<Measures>,
     },
+    /// Follows a [`Record::Savepoint`] that holds its actor's threads too.
+    CutBackground(TaskId, Extent),
 }
 
 /// Who asked, and so who holds what was made.

@@ -85,6 +85,10 @@ pub(super) fn apply(mut delivery: Delivery, record: Record) {
             progress::checkpoint(tables, step, background, state, is_image)
         }
         Record::Savepoint { step, covered, state } => savepoints::save(tables, step, covered, state),
+        Record::CutBackground(work_item, covered) => {
+            let freed = tables.work_items.named(work_item).cut_background(covered);
+            tables.objects.release_gradually(freed, tables.release_ration());
+        }
         Record::FallBack(work_item) => retained_log::fall_back(d, work_item),
         Record::DropRetainedLog(work_item) => retained_log::give_up(tables, work_item),
         Record::Cut { work_item, link } => cuts::extend(tables, work_item, *link),

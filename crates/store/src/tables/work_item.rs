@@ -326,10 +326,16 @@ impl WorkItem {
     pub(super) fn checkpoint(&mut self, index: u64, background: Extent, state: Value, is_image: bool) -> Vec<ObjectId> {
         let mut freed = self.cut_before(index, Some(state));
         self.actor.as_mut().expect("only actors have checkpoints").is_image = is_image;
-        if background != Extent::default() {
-            self.background_mut().cut(background).into_iter().for_each(|cut| freed.extend(self.put_aside(cut)));
-        }
+        freed.extend(self.cut_background(background));
         freed
+    }
+
+    /// Returns the holds that are no longer needed.
+    pub(super) fn cut_background(&mut self, covered: Extent) -> Vec<ObjectId> {
+        if covered == Extent::default() {
+            return Vec::new();
+        }
+        self.background_mut().cut(covered).into_iter().flat_map(|cut| self.put_aside(cut)).collect()
     }
 
     /// There is no `state` if the step at `index` has a savepoint. Returns the holds that are no longer needed.

@@ -32,9 +32,9 @@ pub(crate) fn begin(
     let point = point.and_then(|(step, covered)| {
         let work_item =
             shard_log.tables().work_item(step.work_item).filter(|work_item| !work_item.spec().keeps_no_history())?;
-        // An actor's threads have a history of their own, which is cut only between its calls.
         let background = work_item.background_extent();
-        (covered.is_none() || work_item.has_one_thread()).then_some(Point { step, covered, background, at: cx.now })
+        let point = Point { step, covered, background, at: cx.now };
+        (covered.is_none() || !work_item.spec().is_concurrent()).then_some(point)
     });
     executor.pending_checkpoints.begin(worker, point);
 }
@@ -50,7 +50,8 @@ fn amid_step(
     let (id, work_item) = (attempt.step, shard_log.tables().work_item(attempt.step.work_item)?);
     let step = work_item.step(id.index).filter(|step| !step.spec.deterministic && work_item.is_open(id.index))?;
     let has_caught_up = !attempt.has_more_to_replay(step);
-    let is_running = executor.instances.get(&id.work_item).is_none_or(|instance| instance.running() == Some(id));
+    let instance = executor.instances.get(&id.work_item);
+    let is_running = instance.is_none_or(|it| it.running() == Some(id) && it.has_background_caught_up());
     (has_caught_up && is_running).then(|| (id, work_item.prefix(id.index)))
 }
 

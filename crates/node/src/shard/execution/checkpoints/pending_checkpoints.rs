@@ -115,6 +115,9 @@ impl PendingCheckpoints {
                 None => Record::Checkpoint { step, background: point.background, state, is_image: true },
             };
             shard_log.commit(cx, record);
+            if point.covered.is_some() && point.background != Extent::default() {
+                shard_log.commit(cx, Record::CutBackground(step.work_item, point.background));
+            }
             if capture.is_unrepeatable {
                 shard_log.commit(cx, Record::DropRetainedLog(step.work_item));
             }
