@@ -7,7 +7,7 @@ from typing import Any
 from upwell._core.recording import told
 from upwell._native import Recorder
 from upwell._worker.effects import clocks, gauges, hashes, machine, numpy_clock, signal_handlers, tracebacks, variables
-from upwell._worker.effects.files import native_files, opening, sources
+from upwell._worker.effects.files import event_files, native_files, opening, sources
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.network import binding, http_clients, responses, sockets
 from upwell._worker.effects.processes import child_changes, commands, forks, parallel, pools, process_groups, wandb_runs
@@ -44,6 +44,7 @@ def install() -> None:
     parallel.install()
     process_groups.install()
     wandb_runs.install()
+    event_files.install()
 
 
 def save() -> Any:
