@@ -15,6 +15,7 @@ from collections.abc import Callable
 from types import FunctionType
 from typing import Any, ParamSpec, TypeVar, cast
 
+from upwell._core import upcalls
 from upwell._core.process import process, thread
 from upwell._native import Nondeterminism, Recorder
 
@@ -53,6 +54,9 @@ step_with_unrecorded: bytes | None = None
 """The last that has read something which a replay reads afresh."""
 step_with_timings: bytes | None = None
 """The last that has done so for what decides nothing. It may write that down."""
+open_blocks: list[None] = []
+"""One for each of the user's `unrecorded` that any thread is in."""
+_UNRECORDED = "it uses unrecorded()"
 
 
 def note_unrecorded(step: bytes) -> None:
@@ -100,6 +104,8 @@ class _UsersUnrecorded(_Unrecorded):
     def __enter__(self) -> None:
         global step_with_timings
         self._step = input_stream.step if (input_stream := Recorder.input_stream()) else thread.run and thread.run.id
+        open_blocks.append(None)
+        upcalls.note_escape(_UNRECORDED)  # Even what decides nothing may shift the turns.
         Recorder.note_unrecorded()
         if self._saves is False:
             step_with_timings = self._step
@@ -118,6 +124,8 @@ class _UsersUnrecorded(_Unrecorded):
         if self._saves or (self._saves is None and process.actor):
             Nondeterminism.take_for_draw()
         super().__exit__()
+        upcalls.note_escape(_UNRECORDED)
+        del open_blocks[-1:]
         for listener in () if pause.hides_nondeterminism else after_pause:
             listener()
 

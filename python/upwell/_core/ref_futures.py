@@ -47,10 +47,31 @@ def future_of(ref: ObjectRef[T]) -> Future[T]:
 def awaitable_of(ref: ObjectRef[T]) -> asyncio.Future[T]:
     import asyncio
 
+    if hasattr(asyncio._get_running_loop(), "logical_thread"):
+        return asyncio.wrap_future(_resolver_of(attached().session).begin(ref, _as_it_is, kind=_Unopened))
     # A loop that records its wake-ups needs no second order. The first release's logs have both, and lack this flag.
     is_loops = hasattr(asyncio._get_running_loop(), "upwell_order")
     is_loops = is_loops and Recorder.decide(_BY_LOOP, not Recorder.is_replaying())
     return asyncio.wrap_future(_resolver_of(attached().session).begin(ref, value_of, is_loops=is_loops))
+
+
+class _Unopened(Future[Any]):
+    """Its value is unpickled by the loop that asks for it, and so in a turn. That may run the user's code."""
+
+    _result: Any
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        if error := super().exception(timeout):
+            return error
+        try:
+            self._result = value_of(self._result)
+        except BaseException as error:
+            return error
+        return None
+
+
+def _as_it_is(payload: Incoming) -> Incoming:
+    return payload
 
 
 def are_any_awaited() -> bool:
@@ -75,12 +96,12 @@ def _unpickle_source(*parts: Any) -> _Source:
 
 
 _unpickled: list[_Source] | None = None
-_pending: weakref.WeakKeyDictionary[Future[Any], None] = weakref.WeakKeyDictionary()
+pending: weakref.WeakKeyDictionary[Future[Any], None] = weakref.WeakKeyDictionary()
 
 
 def with_callbacks() -> list[Future[Any]]:
     """The pending futures that will do something, whether or not anybody has kept them."""
-    futures: list[Any] = [reference() for reference in _pending.keyrefs()]
+    futures: list[Any] = [reference() for reference in pending.keyrefs()]
     return [it for it in futures if it and not it.done() and not all(map(_is_asyncios, it._done_callbacks))]
 
 
@@ -100,7 +121,7 @@ def resuming() -> Iterator[None]:
     finally:
         _unpickled = None
     for future, convert, ref in (source.parts for source in sources):
-        future._condition, _pending[future] = SureCondition(), None
+        future._condition, pending[future] = SureCondition(), None
         _resolver_of(attached().session).expect(ref, functools.partial(_settle, future, convert, ref))
 
 
@@ -109,7 +130,7 @@ def is_resolvers_rest(frame: FrameType) -> bool:
 
 
 def payload_future_of(ref: ObjectRef[Any]) -> Future[Incoming]:
-    return _resolver_of(attached().session).begin(ref, lambda payload: payload)
+    return _resolver_of(attached().session).begin(ref, _as_it_is)
 
 
 def on_completed(ref: ObjectRef[Any], callback: Callable[[Any], None]) -> None:
@@ -134,12 +155,14 @@ class _Resolver:
         self._starter: int | None = None
         """While there is a thread to serve, the one that started it."""
 
-    def begin(self, ref: ObjectRef[Any], convert: Callable[[Incoming], T], *, is_loops: bool = False) -> Future[T]:
-        future: Future[T] = Future()
+    def begin(
+        self, ref: ObjectRef[Any], convert: Callable[[Incoming], Any], *, is_loops: bool = False, kind: type = Future
+    ) -> Future[Any]:
+        future: Future[Any] = kind()
         future._condition = SureCondition()
         vars(future)["upwell_source"] = _Source(future, convert, ref)
         if process.actor:
-            _pending[future] = None
+            pending[future] = None
         settle: Callable[[Any], None] = functools.partial(_settle, future, convert, ref)
         # An actor whose calls overlap records the order of its turns instead.
         if not (process.actor and process.actor.overlap) and (
@@ -214,7 +237,7 @@ def _settle(future: Future[T], convert: Callable[[Incoming], T], ref: ObjectRef[
     except BaseException:  # A future catches only an `Exception` of its callbacks, and others still need this thread.
         logging.getLogger("concurrent.futures").exception("exception calling callback for %r", future)
     vars(future).pop("upwell_source", None)
-    _pending.pop(future, None)
+    pending.pop(future, None)
 
 
 class _Sequence:

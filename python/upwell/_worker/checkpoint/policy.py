@@ -52,7 +52,10 @@ class CheckpointPolicy:
         if gpus.are_present:
             actor.look_for_gpu()
         if _is_nondeterministic(actor):
-            self._snapshots.cuts.begin(is_needed=True) if actor.inputs.is_saveable else actor.turn_to_cuts()
+            if actor.inputs.is_saveable:
+                self._snapshots.cuts.begin(is_needed=True, lasts=False)
+            else:
+                actor.turn_to_cuts()
             actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
         elif actor.is_unseen:
             actor.has_unsaved_nondeterminism |= actor.is_due_for_nondeterminism(run)
@@ -64,7 +67,7 @@ class CheckpointPolicy:
         needs_pickle = run.kind == "constructor" and actor.is_due_at_birth(run)
         locked, opened = self._snapshots.locked_files, self._snapshots.open_files
         if is_nondeterministic and (not actor.has_images_with_replies() or self._snapshots.cuts.cover_outputs()):
-            self._snapshots.cuts.begin(is_needed=True)
+            self._snapshots.cuts.begin(is_needed=True, lasts=False)
             is_nondeterministic = actor.is_due_for_nondeterminism(run) and not self._snapshots.cuts.can_be_had()
         return bool(
             needs_pickle

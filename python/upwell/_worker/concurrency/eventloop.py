@@ -23,7 +23,7 @@ from upwell._worker.effects.files import handles, maps
 from upwell._worker.effects.network import conversations, relay
 from upwell._worker.patching.frame_locals import locals_of
 from upwell._worker.patching.user_code import users_frames
-from upwell._worker.replay import unwinding
+from upwell._worker.replay import escapes, unwinding
 from upwell._worker.replay.spawning import here
 
 _WAITS_FOR_EVENTS = asyncio.Event.wait.__code__, asyncio.Condition.wait.__code__
@@ -154,6 +154,7 @@ class Loop(asyncio.SelectorEventLoop):
             name = logical_thread.name, logical_thread.point[0]  # type: ignore[assignment]
             logical_thread.go_on()
         else:
+            escapes.note("a thread has called its loop out of turn")
             name = "stranger", next(self.strangers)
         handle = asyncio.Handle(callback, args, self, context)
         if self.mailbox.post_callback(name, handle, since):
@@ -194,6 +195,7 @@ class Loop(asyncio.SelectorEventLoop):
         )
 
     async def _connect(self, factory: Any, dial: Any, context: Any) -> tuple[Transport, Any]:
+        escapes.note("its loop has a connection", lasts=True)
         transport = Transport(self, factory, dial, context)
         await transport.open()
         return transport, transport.get_protocol()

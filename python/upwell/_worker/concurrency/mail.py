@@ -20,6 +20,7 @@ from upwell._worker.concurrency.logical_threads import LogicalThread
 from upwell._worker.concurrency.precedence import Mark
 from upwell._worker.concurrency.schedule import MAIL
 from upwell._worker.concurrency.transports import Connections
+from upwell._worker.replay import escapes
 from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
 
 # A round of the loop takes in fewer calls if the last took longer than this, since timers wait for it to end.
@@ -85,7 +86,9 @@ class Mailbox(selectors.DefaultSelector):
     def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
         key = super().register(fileobj, events, data)
         self._numbers[key.fd], self.registered = self.registered, self.registered + 1
-        self._logical_thread.turns.script.has_raw_input |= self.registered > 1
+        if self.registered > 1:
+            escapes.note("its loop watches a descriptor", lasts=True)
+            self._logical_thread.turns.script.has_raw_input = True
         return key
 
     def select(self, timeout: float | None = None) -> Events:

@@ -14,6 +14,7 @@ from typing import Any
 from upwell._worker.concurrency.rounds import Rounds
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.user_code import Origin, origins
+from upwell._worker.replay import escapes
 from upwell._worker.replay.spawning import here
 
 _WAYS_IN = "_start_serving", "run_in_executor", "call_soon_threadsafe"
@@ -100,6 +101,7 @@ class _Round:
         return functools.partial(self._run, loop) if is_own else self._real.__get__(loop, cls)
 
     def _run(self, loop: Any) -> None:
+        escapes.note("a thread runs a loop of its own", lasts=True)
         logical_thread = here.logical_thread
         is_threads = (
             logical_thread

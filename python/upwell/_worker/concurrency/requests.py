@@ -15,7 +15,7 @@ from concurrent.futures import Future, InvalidStateError
 from typing import TYPE_CHECKING, Any
 
 from upwell._core import ref_futures
-from upwell._core.errors import is_error
+from upwell._core.errors import is_error, value_of
 from upwell._core.recording import unrecorded
 from upwell._native import Session, TaskContext
 from upwell._worker.concurrency import finalizing
@@ -150,8 +150,8 @@ def _wait(
     return logical_thread.step_out(lambda: wait(session, refs, *limits), again, note)
 
 
-def _relay(logical_thread: LogicalThread, future_of: Callable[[Any], Future[Any]], ref: Any) -> Future[Any]:
-    """The future is settled in a turn of its own, and so are its callbacks called."""
+def _relay(logical_thread: LogicalThread, _future_of: object, ref: Any) -> Future[Any]:
+    """The value is unpickled and the future is settled in a turn of its own, and so are its callbacks called."""
     courier = logical_thread.child("the future of a ref")
     future: Future[Any] = Future()
     vars(future)["_upwell_hash"] = logical_thread.next_hash()
@@ -159,10 +159,15 @@ def _relay(logical_thread: LogicalThread, future_of: Callable[[Any], Future[Any]
     def settle(arrived: Future[Any]) -> None:
         courier.begin_in_background()
         with contextlib.suppress(InvalidStateError):  # Its owner has cancelled it.
-            error = arrived.exception()
-            future.set_result(arrived.result()) if error is None else future.set_exception(error)
+            try:
+                value = value_of(arrived.result())
+            except BaseException as error:
+                future.set_exception(error)
+            else:
+                future.set_result(value)
         courier.end()
 
     with unrecorded():
-        future_of(ref).add_done_callback(lambda arrived: _thread.start_new_thread(settle, (arrived,)))
+        arrival = ref_futures.payload_future_of(ref)
+        arrival.add_done_callback(lambda arrived: _thread.start_new_thread(settle, (arrived,)))
     return future

@@ -9,8 +9,9 @@ import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._native import Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.concurrency.precedence import BEGUN, CANCELLATION, UNWINDING, Mark, Precedence, is_call
+from upwell._worker.replay import escapes
 
 if TYPE_CHECKING:
     from upwell._native import PastTurns, TaskContext
@@ -45,6 +46,9 @@ Lane = tuple[str, int]
 """A concurrency group, and one of its threads. It is the detail of a call's first turn."""
 
 
+_LOOK_GAP_S = 1.0
+
+
 class Entry(NamedTuple):
     kind: int
     logical_thread: bytes
@@ -72,7 +76,7 @@ class Script:
         self.recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
         self.total_bytes = self.recorded_bytes
         """Whatever the checkpoints."""
-        self._clock_offset_s = 0.0
+        self._clock_offset_s = self._looked_at = 0.0
         self._is_anchored = self.may_have_stored = False
         self.turns: collections.deque[Entry] = collections.deque()
         """Those of earlier runs that are still to be repeated."""
@@ -108,6 +112,8 @@ class Script:
                 self.finalized[entry.detail] += 1
             else:
                 entries.append(entry._replace(place=len(entries)))
+        if skipped or self.has_gaps or any(it.kind == PREEMPTION and it.detail for it in entries):
+            escapes.note("its replay may not be exact")
         void = {step + suffix for step in skipped for suffix in (b"", CANCELLATION, UNWINDING)}
         self.precedence.load(each for each in marks if each[0][0] not in void)
         for anchor in [entry.detail for entry in entries if entry.kind == _ANCHOR][-1:]:
@@ -141,6 +147,7 @@ class Script:
     def abandon(self, parts: list[Part]) -> None:
         """What is left is not repeated, by this replay or a later one. `parts` are those that logical threads have
         taken."""
+        escapes.note("its replay has gone another way")
         if places := [left[0].place for left in (self.turns, *(part.readings for part in parts)) if left]:
             self.record(_RESTART, b"", (0, 0), min(places))
         self.is_abandoned = True
@@ -164,6 +171,11 @@ class Script:
             self.record(_ANCHOR, _TELLS_OF_STORES, (0, 0), Recorder.save_timeline())
         at = self.now()
         if self._is_recorded:
+            if Nondeterminism.is_noted():  # This entry may rest on that.
+                escapes.note("it has made an unrecorded operation")
+            if at - self._looked_at > _LOOK_GAP_S:
+                self._looked_at = at
+                escapes.look_at_replay()
             encoded = marshal.dumps((kind, logical_thread, point, at, detail))
             self._note(encoded, False)
             self.recorded_bytes += len(encoded)

@@ -2,7 +2,8 @@
 
 A logical thread hands over where it would wait anyway: for a lock, a queue, the time or the engine. If it keeps others
 waiting in between, it is preempted. So even code that leans on the interpreter's lock, and takes none of its own, is
-replayed exactly, while libraries' arithmetic and input still overlap.
+replayed exactly, while libraries' arithmetic and input still overlap. But no replay is sure to find the very place of a
+preemption, so that is an escape, and brings cuts.
 """
 
 from __future__ import annotations
@@ -23,7 +24,7 @@ from upwell._worker.concurrency.positions import position_of
 from upwell._worker.concurrency.schedule import PREEMPTION, RETURN, Entry, Lane, Script
 from upwell._worker.effects.files import maps
 from upwell._worker.patching.user_code import Origin, origins, users_frames
-from upwell._worker.replay import unwinding, wakeups
+from upwell._worker.replay import escapes, unwinding, wakeups
 from upwell._worker.replay.spawning import here
 from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
 
@@ -38,6 +39,10 @@ _POOLED_SLICE_S = 0.0001
 # returned.
 _COMPUTING_SLICE_S = 0.1
 _MAX_LIBRARY_CALL_S = 1.0
+# A preemption that would bring cuts is put off until one turn has lasted this long, or the queue has lost as much...
+_PATIENCE_S = 0.1
+# ...beyond this share of the time, behind turns that last longer than a tick.
+_TOLERABLE_LOSS = 1 / 3
 # One that is running may take further turns ahead of those that wait, until they have waited for this long.
 _FAIRNESS_S = 0.002
 # In the engine's own code or the standard library's waiting code it is about to come to one, or to end.
@@ -90,7 +95,7 @@ class Turns:
         self.frozen_by: LogicalThread | None = None
         """The step that is taking a checkpoint as it ends."""
         self._taken, self._taken_at, self._taken_point = 0, 0.0, (0, 0)
-        self._imported_at = self._preempted_at = 0.0
+        self._imported_at = self._preempted_at = self._watched_at = self._lost_s = 0.0
         self._warned_of: set[str] = set()
         self._queue: dict[LogicalThread, float] = {}
         """Those that wait for a turn, and since when."""
@@ -226,16 +231,14 @@ class Turns:
             time.sleep(_POOLED_SLICE_S)
         return False
 
-    def are_all_waiting(self) -> bool:
+    def are_others_waiting(self) -> bool:
         """For a lock, the time, mail or a turn, and so none for the node."""
         with self.mutex:
-            logical_threads = list(self.logical_threads.values())
-            return all(
-                it.is_ready or it in self._queue or (it.loop and it.loop.mailbox.is_idle) for it in logical_threads
-            )
+            others = [it for it in self.logical_threads.values() if it is not here.logical_thread]
+            return all(it.is_ready or it in self._queue or (it.loop and it.loop.mailbox.is_idle) for it in others)
 
     def come_back(self, past: list[PastTurns]) -> None:
-        """In a process that has been restored from an image, which was taken with the turns frozen."""
+        """In a process that has been restored from an image, which was taken while no turn could begin."""
         with self.mutex:
             self.background = self.task_context.begin_background(self._driver)
             parts = self.script.parts
@@ -246,7 +249,7 @@ class Turns:
                 self.task_context.report_unsure()
             for name, logical_thread in self.logical_threads.items():
                 del parts[name]
-                logical_thread.is_stale = True
+                logical_thread.is_stale = logical_thread is not here.logical_thread
                 logical_thread.wake()
                 if logical_thread.loop:
                     logical_thread.loop._write_to_self()
@@ -282,6 +285,7 @@ class Turns:
 
     def leave_out(self, logical_thread: LogicalThread) -> None:
         """The calling thread's, which takes no more turns. The others keep theirs."""
+        escapes.note("a thread has left the turns", lasts=True)
         with self.mutex:
             self.script.turns = collections.deque(
                 it for it in self.script.turns if it.logical_thread != logical_thread.name
@@ -342,6 +346,10 @@ class Turns:
     def _watch(self, holder: LogicalThread, held_s: float) -> None:
         if holder.is_pinned or held_s < (_POOLED_SLICE_S if holder.is_pooled or len(self._queue) > 1 else _SLICE_S):
             return
+        if escapes.would_bring_cuts():
+            if not self._has_lost_patience(held_s):
+                return
+            escapes.note("its threads queue behind one another")
         is_call, computed_s = self._is_call(holder), self._computed_s(holder)
         slice_s = _MAX_LIBRARY_CALL_S if holder.must_yield else _SLICE_S if holder.is_long else _COMPUTING_SLICE_S
         if computed_s is not None and computed_s < slice_s:
@@ -356,6 +364,7 @@ class Turns:
         if is_busy and held_s < _BUSY_SLICE_S:
             return
         was_at = top, top.f_lasti
+        escapes.note("a thread has been preempted")
         position = position_of(frames) if frames else None
         places = holder.preempted_at
         is_free = not position or (
@@ -376,6 +385,13 @@ class Turns:
                 places.append(place)
             self._preempt(holder)
 
+    def _has_lost_patience(self, held_s: float) -> bool:
+        now = time.monotonic()
+        gap_s, self._watched_at = now - self._watched_at, now
+        lost_s = min(gap_s, held_s, _SLICE_S) if held_s > _TICK_S else 0.0
+        self._lost_s = max(self._lost_s + lost_s - _TOLERABLE_LOSS * gap_s, 0.0)
+        return max(held_s, self._lost_s) > _PATIENCE_S
+
     def _is_call(self, logical_thread: LogicalThread) -> bool:
         return self.is_recorded and logical_thread.is_pooled and not logical_thread.thread
 
@@ -383,10 +399,13 @@ class Turns:
         """None unless it is a call that is computing, and so may race with the next."""
         if not self._is_call(holder) or None in holder.preempted_at:
             return None
+        if not self.script.turns and escapes.are_covered():  # No race is run twice.
+            return None
         return self._activity.computed_s(holder.native_id, (self._taken, holder.point))
 
     def set_free(self, logical_thread: LogicalThread) -> None:
         """Lets it run up to its next synchronisation point without a turn."""
+        escapes.note("a thread runs without turns", lasts=True)
         with self.mutex:
             if self.holder is logical_thread and not (
                 self.script.turns or logical_thread.part.turns or logical_thread.is_finished

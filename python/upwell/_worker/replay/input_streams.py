@@ -20,7 +20,7 @@ from upwell._core.recording import site_of
 from upwell._native import Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import appends, locks, races, thread_names
+from upwell._worker.replay import appends, locks, races, spawning, thread_names
 
 if TYPE_CHECKING:
     from upwell._native import InputStream
@@ -111,7 +111,7 @@ def _follow_threads() -> None:
         starter = sys._getframe(1)
         if isinstance(self, threading.Timer) and races.is_librarys(starter):  # Most are cancelled, as JAX's is.
             self.function = functools.partial(_run_thread, races.begin_late, self.function)
-        elif not races.is_harmless(self):
+        elif not (races.is_harmless(self) or spawning.takes_turns(self)):
             preludes[id(self)] = races.prelude(starter, is_daemon=self.daemon)
         try:
             real_start(self)

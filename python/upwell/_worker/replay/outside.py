@@ -23,7 +23,7 @@ from upwell._core.recording import recall, record, replayed, replayed_aside, sit
 from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
-from upwell._worker.replay import children, disks, markers, native_races, notices, open_transactions, pids
+from upwell._worker.replay import children, disks, escapes, markers, native_races, notices, open_transactions, pids
 from upwell._worker.replay.spawning import here
 
 T = TypeVar("T")
@@ -487,6 +487,8 @@ def touch(read_bytes: int = 0) -> None:
     """`read_bytes` are those that the kernel has counted, and that a replay will be given."""
     global _bytes_read
     _bytes_read += read_bytes
+    if Recorder.is_recording():  # A replay may find the outside changed.
+        escapes.note("it uses files, commands or the network")
     if process.actor and process.actor.background and len(_askers) < 2:
         _askers.add(input_stream.step if (input_stream := Recorder.input_stream()) else None)
     Recorder.confirm_past()

@@ -3,20 +3,22 @@ first."""
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import os
 import sys
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
 from upwell._core.process import thread as current
-from upwell._native import current_frames
+from upwell._native import Races, current_frames
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.user_code import count_as_users, users_frames, users_request
+from upwell._worker.replay import escapes
 
 if TYPE_CHECKING:
     from upwell._worker.concurrency.logical_threads import LogicalThread
@@ -108,12 +110,18 @@ def run_as(logical_thread: LogicalThread, thread: Any, run: Callable[[], None]) 
             logical_thread.end()
 
     logical_thread.thread, thread.run = thread, run_in_turns
+    Races.set_has_any(True)
     try:
         threading.Thread.start.__wrapped__(thread)  # type: ignore[attr-defined]
     except BaseException:
         del logical_thread.turns.logical_threads[logical_thread.name], thread.run
         raise
     thread._upwell_logical_thread = logical_thread
+
+
+def takes_turns(thread: threading.Thread) -> bool:
+    """For one that is being started."""
+    return getattr(vars(thread).get("run"), "__globals__", None) is globals()
 
 
 def is_executors(thread: Any) -> bool:
@@ -139,9 +147,25 @@ def without_turns(work: Callable[[], Any]) -> Any:
         finally:
             here.logical_thread = logical_thread
 
+    escapes.note("it works beside its own turns", lasts=True)
     logical_thread.reach()
     try:
         return logical_thread.step_out(work_as_no_logical_thread)
+    finally:
+        logical_thread.go_on()
+
+
+@contextlib.contextmanager
+def pinned() -> Iterator[None]:
+    """The calling thread keeps any turn that it has. It is for a moment that a replay need not come to."""
+    logical_thread = here.logical_thread
+    if logical_thread is None or logical_thread.is_pinned:
+        yield
+        return
+    with logical_thread.turns.mutex:
+        logical_thread.is_pinned = True
+    try:
+        yield
     finally:
         logical_thread.go_on()
 

@@ -27,7 +27,7 @@ from upwell._worker.effects import gpus, randomness, tracebacks
 from upwell._worker.effects.call_inputs import CallInputs
 from upwell._worker.effects.files import buffers, handles, maps
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import appends, consumers, finalizers, made, queues, unwinding
+from upwell._worker.replay import appends, consumers, escapes, finalizers, made, queues, unwinding
 from upwell._worker.replay.spawning import adopt_threads, refuse_strangers
 from upwell._worker.run import identities
 from upwell._worker.run.exits import has_users_handler
@@ -157,8 +157,12 @@ class ActorInstance:
             self.background = Background(session, self.driver, self.cls.__name__, self._past, is_recorded=is_recorded)
             self._past.clear()
             has_only_loops = bool(self.settings.concurrency and self.settings.concurrency.is_async)
-            self._stage.snapshots.cuts.begin(is_precaution=has_only_loops)
             Races.set_has_any(Races.has_any() or not has_only_loops)
+            self._stage.snapshots.cuts.await_escapes()
+            if self.saves_every_call:
+                escapes.note("it has asked to be saved with every call", lasts=True)
+            if not process.is_script and identities.watches_lifetimes(self.cls):
+                escapes.note("it has weak references, or counts its threads", lasts=True)
         return self.background
 
     def begin_exit(self) -> None:

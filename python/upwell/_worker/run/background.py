@@ -61,9 +61,19 @@ class Background:
         for _ in range(_TRIES):
             if self.turns.freeze():
                 time.sleep(_RETRY_S)  # The last to have had a turn is on its way to its wait.
-                if self.turns.are_all_waiting() and not ref_futures.are_any_awaited():
+                if self.turns.are_others_waiting() and not ref_futures.are_any_awaited():
                     return True
             self.turns.thaw()
+            time.sleep(_RETRY_S)
+        return False
+
+    def park_others(self) -> bool:
+        """For a savepoint. The calling thread is pinned, so if it has the turn no other that waits can go on."""
+        own, script = here.logical_thread, self.turns.script
+        has_turn = own and self.turns.holder is own and not (own.must_yield or own.part.turns or script.turns)
+        for _ in range(_TRIES if has_turn else 0):
+            if self.turns.are_others_waiting() and not ref_futures.are_any_awaited():
+                return True
             time.sleep(_RETRY_S)
         return False
 

@@ -18,8 +18,17 @@ _HOLDERS = {property: "fget", staticmethod: "__func__", classmethod: "__func__"}
 
 
 def asks_for_any(cls: type) -> bool:
+    return _names_any(cls, _NAMES, _ATTRIBUTES)
+
+
+def watches_lifetimes(cls: type) -> bool:
+    """Of threads or objects. Those end at moments that no turn holds."""
+    return _names_any(cls, frozenset({"active_count"}), {"weakref": {"ref", "proxy", "WeakMethod"}})
+
+
+def _names_any(cls: type, wanted: frozenset[str], attributes: dict[str, set[str]]) -> bool:
     names = {name for code in _code_of(cls) for name in code.co_names}
-    return bool(names & _NAMES) or any(name in names and names & owners for name, owners in _ATTRIBUTES.items())
+    return bool(names & wanted) or any(name in names and names & owners for name, owners in attributes.items())
 
 
 def _code_of(cls: type) -> set[CodeType]:

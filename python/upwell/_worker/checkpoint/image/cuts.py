@@ -3,6 +3,8 @@
 A cut finds the other threads wherever they are. The first is an image, and the later ones are deltas. The work item's
 history is logged as ever. A replay of that does better than a cut by a connection, or by a change to the outside that
 is under way. So such a cut is kept *in reserve*, for the case that the replay differs.
+
+An actor whose turns are recorded has cuts only from an *escape* until its next image at rest: see `replay/escapes.py`.
 """
 
 from __future__ import annotations
@@ -31,6 +33,7 @@ from upwell._native import (
     Cutter,
     Gate,
     Nondeterminism,
+    Races,
     Recorder,
     Resumed,
     SessionLost,
@@ -48,6 +51,7 @@ from upwell._worker.checkpoint.image import (
     strays,
     substitutes,
 )
+from upwell._worker.checkpoint.image.calm import Calm
 from upwell._worker.checkpoint.image.held_files import HeldFiles
 from upwell._worker.checkpoint.image.obstacles import Obstacles
 from upwell._worker.checkpoint.image.servers import Servers
@@ -57,7 +61,7 @@ from upwell._worker.effects.files import maps
 from upwell._worker.effects.identity import locations
 from upwell._worker.effects.processes import child_maps
 from upwell._worker.effects.processes.leftovers import Forks
-from upwell._worker.replay import made, moments, outside, unwinding
+from upwell._worker.replay import escapes, made, moments, outside, unwinding
 from upwell._worker.replay.contents import NO_STEP
 
 if TYPE_CHECKING:
@@ -121,7 +125,11 @@ class Cuts:
         self._session, self._obstacle, self._at_rest = session, obstacle, at_rest
         self._lock = _thread.allocate_lock()
         """Held for a cut, and for as long as an ordinary image is under way."""
-        self._is_paused = False
+        self._switch = _thread.RLock()
+        """Held while they begin, or end at an image."""
+        self._calm: Calm | None = None
+        """Once an actor's turns are recorded."""
+        self._is_paused = self._is_for_life = self._needs_base = False
         self.task: Run | None = None
         """The one that is running."""
         self._attachment: Attachment | None = None
@@ -155,22 +163,81 @@ class Cuts:
         process.end_cuts, process.resume_cuts, process.has_cuts = self.end_script, self._arm_again, self.have_begun
         maps.has_cuts, maps.may_have_cuts = self.cover_outputs, self._is_allowed
 
-    def begin(self, *, is_needed: bool = False, is_precaution: bool = False) -> None:
+    def begin(self, *, is_needed: bool = False, is_precaution: bool = False, lasts: bool = True) -> None:
         """From now on the outputs of this process's work item wait for cuts, if it may have any. Unless that
         `is_needed`, a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always
         does.
 
         It is only a precaution for as long as a replay would be exact. The work item then does without them rather than
-        fail for an obstacle, or for lack of room.
+        fail for an obstacle, or for lack of room. A cause that `lasts` may recur unnoticed, so no image ends them.
         """
-        self._is_optional &= is_precaution
-        self._is_needed |= is_needed
-        if self._attachment is None and self._is_allowed():
-            self._attachment = attached()
-            if not Nondeterminism.has_net():
-                self._servers = self._servers or Servers(self._cover)
-            self.ident = self.ident or Borrowing.start_thread(THREAD_NAME, self._serve, ())
-            self.gate.arm()
+        with self._switch:
+            self._is_optional &= is_precaution
+            self._is_needed |= is_needed
+            self._is_for_life |= lasts
+            if self._calm:
+                self._calm.note_cause(has_cuts=self._attachment is not None)
+            if self._attachment is None and self._is_allowed():
+                self._attachment = attached()
+                if not Nondeterminism.has_net():
+                    self._servers = self._servers or Servers(self._cover)
+                self.ident = self.ident or Borrowing.start_thread(THREAD_NAME, self._serve, ())
+                self.gate.arm()
+
+    def await_escapes(self) -> None:
+        """For an actor that begins to take turns. Without the net, most would go unnoticed."""
+        self._calm = Calm()
+        escapes.listen(self)
+        if not Nondeterminism.has_net():
+            escapes.note("its machine cannot intercept system calls", lasts=True)
+
+    def begin_for_escape(self, cause: str, *, lasts: bool) -> None:
+        """The gate closes at once, so that no later turn enters the log without a cut."""
+        with self._switch:
+            was_open = self._attachment is None
+            self.begin(is_precaution=not Races.has_any(), lasts=lasts)
+            if was_open and self._attachment is not None:
+                self._cover(False)
+                with unrecorded():
+                    nondeterminism.trace(f"Cuts begin: {cause}")
+
+    def are_spared(self) -> bool:
+        return self._attachment is None and self._is_allowed()
+
+    def are_current(self) -> bool:
+        return self.cover_outputs() and not self._is_reserve
+
+    def look_at_replay(self) -> None:
+        if self._calm and self.are_spared() and self._calm.is_replay_slow():
+            escapes.note("it is never at rest, so its replay would be slow")
+
+    def may_end(self) -> bool:
+        """Whether an image at rest would leave them with no cause."""
+        if self._attachment is None or self._calm is None or self._is_for_life or recording.open_blocks:
+            return False
+        return self._calm.has_lasted() and not Nondeterminism.is_noted()
+
+    def prepare_end(self) -> int | None:
+        """Just ahead of an image. Returns what `note_image` takes, which is None unless that may end them."""
+        with self._switch:
+            return self._calm.causes if self._calm and self.may_end() else None
+
+    def note_image(self, causes: int | None) -> None:
+        """It has been kept, and they are still paused for it. A replay would begin there."""
+        if self._calm is None:
+            return
+        self._calm.note_image()
+        with self._switch:
+            if causes != self._calm.causes or not self._is_paused or Nondeterminism.is_noted():
+                return
+            self._attachment, self._stored, self._bases.own, self._obstacles = None, None, {}, Obstacles()
+            self._is_needed = self._is_reserve = self._has_unlogged_draw = self.is_refused = False
+            self._is_optional = self._needs_base = True
+            outside.is_cut_in_reserve = False
+            self.gate.open()
+            self._cutter.end()
+            self._calm.note_end()
+            nondeterminism.trace("Cuts end")
 
     def have_begun(self) -> bool:
         return self._attachment is not None
@@ -241,7 +308,8 @@ class Cuts:
     @contextlib.contextmanager
     def spare_cutter(self) -> Iterator[Cutter | None]:
         """A process has only one. Its snapshots may use that while its outputs wait for no cuts."""
-        with Borrowing(), self._lock if self._attachment is None else contextlib.nullcontext():
+        needs_lock = self._attachment is None and not self._is_paused
+        with Borrowing(), self._lock if needs_lock else contextlib.nullcontext():
             if self._attachment is None and self._stored is not None:
                 self._stored = None
                 self._cutter.end()
@@ -252,6 +320,7 @@ class Cuts:
         if self._attachment is not None:
             CoveredChanges.await_appends()
             self.gate.settle(is_thorough=True)
+        if self._attachment is not None or self._calm:  # They may begin meanwhile.
             self._lock.acquire()
             self._is_paused = True
 
@@ -288,7 +357,9 @@ class Cuts:
                     self._leave_to_history(lasting)
                     continue
                 with self._lock:
-                    refusal = self._try_cut(has_chain)
+                    if self._attachment is None and self._needs_base:  # They have just ended.
+                        continue
+                    refusal = self._try_cut(has_chain and not self._needs_base)
                 if refusal is None:
                     self._waited_s = 0.0
                 elif self.gate.is_awaited():
@@ -478,6 +549,7 @@ class Cuts:
             self._base, self._reference = own._id if own else b"", reference.ref._id if reference else b""
             self._send(header, [] if own else [image], [it.ref for it in stored], is_base=True)
             self._bases.own = {(header.job, is_secret): stored} if own else {}
+        self._needs_base = False
         self._cutter.begin([written.index, *([reference.image.index] if reference else [])])
         self._stored = [] if own and self._is_brief() else None
         _native.cache_libraries(written.requirements)

@@ -49,6 +49,7 @@ from upwell._worker.effects.network import conversations, drawn_sends
 from upwell._worker.effects.processes import child_maps, commands, leftovers, wandb_runs
 from upwell._worker.replay import contents, made, moments, native_races, native_reads
 from upwell._worker.replay.contents import NO_STEP
+from upwell._worker.replay.spawning import pinned
 
 if TYPE_CHECKING:
     from collections.abc import Iterator
@@ -170,11 +171,15 @@ class Snapshotter:
         # A replay from before it locked or closed a file would meet its own writes, or undo those of others.
         has_other_files = not self._pace.failures and self.locked_files.has_others(is_thorough=True)
         is_last_chance = (order.is_leaving or has_other_files) and not self._is_busy()
-        if is_last_chance or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
+        is_due = is_last_chance or self._would_end_cuts()
+        if is_due or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
             return self._has_lull() and self._take(None)
         # It may be long until one is worth its cost, but if it has no pickle either its owner should hear so now.
         is_news &= process.actor.uses_pickles() and not process.actor.background
         return is_news and not self._is_busy() and self._take(None, is_rehearsal=True)
+
+    def _would_end_cuts(self) -> bool:
+        return self.cuts.may_end() and not self._pace.failures and not self._is_busy()
 
     def _take_for_other_machines(self) -> bool:
         """The machines that agreed to its last image may all have been replaced. True in a restored process."""
@@ -310,7 +315,12 @@ class Snapshotter:
             return self.cuts.begin()
         if actor and Nondeterminism.has_drawn() and not Recorder.is_replaying():
             actor.allow_cuts_for_call()
-        if not is_main or (actor and actor.background):
+        if actor and actor.background:
+            self.cuts.begin(is_needed=True, lasts=False)
+            if self.cuts.have_begun() and not actor.uses_pickles():
+                Nondeterminism.take()  # This output's cut has it. It would otherwise be a cause again at the next.
+            return None
+        if not is_main:
             return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin(is_needed=True)
         if run is None or run.deterministic or run.finished or (actor and not hasattr(actor, "settings")):
             return None
@@ -424,6 +434,7 @@ class Snapshotter:
         first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
         with _unwatched(), signals.deferred(), unrecorded():
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
+            is_due = is_due or (process.is_script and self._would_end_cuts())
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
         if not (is_due or actor) and (early_s := self._pace.take_earliness_s()):
@@ -458,7 +469,7 @@ class Snapshotter:
         cursor = self.capturer.cursor() if run else b""
         if cursor is None:  # It has yet to get past its history.
             return False
-        with Borrowing():  # Cuts wait for it.
+        with pinned(), Borrowing():  # Cuts wait for it.
             return self._take_between_cuts(run, cursor, is_rehearsal)
 
     def _take_between_cuts(self, run: Run | None, cursor: bytes, is_rehearsal: bool) -> bool:
@@ -484,23 +495,29 @@ class Snapshotter:
         if obstacle := self.obstacle():
             raise Declined(obstacle)
         if (actor := process.actor) and actor.background:
-            if run is not None:
+            if run is not None and not process.is_script:  # Its call may yet fail, and have to be left out.
                 raise Declined("no snapshot holds threads that take turns in the middle of a call")
+            if run is not None and not actor.background.park_others():
+                raise InterruptedError("another of its threads was at work")
             actor.start_afresh()
+        causes = self.cuts.prepare_end()
         clocks = Recorder.save_timeline(), (time.process_time_ns(), time.thread_time_ns())
         Nondeterminism.note_image()
         timers, pid = signals.save_timers(), os.getpid()
         left = [descriptor for hook in process.snapshot_hooks for descriptor in hook.before_snapshot()]
-        outcome = None
+        outcome, held = None, contextlib.ExitStack()
         try:
             self._check_threads()
             if run and not (actor and actor.is_replying):
                 is_young = self._step is not None and time.monotonic() - self._step[1] < _FIRST_IN_A_STEP_S
                 self._scratch.before_savepoint(run, is_early=self._is_for_nondeterminism and is_young)
             files = own_files.save()
+            if actor and actor.background:  # A restored process needs it before its other threads go on.
+                held.enter_context(actor.background.turns.mutex)
             outcome = self._stop_and_capture(left, is_rehearsal)
         finally:
             if not isinstance(outcome, _native.Resumed):
+                held.close()
                 self._scratch.drop_copies()
                 for hook in process.snapshot_hooks:
                     hook.after_snapshot(is_restored=False)
@@ -510,7 +527,9 @@ class Snapshotter:
             Nondeterminism.note_former_pid(pid)
             step = (run, cursor) if run else None
             restoring.come_back(self._session, self.capturer, outcome, clocks, step, self._writing)
+            held.close()
             self._scratch.put_back()
+            self.cuts.note_image(causes)
             self.cuts.begin_again()
             signals.restore_timers(timers)
             _native.Leftovers.release_restored()
@@ -524,7 +543,8 @@ class Snapshotter:
             if self._shares_files_with_writer() and isinstance(outcome[0], Forked):
                 _await_image(outcome[0].writer)
             # An image that needs a map's file keeps its fallback, since the next call may remove that.
-            is_unrepeatable = bool(actor and actor.is_replying and not self.open_files.maps)
+            ends_actors_cuts = causes is not None and run is None
+            is_unrepeatable = bool(actor and (actor.is_replying or ends_actors_cuts) and not self.open_files.maps)
             resources = process.actor.resources if process.actor else run.resources if run else {}
             paths = made.by_this_work_item() + self.open_files.paths + self.locked_files.needed_in_place()
             carried = sorted(made.in_use().intersection(OwnFiles.carried())) if files else []
@@ -535,7 +555,7 @@ class Snapshotter:
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)
             is_awaited = self._is_for_nondeterminism or bool(self.cuts.ident or (actor and actor.is_replying))
             capture_s = time.thread_time() - clocks[1][1] / 1e9
-            work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited, capture_s
+            work = self._writing, *outcome, header, needs, made.unsynced(), run, is_awaited, capture_s, causes
             # From here it must be ended whatever happens, or the next reply that needs an image would wait for ever.
             self.capturer.begin(is_in_step=run is not None, is_unrepeatable=is_unrepeatable)
             try:
@@ -619,6 +639,7 @@ class Snapshotter:
         run: Run | None,
         is_awaited: bool,
         capture_s: float,
+        causes: int | None,
     ) -> None:
         """`holdings` keeps all that the image refers to alive meanwhile."""
         self._task_context.act_for(NO_STEP)  # So its requests enter no history.
@@ -628,6 +649,7 @@ class Snapshotter:
         try:
             cost_s, is_whole = writing.finish(captured, header, refs, needs, unsynced, is_awaited=is_awaited)
             self._pace.note_cost(capture_s + cost_s + time.thread_time(), is_whole=is_whole)
+            self.cuts.note_image(causes)
         except SessionLost:
             pass
         except Exception as reason:

@@ -49,6 +49,11 @@ def chosen_interval_s() -> float | None:
         return math.inf
 
 
+def first_image_after_s() -> float:
+    """In processor time."""
+    return _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
+
+
 def sleep_while(is_pending: Callable[[], object], max_wait_s: float = math.inf) -> None:
     began_s = time.monotonic()
     while is_pending() and (waited_s := time.monotonic() - began_s) < max_wait_s:
@@ -97,7 +102,7 @@ class Pace:
         if self._interval_s is not None:
             return replay_s >= _LEAST_REPLAY_S and work_s >= self._interval_s
         self._early_s = max(first_after_s - replay_s, 0) / 2
-        return replay_s >= first_after_s and work_s >= _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
+        return replay_s >= first_after_s and work_s >= first_image_after_s()
 
     def take_earliness_s(self) -> float:
         """For how long after that answer it is pointless to ask again."""

@@ -115,6 +115,8 @@ class Writing:
     ) -> Forked | Taken | Resumed:
         """Takes a delta if it can. `options` are those of `capture_image`."""
         has_forked = self._forks.call_for_base()
+        if cutter is None:  # Cuts have it, so it will not go on from these.
+            self._deltas.kept = []
         if cutter and self.base and (has_forked or self._deltas.have_outgrown(cutter, self.base.image)):
             cutter.end()
             self._give_up_base(self.base)

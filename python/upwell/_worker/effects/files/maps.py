@@ -29,7 +29,7 @@ from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._native import ChildMaps, Nondeterminism, ProtectedMaps, Recorder, Session, TaskContext, memory_file
 from upwell._worker.effects import clocks
 from upwell._worker.effects.files import fresh_maps
-from upwell._worker.replay import entropy, notices, outside
+from upwell._worker.replay import entropy, escapes, notices, outside
 from upwell._worker.replay.spawning import here
 
 MAX_BYTES = 8 << 20
@@ -179,6 +179,7 @@ def map_at(
 
 def note_file(path: str, *, is_afresh: bool = False) -> None:
     """It may be about to be mapped. If it `is_afresh`, it lacks whatever earlier attempts stored."""
+    escapes.note("it has a writable map", lasts=True)
     paths.add(path)
     ProtectedMaps.watch(path)
     if is_afresh:

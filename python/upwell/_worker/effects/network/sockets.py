@@ -20,7 +20,7 @@ from upwell._native import Recorder
 from upwell._worker.effects.network import conversations, tls, waits
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import children, disks, outside, owned
+from upwell._worker.replay import children, disks, escapes, outside, owned
 from upwell._worker.replay.spawning import here
 
 _RECEIVED = site_of("received")
@@ -111,6 +111,7 @@ def _check_sockets(socket: Any) -> None:
     def connecting(self: Any, address: Any) -> None:
         if Recorder.is_recording():
             children.note_conversation()
+            escapes.note("it has a connection", lasts=True)
         asker = outside.asker()
         conversations.connect(asker[0], self, address) if asker else real_connect(self, address)
 

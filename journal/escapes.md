@@ -1,0 +1,77 @@
+# Threads and coroutines without a cut for each output
+
+## The problem
+
+Every output of an actor or a script with a thread or a coroutine waited for a cut, from the thread's start and for good.
+At `5b4d25da` one call at a time to an async actor took 3.9 times as long as on Ray, and to a threaded one 5.2 times. A call from a script with an idle thread took 12 times as long.
+A PPO with an async inference actor trained 3.5 times slower. Half of all processor time was in the thread `upwell-cuts`.
+
+## The rule
+
+**Recorded turns are an input like any other. An actor or a script has cuts only from an *escape*, which is an event that its turns do not hold, until its next image at rest.**
+
+Until an escape one thread runs at a time, and hands over only at counted points. The log has each hand-over, and what each wait brought.
+The bugs that brought cuts (L6, R65, G159, R804, K13) each have an escape. The gate closes before the turn that follows one is recorded. An image cuts the history, so no replay passes it again.
+
+| Escape | Its cuts |
+|---|---|
+| A preemption, or a callback from a thread that has no turn | End |
+| An unrecorded operation, or any `unrecorded()` | End, once no thread is in such a block |
+| A use of a file, a command or the network | End |
+| The collector runs the user's finalizer, closes an async generator or changes a weak container | End |
+| A replay that had a preemption, left out a call or went another way | End |
+| No image for 5 s of processor time, and for three times as long as one should take to earn | End |
+| A library's thread, a native pool, a connection, a descriptor on the loop, a thread's own loop, a writable map | Last |
+| A class that names `weakref.ref` or `active_count`; `checkpoint="every_call"`; a machine without the net | Last |
+
+Cuts end after 0.25 s with no escape. That doubles each time, up to a minute, since to begin again takes a new base.
+The first preemption waits 0.1 s, unless threads have lost a third of their time in the queue. Once there are cuts, calls that compute run side by side, since no race is run twice.
+
+A script has one long call, so it had no savepoint once it had a thread. It now takes one while its other threads wait, and `Record::CutBackground` takes their turns off the log with it.
+
+## What each change gained
+
+Trials at `5b4d25da`, on three nodes and eight cores of a busy machine. Milliseconds for an operation, medians of three turns of 1.2 s. Single turns differed twofold.
+
+| Change | Row | Before | After |
+|---|---|---|---|
+| A script's own pipe stays accounted for once it has a child | A step that prints | 28 | 1.5 |
+| An async actor begins with no cuts | Async, one at a time | 8.0 | 1.6 |
+| | The PPO, steps a second | 1,470 | 1,540 (one run) |
+| Cuts end at an image | The PPO | 1,540 | 5,100 |
+| So do threads begin with none | Threaded, one at a time | 8.0 | 1.5 |
+| | An actor with an idle thread | 8.4 | 2.4 |
+| Threads run freely under cuts | NumPy on four threads | 25 | 13 |
+| A script has savepoints beside its threads | A script with an idle thread | 15.8 | 2.8 |
+
+RESULTS
+
+## Holes that the trials had
+
+| Hole | What closes it |
+|---|---|
+| The retained log would replay the race if the image that ended an actor's cuts did not load | That image drops it, as a plain actor's does. A script keeps it, since a lost file may call for it |
+| An awaited ref was unpickled outside the turns | The loop unpickles it, and so does the turn that settles a future |
+| An unrecorded operation was noticed only at the next output, so turns that rested on it could reach the log first | Each entry looks for one |
+| An output that came while an image was being written began no cuts | It does, and they wait for that image |
+| An actor that is never at rest replayed up to 30 s | It has cuts after 5 s. To take its image between two rounds of its loop needs a checkpoint with open calls, which the node lacks |
+| An image's deltas would have gone on from a cutter that cuts had used meanwhile | They begin at the base again |
+| A constructor's connection was made again in a replay, to a server that had gone (`test_reserve.py`) | Any use of the outside is an escape. A narrower rule would spare an actor that writes a log, and was not tried |
+
+The chain of cuts that have ended stays in the log until the next base, or the next worker. A bare weak reference in a script or a library is not noticed, as in a plain actor.
+
+## Loggers
+
+TensorBoard's and tensorboardX's threads only move records from a queue to a file. So [their writers have none](../python/upwell/_worker/effects/files/event_files.py), and each record is one write to a file that the work item has begun. A replay may make such a write twice, so it is not logged.
+
+LOGGERS
+
+**wandb is as it was.** It has threads, a socket and a child process, and each `log` reaches all three.
+
+## What failed, and wrong guesses
+
+- **Turns for libraries' threads.** A script with TensorBoard took 184 ms a step, and F123's points were written twice. One run each, not traced.
+- **That cuts could be made cheap.** An empty async call still compares 1,160 pages and changes 340, and pauses 5.2 ms, or 9.1 with PyTorch.
+- **That tqdm's monitor was the cost.** It was the script's prints.
+- **That to begin without cuts would do.** Real programs have one odd event at their start, so cuts must be able to end.
+- **Tasks still have cuts beside a thread** (F258, R804). Turns belong to an actor, in the node and in the worker, and they change every lock in the process for good. A task's worker goes on to other tasks.
