@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import random
+import re
 import threading
 import time
 import weakref
@@ -14,6 +15,7 @@ import pytest
 import upwell
 from support import until
 from upwell import get, remote
+from upwell._core.process import attached
 
 KILLS = 6
 
@@ -279,3 +281,22 @@ def test_an_actor_that_is_never_at_rest_comes_to_have_cuts(trace):
     actor = Awaiter.remote()
     actor.poll_for_ever.remote()
     until(lambda: any("never at rest" in it for it in trace()))
+
+
+@remote(num_cpus=0)
+class Noisy:
+    async def next(self):
+        return id(object())
+
+
+def test_its_driver_is_told_why_an_actor_spends_its_time_on_snapshots(trace, own_cluster):
+    def told():
+        get([actor.next.remote() for _ in range(3)])
+        return [text for _, text in session.list_warnings(session.caller_id)]
+
+    actor, session = Noisy.remote(), attached().session
+    while not (warnings := told()):
+        pass
+    assert len(warnings) == 1
+    assert re.match(r"The actor Noisy spends \d+% of its time on snapshots, since it has made an unrec", warnings[0])
+    assert re.search(r"Time in snapshots\n  \d+% The actor Noisy", own_cluster.command("top", "--once"))

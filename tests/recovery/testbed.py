@@ -11,6 +11,7 @@ from upwell._core.process import attached
 
 OF_SLOWNESS = (
     "are falling behind",
+    "of its time on snapshots",
     "can have no snapshot, since no snapshot holds threads that take turns",
     "can have no snapshot, since no snapshot holds its thread",
 )

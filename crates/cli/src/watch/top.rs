@@ -12,6 +12,9 @@ use crate::{error::Error, say, table::table};
 const PERIOD: Duration = Duration::from_secs(1);
 const NODES_SHOWN: usize = 12;
 const LINES_PER_LIST: usize = 4;
+/// Workers report it every 10 s, while it is notable.
+const SNAPSHOT_SHARE: &str = "upwell_snapshot_share";
+const MAX_SHARE_AGE_S: f64 = 25.0;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 
 pub fn top(args: &Top) -> Result<(), Error> {
@@ -72,6 +75,10 @@ fn screen(mut snapshot: Snapshot) -> String {
     let ago = |then_s: f64| words::duration(((at_s - then_s) * 1e6) as u64);
     let waiting = snapshot.tasks.iter().filter(|task| task.state != "running");
     list("Waiting", waiting.map(|task| format!("{} {}", task.label, task.why)).collect());
+    let shares = snapshot.metrics.iter().filter(|it| it.name == SNAPSHOT_SHARE && at_s - it.at_s < MAX_SHARE_AGE_S);
+    let mut shares: Vec<_> = shares.filter_map(|it| Some((it.value * 100.0, it.labels.get("work")?))).collect();
+    shares.sort_by(|one, other| other.0.total_cmp(&one.0));
+    list("Time in snapshots", shares.iter().map(|(percent, work)| format!("{percent:.0}% {work}")).collect());
     let failures = snapshot.events.iter().rev().filter(|event| event.is_cause);
     list("Failures", failures.map(|it| format!("{} ago: {}", ago(it.at_s), it.text)).collect());
     list("Errors", snapshot.errors.iter().map(|it| format!("{} × {}: {}", it.count, it.function, it.cause)).collect());

@@ -54,6 +54,7 @@ from upwell._worker.checkpoint.image import (
 from upwell._worker.checkpoint.image.calm import Calm
 from upwell._worker.checkpoint.image.held_files import HeldFiles
 from upwell._worker.checkpoint.image.obstacles import Obstacles
+from upwell._worker.checkpoint.image.overhead import Overhead
 from upwell._worker.checkpoint.image.servers import Servers
 from upwell._worker.checkpoint.image.writing import CHAIN_TAG, Declined, Header
 from upwell._worker.effects import nondeterminism
@@ -125,6 +126,7 @@ class Cuts:
         self._session, self._obstacle, self._at_rest = session, obstacle, at_rest
         self._lock = _thread.allocate_lock()
         """Held for a cut, and for as long as an ordinary image is under way."""
+        self.overhead = Overhead(session)
         self._switch = _thread.RLock()
         """Held while they begin, or end at an image."""
         self._calm: Calm | None = None
@@ -151,7 +153,7 @@ class Cuts:
         """How many there had been when no thread was last found in the middle of one."""
         self._followed = 0
         """How many there had been when a cut last found one there."""
-        self._is_needed = self._is_reserve = False
+        self._is_needed = self._is_reserve = self._has_had_reserve = False
         self._is_optional = True
         self._has_unlogged_draw = False
         """A change that no log has may show one. A replay would make another, and not notice."""
@@ -195,6 +197,8 @@ class Cuts:
         """The gate closes at once, so that no later turn enters the log without a cut."""
         with self._switch:
             was_open = self._attachment is None
+            if not self._is_for_life:
+                self.overhead.cause = cause
             self.begin(is_precaution=not Races.has_any(), lasts=lasts)
             if was_open and self._attachment is not None:
                 self._cover(False)
@@ -205,7 +209,8 @@ class Cuts:
         return self._attachment is None and self._is_allowed()
 
     def are_current(self) -> bool:
-        return self.cover_outputs() and not self._is_reserve
+        """Work that has changed the outside, or had a cut in reserve, may well be replayed all the same."""
+        return self.cover_outputs() and not self._has_had_reserve and not self.gate.changes
 
     def look_at_replay(self) -> None:
         if self._calm and self.are_spared() and self._calm.is_replay_slow():
@@ -287,7 +292,7 @@ class Cuts:
                 self._obstacles, self.is_refused, self._has_unlogged_draw = Obstacles(), False, False
                 if self._stored is None:
                     self._cutter.end()
-        self.task, self._is_needed, self._is_optional = None, False, True
+        self.task, self._is_needed, self._is_optional, self.overhead.cause = None, False, True, None
         Nondeterminism.forget_spelt_addresses()
 
     def end_call(self) -> None:
@@ -362,6 +367,7 @@ class Cuts:
                     refusal = self._try_cut(has_chain and not self._needs_base)
                 if refusal is None:
                     self._waited_s = 0.0
+                    self.count_overhead(tried_at)
                 elif self.gate.is_awaited():
                     self._waited_s += min(time.monotonic() - tried_at, _MAX_TRY_S)
                     if isinstance(refusal, _ShortOfMemory) and self._waited_s < _LASTING_SHORTAGE_S:
@@ -383,6 +389,11 @@ class Cuts:
                     failures, lasting = 0, str(refusal)
                     if not isinstance(refusal, _NotKept):
                         self._handle_lasting(refusal)
+
+    def count_overhead(self, began_s: float) -> None:
+        if work_item := self.task or process.actor:
+            driver = process.script.driver if process.script else work_item.driver
+            self.overhead.add(began_s, self._subject(), driver, work_item.id)
 
     def _handle_lasting(self, refusal: Exception) -> None:
         """An output that needs a cut never leaves without one, unless no process here could have any."""
@@ -564,6 +575,7 @@ class Cuts:
             or self._held.prefers_replay()
             or bool(process.script and process.script.coming_runs)
         )
+        self._has_had_reserve |= self._is_reserve
         made.sync(made.unsynced())  # No replay will make them again.
         header = header._replace(base=self._base, reference=self._reference, deltas=self._inherited or None)
         header = header._replace(requirements=self._requirements, held=self._held.expected)

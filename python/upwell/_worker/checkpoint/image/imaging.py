@@ -212,6 +212,7 @@ class Snapshotter:
         if self._pace.failures >= _TRIES and (is_precaution or self.cuts.cover_outputs()):
             return False
         with unrecorded(), signals.deferred():
+            began_s = time.monotonic()
             self._await_writer()
             if process.actor and process.actor.is_replying:
                 _await_threads(self.cuts.ident)
@@ -222,6 +223,7 @@ class Snapshotter:
                     return True
                 self._await_writer()
                 if self._pace.failures <= failures:
+                    self.cuts.count_overhead(began_s)
                     return True
                 if process.actor is None or process.actor.uses_pickles():
                     break
@@ -300,6 +302,7 @@ class Snapshotter:
             return False
         self.cuts.begin()
         if self.cuts.have_begun():
+            self.cuts.overhead.cause = "it has threads whose order is not recorded, or a mapped file"
             native_races.note_threads()
         return True
 
