@@ -142,7 +142,10 @@ pub(super) fn rule(
         let (is_optional, work_item) =
             (cut.is_optional, cuts::work_item_on(handler.executor, session).and_then(|id| tables.work_item(id)));
         // It has waited in vain before, and a wait with each output would keep it from making room.
-        if is_optional && work_item.is_some_and(|it| it.why_inexact().is_some() && !it.is_covered()) {
+        let has_waited = work_item.is_some_and(|it| it.why_inexact().is_some() && !it.is_covered());
+        // Its outputs so far have rested on its recorded turns, and so may this one.
+        let has_only_turns = work_item.is_some_and(|it| it.background().is_some() && !it.has_chain());
+        if is_optional && (has_waited || has_only_turns) {
             return Ruling::Refuse(failure);
         }
         let driver = work_item.map(|it| it.spec().driver);
