@@ -332,3 +332,7 @@ It also tried the last mends of each area with new programs.
 ## Jobs stay listed
 
 `test_stopping_a_job_ends_its_script_its_tasks_and_its_actors` demanded that a stopped job's ID be gone from `upwell list jobs`. [Jobs now stay listed](jobs.md), so it demands that the job be `past` and `stopped`, on no node. Nobody else has read this yet.
+
+## A warning that snapshots dominate
+
+The warning that work "spends N% of its time on snapshots" is [new](escapes.md), and a busy machine can bring it about. So `tests/recovery/testbed.py` counts it among the warnings of slowness. Nobody else has read this yet.

@@ -44,8 +44,6 @@ Trials at `5b4d25da`, on three nodes and eight cores of a busy machine. Millisec
 | Threads run freely under cuts | NumPy on four threads | 25 | 13 |
 | A script has savepoints beside its threads | A script with an idle thread | 15.8 | 2.8 |
 
-RESULTS
-
 ## Holes that the trials had
 
 | Hole | What closes it |
@@ -63,8 +61,6 @@ The chain of cuts that have ended stays in the log until the next base, or the n
 ## Loggers
 
 TensorBoard's and tensorboardX's threads only move records from a queue to a file. So [their writers have none](../python/upwell/_worker/effects/files/event_files.py), and each record is one write to a file that the work item has begun. A replay may make such a write twice, so it is not logged.
-
-LOGGERS
 
 **wandb is as it was.** It has threads, a socket and a child process, and each `log` reaches all three.
 

@@ -298,5 +298,5 @@ def test_its_driver_is_told_why_an_actor_spends_its_time_on_snapshots(trace, own
     while not (warnings := told()):
         pass
     assert len(warnings) == 1
-    assert re.match(r"The actor Noisy spends \d+% of its time on snapshots, since it has made an unrec", warnings[0])
+    assert re.match(r"The actor Noisy spends \d+% of its time on snapshots, since it does what cannot be", warnings[0])
     assert re.search(r"Time in snapshots\n  \d+% The actor Noisy", own_cluster.command("top", "--once"))

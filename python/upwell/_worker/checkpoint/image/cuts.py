@@ -176,6 +176,8 @@ class Cuts:
         with self._switch:
             self._is_optional &= is_precaution
             self._is_needed |= is_needed
+            if is_needed and not self._is_for_life:
+                self.overhead.cause = None
             self._is_for_life |= lasts
             if self._calm:
                 self._calm.note_cause(has_cuts=self._attachment is not None)
