@@ -1353,8 +1353,9 @@ class Recorder:
         """As a `save` that does not wait, and that asks for no cut."""
 
     @staticmethod
-    def confirm_past() -> None:
-        """Waits until what earlier attempts recorded would outlive this machine."""
+    def confirm_past(*, is_for_append: bool = False) -> None:
+        """Waits until what earlier attempts recorded would outlive this machine, and for deferred appends. The node
+        keeps its own in order, so another need not wait for those."""
 
     @staticmethod
     def is_durable() -> bool:
@@ -2041,6 +2042,8 @@ def read_without_yielding(path: str) -> bytes:
     """It keeps the interpreter's lock, so no cut finds the file open, and no fork inherits it."""
 
 def birth_ns(fd: int) -> int | None: ...
+def inode_of(descriptor: int) -> int | None: ...
+def free_bytes(descriptor: int) -> int: ...
 def image_index(image: Buffer) -> Written: ...
 def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ()) -> list[str]:
     """Names each thing that this machine would need in order to restore the image, and has not."""

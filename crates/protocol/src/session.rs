@@ -256,8 +256,8 @@ pub enum Op {
     ExpectFarewell,
     /// Answered by [`Reply::SavedAsOf`]. Unlike a confirmation it overtakes what waits for a cut, and calls for none.
     AwaitSave,
-    /// The node is to make this append of the step `within`, once it is saved. Answered by [`Reply::Appended`], but of
-    /// those that are deferred only the last in each write.
+    /// The node is to make this append, once it is saved. It has inputs unless it is no step's. Answered by
+    /// [`Reply::Appended`], but of those that are deferred only the last to each file, ahead of a [`Reply::SavedAsOf`].
     Append(Box<Append>),
     /// The worker has synced the file since it was given this.
     Synced(Receipt),

@@ -61,7 +61,10 @@ mod _native {
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
         files::{
-            ChildChanges, ChildMaps, CoveredChanges, FileEntry, OwnFiles, loans::Borrowing, mapped::ProtectedMaps,
+            ChildChanges, ChildMaps, CoveredChanges, FileEntry, OwnFiles,
+            descriptors::{free_bytes, inode_of},
+            loans::Borrowing,
+            mapped::ProtectedMaps,
         },
         frames::current_frames,
         gate::Gate,

@@ -18,14 +18,15 @@ pub(crate) struct Appends {
 
 impl<I: RecordedInputs> Session<I> {
     /// Returns what to wait for, unless it is deferred.
-    pub fn append(&mut self, step: TaskId, append: Append) -> Option<Ticket> {
+    pub fn append(&mut self, step: Option<TaskId>, append: Append) -> Option<Ticket> {
         let is_deferred = append.is_deferred;
-        self.send_contents(step);
-        let number = self.send(Some(step), false, Op::Append(append.into()), Vec::new());
+        step.into_iter().for_each(|step| self.send_contents(step));
+        let number = self.send(step, false, Op::Append(append.into()), Vec::new());
         if !is_deferred {
             return Some(self.requests.expect_append(number));
         }
         self.appends.deferred = number;
+        self.note_lead_to(number);
         self.write(Urgency::Now);
         None
     }
@@ -44,6 +45,13 @@ impl<I: RecordedInputs> Session<I> {
     /// What to wait for, unless the node has tried all that are deferred.
     pub fn await_appends(&mut self) -> Option<Want> {
         self.ask_for_save_of(self.appends.deferred)
+    }
+
+    /// The same, until it has also said how they went.
+    pub fn await_deferred_outcomes(&mut self) -> Option<Want> {
+        self.lead
+            .may_lack_answer_to(self.appends.deferred)
+            .then(|| self.ask_for_save_of(self.requests.last_number + 1))?
     }
 
     pub fn take_deferred_outcome(&mut self, file: FileId) -> Option<Appended> {

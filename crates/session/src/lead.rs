@@ -33,6 +33,10 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
+    pub fn may_lack_answer_to(&self, number: u64) -> bool {
+        self.answered < number
+    }
+
     pub fn end(&mut self) {
         self.is_over = true;
     }

@@ -15,6 +15,7 @@ use upwell_protocol::session::Op;
 use upwell_session::{Answer, Want};
 
 use super::{OwnInputLog, Recorder, Site, StepInputs, unsynced};
+use crate::state::Machine;
 use crate::threads::waiters;
 use crate::{Error, Host, Plain};
 
@@ -102,7 +103,7 @@ impl Recorder<'_> {
         let nonce = Site::of(&(state.session.caller, SystemTime::now())).0;
         let (size_bytes, [path, bytes]) = (bytes.len(), [path, bytes].map(Bytes::copy_from_slice));
         let append = Append { file, path, nonce, bytes, inputs, has_marker, fallback, is_deferred, will_sync };
-        let Some(ticket) = state.speak().append(step.id, append) else {
+        let Some(ticket) = state.speak().append(Some(step.id), append) else {
             DEFERRED.fetch_add(1, SeqCst);
             // SAFETY: it has just been described, and is only moved on.
             _ = rustix::fs::seek(unsafe { BorrowedFd::borrow_raw(descriptor) }, SeekFrom::Current(size_bytes as i64));
@@ -164,10 +165,14 @@ impl Recorder<'_> {
 
     /// Ahead of whatever could show that they are missing. It needs no cut, and so no other thread.
     pub fn await_appends(self) {
-        let Some(session) = self.0.filter(|_| Self::has_deferred_appends()) else { return };
+        Self::has_deferred_appends().then(|| self.await_node(Machine::await_appends));
+    }
+
+    fn await_node(self, ask: impl FnOnce(&mut Machine) -> Option<Want>) {
+        let Some(session) = self.0 else { return };
         let exchange = &session.submitter.exchange;
         let Some(mut state) = exchange.lock().ok().filter(|state| !state.pool.is_suspended) else { return };
-        let (deferred, want) = (DEFERRED.load(SeqCst), state.session.await_appends());
+        let (deferred, want) = (DEFERRED.load(SeqCst), ask(&mut state.session));
         drop(state);
         // The node has gone, so the process was about to end.
         if want.is_some_and(|want| exchange.wait(&Plain, waiters::Want::Heard(want), None).is_err()) {
@@ -178,13 +183,13 @@ impl Recorder<'_> {
 
     /// Of the last append that was deferred to this file. It is given once.
     pub fn take_deferred_outcome(self, descriptor: RawFd) -> Option<Appended> {
-        self.await_appends();
+        self.await_node(Machine::await_deferred_outcomes);
         self.0?.submitter.exchange.lock().ok()?.session.take_deferred_outcome(identify(descriptor)?)
     }
 
-    /// The log lets go of those appends with its next save.
+    /// The log lets go of those appends with its next save, and the node closes the file.
     pub fn note_synced(self, receipt: Receipt) {
         let state = self.0.and_then(|session| session.submitter.exchange.lock().ok());
-        state.into_iter().for_each(|mut state| state.speak().queue(None, Op::Synced(receipt)));
+        state.into_iter().for_each(|mut state| state.speak().tell(None, Op::Synced(receipt)));
     }
 }

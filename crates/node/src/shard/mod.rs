@@ -211,7 +211,10 @@ impl Shard {
                 Deferred::SavedAsOf(session, number) => {
                     match self.appender.is_late(&self.shard_log, || self.executor.work_item_on(session)) {
                         true => self.appender.park(Deferred::SavedAsOf(session, number)),
-                        false => cx.reply(session, Reply::SavedAsOf(number)),
+                        false => {
+                            self.appender.tell_outcomes(cx, session);
+                            cx.reply(session, Reply::SavedAsOf(number))
+                        }
                     }
                 }
                 Deferred::Post(to, count) => self.messenger.post(to, count),

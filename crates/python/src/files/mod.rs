@@ -12,6 +12,7 @@ mod covered;
 pub mod cutting;
 #[cfg(target_arch = "x86_64")]
 mod deferred;
+pub mod descriptors;
 mod displaced;
 mod forks;
 #[cfg(target_arch = "x86_64")]
@@ -199,9 +200,14 @@ pub fn observe() {
     upwell_interpose::set_observer(&observer::Files);
 }
 
-/// Ahead of an output or a request. The engine's own do not wait, since the appends' cut may be waiting for those.
+/// Ahead of a request of the outside.
 pub fn await_appends() {
     crate::inputs::await_nodes_appends();
+    await_own_appends();
+}
+
+/// The engine's own requests do not wait, since the appends' cut may be waiting for those.
+pub fn await_own_appends() {
     if !upwell_interpose::is_claimed() {
         deferred::await_all();
         reservations::reserve_for_step();

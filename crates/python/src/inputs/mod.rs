@@ -321,8 +321,13 @@ impl Recorder {
     }
 
     #[staticmethod]
-    fn confirm_past(py: Python) -> PyResult<()> {
-        crate::files::await_appends();
+    #[pyo3(signature = (*, is_for_append=false))]
+    fn confirm_past(py: Python, is_for_append: bool) -> PyResult<()> {
+        if is_for_append {
+            crate::files::await_own_appends()
+        } else {
+            crate::files::await_appends()
+        }
         recorder().map_or(Ok(()), |it| it.confirm_past(&Interpreter::new(py))).or_raise()
     }
 

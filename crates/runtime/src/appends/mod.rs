@@ -16,6 +16,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
@@ -59,6 +60,8 @@ struct Open {
     appender: Mutex<Option<File>>,
     /// Those of its mark.
     batches: Mutex<Vec<Batch>>,
+    /// The log has forgotten it, and it is open only for a run that may go on.
+    is_resting: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -88,10 +91,9 @@ impl Appends {
 
     /// At once, unless that would wait for a write.
     pub fn end_run(&self, target: AppendTarget) {
-        let Some(open) = self.files.get(target) else { return };
-        if open.appender.try_lock().map(|mut it| it.take()).is_err() {
-            self.writer.chores.add(move || _ = open.appender.lock().unwrap().take());
-        }
+        let files = self.files.clone();
+        files.get(target).inspect(|open| _ = open.appender.try_lock().map(|mut it| it.take()));
+        self.writer.chores.add(move || files.end_run(target));
     }
 
     /// Closes the files of shards that have gone to other nodes.
@@ -132,10 +134,21 @@ impl Files {
                 AppendOutcome::SyncFailed
             }
             AppendWork::Close => {
-                self.remove(job.target).filter(|_| terms.is_durable).inspect(|open| mark.remove_all(&open.file));
+                if let Some(open) = self.get(job.target) {
+                    terms.is_durable.then(|| mark.remove_all(&open.file));
+                    open.batches.lock().unwrap().clear();
+                    open.is_resting.store(true, SeqCst);
+                    open.appender.lock().unwrap().is_none().then(|| self.remove(job.target));
+                }
                 AppendOutcome::Closed
             }
         }
+    }
+
+    fn end_run(&self, target: AppendTarget) {
+        let Some(open) = self.get(target) else { return };
+        open.appender.lock().unwrap().take();
+        open.is_resting.load(SeqCst).then(|| self.remove(target));
     }
 
     fn get(&self, target: AppendTarget) -> Option<Arc<Open>> {
@@ -151,8 +164,8 @@ impl Files {
     }
 
     fn keep(&self, target: AppendTarget, file: File) -> Arc<Open> {
-        let open =
-            Arc::new(Open { mount: self.mount_of(&file), file, appender: Mutex::default(), batches: Mutex::default() });
+        let (appender, batches, is_resting) = Default::default();
+        let open = Arc::new(Open { mount: self.mount_of(&file), file, appender, batches, is_resting });
         self.0.lock().unwrap().insert(target, open.clone());
         open
     }
@@ -166,6 +179,7 @@ impl Files {
                 self.keep(job.target, file)
             }
         };
+        open.is_resting.store(false, SeqCst);
         let mut appender = open.appender.lock().unwrap();
         let file = appender.take().map_or_else(|| reopen(&open.file, File::options().append(true)), Ok)?;
         let mark = terms.is_durable.then(|| Mark::new(job.name, job.target.epoch).through(open.mount));

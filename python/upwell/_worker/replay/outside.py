@@ -147,10 +147,17 @@ class Request:
     """Making one takes its entries from the log."""
 
     def __init__(
-        self, site: int, path: str | None = None, *, asks: bool = False, changes: bool = False, appends: bool = False
+        self,
+        site: int,
+        path: str | None = None,
+        *,
+        asks: bool = False,
+        changes: bool = False,
+        appends: bool = False,
+        may_be_deferred: bool = False,
     ) -> None:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
-        touch()
+        touch(is_for_append=may_be_deferred)
         self._site, self._path = site, path
         if (changes or appends) and not asks:
             Recorder.note_change_site(site)
@@ -218,15 +225,15 @@ class Request:
         return type(self.intent) is tuple
 
     def hand_over(
-        self, intent: tuple[Any, ...], ask: Callable[[int, bytes, bool], T], *, is_last_save: bool
+        self, intent: tuple[Any, ...], ask: Callable[[int, bytes, bool], T], path: str | None, *, is_last_save: bool
     ) -> T | None:
         """In place of `begin`, for a change that the node makes. `ask` is given the site, the entry, and whether the
-        step has a marker. It saves those, unless it returns None."""
+        step has a marker, which may be by the `path`. It saves those, unless it returns None."""
         if Nondeterminism.has_drawn():  # Only `begin` can tell that a replay has come to another change.
             return None
         if has_raced() and not (self._path and disks.is_remade(self._path)):
             Recorder.doubt_new_change()
-        has_marker = prepare_save(None if is_last_save else self._path, is_done=is_last_save, waits=True)
+        has_marker = prepare_save(path, is_done=is_last_save, waits=True)
         answer = ask(self._site, pickle.dumps(_Begun(intent)), has_marker)
         self.was_begun, self.intent = (False, None) if answer is None else (True, intent)
         return answer
@@ -483,7 +490,7 @@ def describe(argument: Any) -> object:
     return argument if isinstance(argument, str | bytes | int | float | None) else type(argument).__name__
 
 
-def touch(read_bytes: int = 0) -> None:
+def touch(read_bytes: int = 0, *, is_for_append: bool = False) -> None:
     """`read_bytes` are those that the kernel has counted, and that a replay will be given."""
     global _bytes_read
     _bytes_read += read_bytes
@@ -491,7 +498,7 @@ def touch(read_bytes: int = 0) -> None:
         escapes.note("it uses files, commands or the network")
     if process.actor and process.actor.background and len(_askers) < 2:
         _askers.add(input_stream.step if (input_stream := Recorder.input_stream()) else None)
-    Recorder.confirm_past()
+    Recorder.confirm_past(is_for_append=is_for_append)
     Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
 
 

@@ -12,10 +12,11 @@ use std::io;
 
 use upwell_protocol::appends::{Append, Appended, FileId, Receipt};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{CallerId, Duration, Epoch, Lsn, SessionId, Set, TaskId, Time, earliest};
+use upwell_protocol::{CallerId, Duration, Epoch, Lsn, SessionId, TaskId, Time, earliest};
 use upwell_store::tables::appends::{AppendRecord, AppendedFile, Duty, Unplaced};
 use upwell_store::tables::{Record, StepId};
 
+use super::runs::Runs;
 use super::{AT_ONCE, Deferred, Mark, ShardLog, retention};
 use crate::context::Context;
 use crate::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Output, Unsettled, Writes};
@@ -33,6 +34,7 @@ const EIO: i32 = 5;
 pub(crate) struct Appender {
     epoch: Epoch,
     files: BTreeMap<FileId, File>,
+    runs: Runs,
     /// What waits for late appends.
     parked: Vec<Deferred>,
 }
@@ -42,7 +44,10 @@ pub(crate) struct AppendAsker {
     pub session: SessionId,
     pub request: u64,
     pub caller: CallerId,
-    pub step: StepId,
+    /// What the worker is running.
+    pub work_item: Option<TaskId>,
+    /// Unless the append is in no input log.
+    pub step: Option<StepId>,
 }
 
 #[derive(Default)]
@@ -52,9 +57,6 @@ struct File {
     unwritten: VecDeque<Unwritten>,
     /// The record that places each recent batch, and the batch's first number.
     placings: VecDeque<(Lsn, u64)>,
-    /// The workers whose steps may defer appends to it. It stays open for them.
-    runners: Vec<SessionId>,
-    is_open_for_runners: bool,
     last_record: Lsn,
     /// Nothing is done to it until this is saved, which shows that the primary has not been replaced.
     proof: Lsn,
@@ -106,7 +108,7 @@ impl Appender {
             (*id, File { doubt: Some(doubt), proof: end, ..File::default() })
         };
         let files = shard_log.tables().appends().files.iter().map(inherit).collect();
-        let appender = Appender { epoch, files, parked: Vec::new() };
+        let appender = Appender { epoch, files, runs: Runs::default(), parked: Vec::new() };
         appender.hold(shard_log);
         appender
     }
@@ -117,22 +119,27 @@ impl Appender {
 
     pub fn add(&mut self, cx: &mut Context, shard_log: &mut ShardLog, asker: AppendAsker, append: Append) {
         let Append { file: id, path, nonce, bytes, inputs, has_marker, fallback, is_deferred, will_sync } = append;
-        let record_of = |piece| Record::Inputs { step: asker.step, piece, is_provisional: true, has_marker };
-        if !is_deferred && !self.has_room(shard_log, id) {
-            shard_log.commit(cx, record_of([inputs, fallback].concat().into()));
+        let record_of = |piece| asker.step.map(|step| Record::Inputs { step, piece, is_provisional: true, has_marker });
+        if !(is_deferred || (self.has_room(shard_log, id) && (will_sync || self.runs.has_room(id)))) {
+            record_of([inputs, fallback].concat().into()).into_iter().for_each(|it| shard_log.commit(cx, it));
             return answer(cx, asker, Appended::Refused);
         }
         let file = self.files.entry(id).or_default();
         if shard_log.tables().appends().files.get(&id).is_none_or(|it| it.path != path) {
             file.commit(cx, shard_log, id, AppendRecord::Open { path, name: nonce, epoch: self.epoch });
         }
-        if !will_sync && !file.runners.contains(&asker.session) {
-            file.runners.push(asker.session);
+        if !will_sync {
+            self.runs.join(id, asker.session);
         }
-        let duty = if is_deferred { Duty::Defer(asker.step, fallback) } else { Duty::GiveBack(asker.step, fallback) };
+        let duty = match (asker.step, is_deferred) {
+            (Some(step), true) => Duty::Defer(step, fallback),
+            (Some(step), false) => Duty::GiveBack(step, fallback),
+            (None, true) => asker.work_item.map_or(Duty::Keep, |it| Duty::Late(StepId::background(it))),
+            (None, false) => Duty::None,
+        };
         let was_in_transaction = cx.copies.set_in_transaction(shard_log.shard, true);
         let first = Lsn(shard_log.appended().0 + 1);
-        shard_log.commit(cx, record_of(inputs));
+        record_of(inputs).into_iter().for_each(|it| shard_log.commit(cx, it));
         file.commit(cx, shard_log, id, AppendRecord::Add { bytes, duty });
         cx.copies.set_in_transaction(shard_log.shard, was_in_transaction);
 
@@ -177,21 +184,22 @@ impl Appender {
 
     /// Its worker waits for the next append, if it makes any.
     pub fn handle_receipt(&mut self, cx: &mut Context, shard_log: &mut ShardLog, from: SessionId, receipt: Receipt) {
+        self.runs.leave(receipt.file, from);
         let Some(file) = self.files.get_mut(&receipt.file) else { return };
-        file.runners.retain(|it| *it != from);
         if file.doubt.is_none() && !file.has_failed_sync {
             file.commit(cx, shard_log, receipt.file, AppendRecord::Sync(receipt.number));
             file.kept_open_until.take_if(|_| !file.was_settled);
         }
     }
 
-    pub fn end_step(&mut self, worker: SessionId) {
-        self.files.values_mut().for_each(|file| file.runners.retain(|it| *it != worker));
+    /// Ahead of the answer to a worker that has waited for its deferred appends.
+    pub fn tell_outcomes(&mut self, cx: &mut Context, worker: SessionId) {
+        self.runs.tell_outcomes(cx, worker);
     }
 
     /// Call before the worker's step can be given to another.
     pub fn remove_worker(&mut self, cx: &mut Context, shard_log: &mut ShardLog, session: SessionId) {
-        self.end_step(session);
+        self.runs.remove_worker(session);
         for (id, file) in &mut self.files {
             for index in 0..file.unwritten.len() {
                 let it = &mut file.unwritten[index];
@@ -220,7 +228,7 @@ impl Appender {
         let (mut is_over, mut warning) = (false, None);
         match outcome {
             AppendOutcome::Written { position, size_bytes, errno } => {
-                file.place(cx, shard_log, id, position, size_bytes);
+                file.place(cx, shard_log, &mut self.runs, id, position, size_bytes);
                 file.errno = None;
                 match errno {
                     Some(errno) => file.fail(cx, shard_log, id, errno),
@@ -254,20 +262,20 @@ impl Appender {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &mut ShardLog) {
+        let target_of = |file| AppendTarget { shard: shard_log.shard, epoch: self.epoch, file };
+        while let Some(id) = self.runs.poll_end(|id| self.files.get(&id).is_none_or(|it| it.holds().is_none())) {
+            cx.outbox.push(Output::EndRun(target_of(id)));
+        }
         // None overtakes an earlier one that holds the log, whatever its file.
         let mut firsts: Vec<_> = self.files.iter().filter_map(|(id, it)| Some((it.first_holding()?, *id))).collect();
         firsts.sort();
         for (id, file) in &mut self.files {
             let limit = firsts.iter().find(|(_, other)| other != id).map_or(Lsn(u64::MAX), |(lsn, _)| *lsn);
             let target = AppendTarget { shard: shard_log.shard, epoch: self.epoch, file: *id };
-            if file.is_open_for_runners && file.runners.is_empty() {
-                file.is_open_for_runners = false;
-                cx.outbox.push(Output::EndRun(target));
-            }
-            for work in [file.poll_work(cx, shard_log, *id, limit), file.poll_sync(cx.now, listed(shard_log, *id))] {
+            let work = file.poll_work(cx, shard_log, *id, limit, self.runs.has(*id));
+            for work in work.into_iter().chain(file.poll_sync(cx.now, listed(shard_log, *id))) {
                 let AppendedFile { path, name, .. } = listed(shard_log, *id);
-                let job = work.map(|work| AppendJob { target, path: path.clone(), name: *name, work });
-                job.into_iter().for_each(|job| cx.outbox.push(Output::Append(job.into())));
+                cx.outbox.push(Output::Append(AppendJob { target, path: path.clone(), name: *name, work }.into()));
             }
         }
     }
@@ -302,7 +310,15 @@ impl File {
         shard_log.flush_by(Mark::Replicated, self.proof, AT_ONCE);
     }
 
-    fn place(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, position: u64, size_bytes: u64) {
+    fn place(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        runs: &mut Runs,
+        id: FileId,
+        position: u64,
+        size_bytes: u64,
+    ) {
         let Some(first) = listed(shard_log, id).unplaced.front().map(|it| it.number).filter(|_| size_bytes > 0) else {
             return;
         };
@@ -310,16 +326,19 @@ impl File {
         self.commit(cx, shard_log, id, AppendRecord::Place { position, size_bytes });
         self.placings.push_back((self.last_record, first));
         let listed = listed(shard_log, id);
-        let mut answered = Set::default();
-        for (index, placed) in listed.placed.range(earlier..).enumerate().rev() {
+        for (index, placed) in listed.placed.range(earlier..).enumerate() {
             let it = &mut self.unwritten[index];
             // Until there is an anchor, a truncation would pass for a power cut.
             let is_urgent = listed.anchor.is_none() && !it.will_sync;
             self.sync_at = earliest([self.sync_at, Some(if is_urgent { cx.now } else { cx.now + SYNC_GAP })]);
-            if let Some(asker) = it.asker.take().filter(|asker| answered.insert(asker.session) || it.holds.is_none()) {
+            if let Some(asker) = it.asker.take() {
                 let receipt = Receipt { caller: asker.caller, file: id, number: placed.number };
                 let (position, size_bytes) = (placed.position, placed.bytes.len() as u64);
-                answer(cx, asker, Appended::Made { position, size_bytes, receipt });
+                let outcome = Appended::Made { position, size_bytes, receipt };
+                match it.holds {
+                    Some(_) => runs.note_outcome(asker.session, id, asker.request, outcome),
+                    None => answer(cx, asker, outcome),
+                }
             }
         }
         self.unwritten.drain(..self.unwritten.len() - listed.unplaced.len());
@@ -335,9 +354,7 @@ impl File {
         for asker in self.unwritten.drain(..).filter_map(|it| it.asker.filter(|_| it.holds.is_none())) {
             let reply = Deferred::Reply(asker.session, Reply::Appended { number: asker.request, outcome }.into());
             shard_log.wait_for(Mark::Replicated, self.last_record, reply);
-            if kept > 0 && !self.told.contains(&asker.step.work_item) {
-                self.told.push(asker.step.work_item);
-            }
+            self.told.extend(asker.work_item.filter(|it| kept > 0 && !self.told.contains(it)));
         }
         self.keep(kept, None);
         if kept > 0 {
@@ -384,7 +401,14 @@ impl File {
         is_hopeless && (is_empty || cx.now - since > retention(cx))
     }
 
-    fn poll_work(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, limit: Lsn) -> Option<AppendWork> {
+    fn poll_work(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &mut ShardLog,
+        id: FileId,
+        limit: Lsn,
+        stays_open: bool,
+    ) -> Option<AppendWork> {
         self.kept_open_until.take_if(|at| *at <= cx.now);
         if self.has_failed_sync && self.doubt.is_none() && !self.is_busy {
             self.fail(cx, shard_log, id, EIO);
@@ -403,8 +427,7 @@ impl File {
         let (listed, due) =
             (listed(shard_log, id), self.unwritten.partition_point(|it| it.lsn <= copied.replicated.min(limit)));
         let unplaced = listed.unplaced.iter().map(|Unplaced { number, bytes, .. }| (*number, bytes.clone()));
-        let is_idle =
-            listed.is_empty() && self.runners.is_empty() && self.kept_open_until.is_none() && !self.is_syncing;
+        let is_idle = listed.is_empty() && self.kept_open_until.is_none() && !self.is_syncing;
         let work = if self.doubt.is_some() {
             let (anchor, placed) = (listed.anchor.clone(), listed.placed.iter().cloned().collect());
             let (epoch, unplaced, is_suspect) = (listed.epoch, unplaced.collect(), self.has_failed_sync);
@@ -412,9 +435,7 @@ impl File {
         } else if due > 0 {
             let logged_before = self.placings.front().map_or(listed.unplaced[0].number, |(_, first)| *first);
             let are_owed = self.unwritten.range(..due).any(|it| it.holds.is_some() || it.asker.is_none());
-            let (appends, stays_open) = (unplaced.take(due).collect(), !self.runners.is_empty());
-            self.is_open_for_runners = stays_open;
-            AppendWork::Write(Writes { appends, logged_before, are_owed, stays_open })
+            AppendWork::Write(Writes { appends: unplaced.take(due).collect(), logged_before, are_owed, stays_open })
         } else {
             (is_idle && copied.saved >= self.last_record).then_some(AppendWork::Close)?
         };

@@ -13,6 +13,7 @@ mod name_timer;
 mod prints;
 mod private;
 mod provisional;
+mod runs;
 mod shard_log;
 mod shard_monitor;
 mod snapshots;

@@ -202,13 +202,17 @@ impl RequestHandler<'_> {
             Op::Consume { task, count } => self.shard_log.commit(cx, Record::Consume { by, task, count }),
             Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) => {}
             Op::Flush => {}
-            Op::Append(append) => match (by, lease) {
-                (By::Step { step, .. }, By::Lease { caller, .. }) if self.is_open(step) => {
-                    let asker = AppendAsker { session: id.session, request: id.number, caller, step };
-                    self.appender.add(cx, self.shard_log, asker, *append)
+            Op::Append(append) => {
+                let step =
+                    if let By::Step { step, .. } = by { Some(step).filter(|it| self.is_open(*it)) } else { None };
+                let By::Lease { caller, .. } = lease else { unreachable!("it is a lease") };
+                if step.is_none() && !append.inputs.is_empty() {
+                    return cx.reply(id.session, Reply::Appended { number: id.number, outcome: Appended::Refused });
                 }
-                _ => cx.reply(id.session, Reply::Appended { number: id.number, outcome: Appended::Refused }),
-            },
+                let work_item = step.map(|it| it.work_item).or_else(|| self.executor.work_item_on(id.session));
+                let asker = AppendAsker { session: id.session, request: id.number, caller, work_item, step };
+                self.appender.add(cx, self.shard_log, asker, *append)
+            }
             Op::Synced(receipt) => {
                 if matches!(lease, By::Lease { caller, .. } if caller == receipt.caller) {
                     self.appender.handle_receipt(cx, self.shard_log, id.session, receipt);
@@ -300,7 +304,6 @@ impl RequestHandler<'_> {
                 }
             }
             Op::Finish(finish) => {
-                self.appender.end_step(id.session);
                 let replay = self.executor.replay(id.session, reader.task);
                 let must_end = replay.is_some_and(|mut replay| !replay.may_finish(cx, self.shard_log, &finish));
                 let is_open = |step: &StepId| {

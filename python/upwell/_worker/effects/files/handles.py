@@ -11,6 +11,7 @@ from __future__ import annotations
 import contextlib
 import errno
 import fcntl
+import functools
 import hashlib
 import io
 import os
@@ -26,7 +27,7 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
-from upwell._native import CoveredChanges, Nondeterminism, Recorder, birth_ns, memory_file
+from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Recorder, birth_ns, inode_of, memory_file
 from upwell._worker.effects.files import (
     append_marks,
     duplicates,
@@ -74,7 +75,7 @@ _CLOSED = "user.upwell.closed"
 """An attribute of a file, with the token of a handle that has been closed since an image had it open."""
 _OUTLIVED = (None,)
 """The entry for a closing that has left a duplicate open."""
-_OTHER_USES = 6
+_OTHER_USES = 7
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 real_fileno = io.FileIO.fileno
 """For the engine's own use. The class's may come to be recorded."""
@@ -119,10 +120,7 @@ class _Written(NamedTuple):
 def find(descriptor: Any) -> Handle | None:
     """Native code may have closed a descriptor unseen, and the number may be another file's by now."""
     handle = by_descriptor.get(descriptor) if type(descriptor) is int else None
-    with contextlib.suppress(OSError):
-        if handle and (handle.has_object or handle.inode == fstat(descriptor).st_ino):
-            return handle
-    return None
+    return handle if handle and (handle.has_object or handle.inode == inode_of(descriptor)) else None
 
 
 def placed_writers() -> list[Handle]:
@@ -202,7 +200,7 @@ class Handle:
         self._known_status: os.stat_result | None = None
         """What its user was last told of the file."""
         self.is_trace = False
-        """A bare descriptor that appends, as hot loops have. A run of those is left to the node to sync."""
+        """A bare descriptor that appends, as hot loops have."""
         self._written_at = time.monotonic()
         self._last: tuple[int, _Written] | None = None
         """The latest write, and the input stream that made it."""
@@ -210,6 +208,7 @@ class Handle:
         self._receipt: bytes | None = None
         """The node's, for the latest append, unless that has been synced."""
         self._run: node_appends.Run | None = None
+        self._has_appended = False
         self._is_estimated = False
         """Its last append was deferred, so its position leaves out what others have appended."""
         self._replayed_line = b""
@@ -291,7 +290,9 @@ class Handle:
         owns_descriptor, is_plain = raw.closefd, type(raw) is io.FileIO
         names = ["seek", "fileno", *(["read", "readall", "readinto"] if io.FileIO.readable(raw) else [])]
         names += ["write", "truncate"] if io.FileIO.writable(raw) else []
-        uses = {name: while_open(name) for name in names} | {"close": close_object}
+        uses: dict[str, Any] = {name: while_open(name) for name in names} | {"close": close_object}
+        if owned.is_log(self._flags):
+            uses["tell"] = functools.partial(uses["seek"], 0, os.SEEK_CUR)
         vars(raw).update(uses | {"handle": self} if is_plain else {SUBCLASS_USES: uses})
 
     def save(self) -> Any:
@@ -595,14 +596,17 @@ class Handle:
 
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
-        if self._run and self._defer(self._run, data):
-            return len(data)
+        run = self._run if self._run and self._run.may_defer(data) else None
+        if run and self._is_in_run() and not self._may_have_tail:
+            markers.note_lasting(self._writes, is_logged=False)
+            if self._defer(run, data, None):
+                return len(data)
         request, has_news = None, self.is_trace and Recorder.has_news_for_append()
         is_append = bool(self._flags & os.O_APPEND)
         is_line = is_append and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
         is_own_entry = False
         while not is_own_entry and self._logged_bytes <= self._total_bytes:
-            request = self._next_write(data, is_line=is_line)
+            request = self._next_write(data, is_line=is_line, may_be_deferred=bool(run))
             if not request.is_logged:
                 break
             past: _Written = request.outcome()
@@ -611,7 +615,8 @@ class Handle:
                 past = self._written(past[0], self.tell() + past[0])._replace(disk=past[1], inode=past[2])  # type: ignore[arg-type]
             # Threads' writes overlap and end in any order, so their totals say nothing. Their bytes have been compared.
             if not (is_own_entry := past.size_bytes == len(data) and outside.has_raced()):
-                is_own = past.token == self._token  # Otherwise the worker had the file open from an earlier task.
+                # Another token is of a worker that had the file open from an earlier task.
+                is_own = past.token == self._token and not self._is_estimated
                 self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
             self._last, self._may_have_tail = (_writer(), past), not self.is_lost
             self._is_redone = self._is_missing(past)
@@ -630,6 +635,14 @@ class Handle:
             if self.has_object and not request.was_begun and _are_turns_ahead():
                 repeats.doubt()  # Threads share its buffer, so another's write may have had these bytes.
             self._go_live(may_create=True)
+            if is_append and not self._is_in_run():
+                ProtectedMaps.note_change(self._name)
+            if run and run is self._run and owned.is_log(self._flags) and not (request.was_begun or self._is_doubted()):
+                if outside.has_raced():
+                    Recorder.doubt_new_change()
+                if self._defer(run, data, self._name):
+                    return len(data)
+            Recorder.await_appends()
             self._is_estimated, self._replayed_line = False, b""
             if self._was_given_back_in_vain(request, data):
                 count = len(data)
@@ -646,10 +659,12 @@ class Handle:
         self._total_bytes += count
         return count
 
-    def _next_write(self, data: Any, *, is_line: bool) -> Request:
-        doubted_from = None
+    def _next_write(self, data: Any, *, is_line: bool, may_be_deferred: bool) -> Request:
+        doubted_from, appends = None, bool(self._flags & os.O_APPEND)
         while True:
-            request = Request(self._writes, self._name, changes=not is_line, appends=bool(self._flags & os.O_APPEND))
+            request = Request(
+                self._writes, self._name, changes=not is_line, appends=appends, may_be_deferred=may_be_deferred
+            )
             if request.is_logged and type(doubt := request.outcome()) is list:
                 self._doubted_from = None if disks.is_another(self.path or "", doubt[0]) else doubt[1]
                 continue
@@ -665,10 +680,17 @@ class Handle:
                 return request
             doubted_from = size_bytes if outcome is node_appends.MAY_BE_MADE else None
 
-    def _defer(self, run: node_appends.Run, data: Any) -> bool:
-        if not self.path or run.writer != _writer() or (position := run.defer(self._writes, self.path, data)) is None:
+    def _is_doubted(self) -> bool:
+        """Whether an earlier attempt may have made the next append, though the log lacks that."""
+        return self._doubted_from is not None or (self._may_have_tail and self._is_in_run())
+
+    def _defer(self, run: node_appends.Run, data: Any, name: str | None) -> bool:
+        """A step may have a marker by the file's `name`."""
+        has_marker = outside.prepare_save(name, is_done=True, waits=False)
+        if not self.path or (position := run.defer(self._writes, self.path, data, has_marker=has_marker)) is None:
+            self._run = None
             return False
-        self._is_estimated = True
+        self._is_estimated, self._replayed_line = True, b""
         if owned.is_log(self._flags):
             logs.note_bytes(self.path, self._present_disk(), self.inode, position, bytes(data), is_exact=False)
         self._logged_bytes = self._total_bytes = self._total_bytes + len(data)
@@ -690,9 +712,12 @@ class Handle:
             return 0
         if self._refused_writer is not None and self._refused_writer == _writer():
             return 0
-        run, self._run = self._run, None
-        syncs, intent = not self._is_in_run(), (fstat(self.descriptor).st_size, len(data), disk, self.inode)
-        made = node_appends.hand_over(request, intent, self.descriptor, self.path, data, syncs=syncs)
+        # A reader's position would be only an estimate.
+        syncs = not (self._is_in_run() or (self._has_appended and owned.is_log(self._flags)))
+        self._run, self._has_appended = None, True
+        intent = fstat(self.descriptor).st_size, len(data), disk, self.inode
+        name = None if self._is_in_run() else self._name
+        made = node_appends.hand_over(request, intent, self.descriptor, self.path, data, name, syncs=syncs)
         if not isinstance(made, tuple):
             self._refused_writer = _writer() if made is node_appends.NOT_MADE else None
             return 0
@@ -702,8 +727,7 @@ class Handle:
             request.carry_out(self.sync, lambda _: self._written(count, position + count))
         else:
             request.settle(self._written(count, position + count))
-            self._run = run or node_appends.Run(_writer(), self.descriptor, disk, self.inode)
-            self._run.note_awaited(position + count)
+            self._run = node_appends.Run(self.descriptor, disk, self.inode, position + count)
         return count
 
     def _write_by_itself(self, request: Request, data: Any, *, has_news: bool) -> int:
@@ -770,7 +794,7 @@ class Handle:
         end, past = lseek(self.descriptor, len(data), os.SEEK_CUR), self._last[1]
         self._replayed_line = bytes(data) if self._is_estimated else b""
         inode, is_log = past.inode or self.first_inode, bool(past.disk) and owned.is_log(self._flags)
-        if self.path and (self._is_redone or (is_log and self.is_trace)):
+        if self.path and (self._is_redone or (is_log and (self.is_trace or self._is_estimated))):
             note = logs.append_again if self._is_redone else logs.note_bytes
             note(self.path, past.disk, inode, end - len(data), bytes(data), is_exact=not self._is_estimated)
         else:
@@ -896,17 +920,20 @@ class Handle:
         return lseek(self.descriptor, 0, os.SEEK_CUR)
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        if whence in (os.SEEK_SET, os.SEEK_CUR) and not self._is_estimated:
+        is_relative_to_end = whence not in (os.SEEK_SET, os.SEEK_CUR)
+        # Whether a log's position is an estimate may depend on what its worker has run before.
+        if not (is_relative_to_end or self._is_estimated or owned.is_log(self._flags)):
             return lseek(self.descriptor, offset, whence)
 
         def in_the_file() -> int:
-            self._go_live()
-            self._find_position()
+            if is_relative_to_end or self._is_estimated:
+                self._go_live()
+                self._find_position()
             return lseek(self.descriptor, offset, whence)
 
         if not Recorder.is_recording():
             return in_the_file()
-        if (request := Request(self._others ^ 3)).is_logged:
+        if (request := Request(self._others ^ (3 if is_relative_to_end else 6))).is_logged:
             return lseek(self.descriptor, request.outcome(), os.SEEK_SET)
         return int(request.carry_out(in_the_file))
 
@@ -978,7 +1005,7 @@ class Handle:
 
     def stop_vouching(self) -> None:
         """A later call may find the file changed."""
-        if _inode_at(self.descriptor) == self.inode:
+        if inode_of(self.descriptor) == self.inode:
             for descriptor in self.descriptor, *duplicates.of(self.descriptor):
                 Nondeterminism.mark_as_unrecorded(descriptor)
 
@@ -995,7 +1022,7 @@ class Handle:
         """Others may write to the file next, so the log must say that a replay is to leave it alone."""
         if find(self.descriptor) is self or not Recorder.is_recording():
             return
-        if heirs := [it for it in self._heirs if not find(it) and _inode_at(it) == self.inode]:
+        if heirs := [it for it in self._heirs if not find(it) and inode_of(it) == self.inode]:
             return self._pass_on(heirs)
         self._forget()
         is_due = not _may_have_later_call() if process.actor else self._step == _current_step()
@@ -1061,7 +1088,7 @@ class Handle:
                 with contextlib.suppress(FileNotFoundError):
                     self._go_live()
             self._unmark()
-            if self._receipt and Recorder.is_recording() and self.sync():
+            if self._receipt and self.sync() and Recorder.is_recording():
                 attached().session.flush()  # Until then the node has it open for writing, so it could not be run.
             is_unsaved = self._is_author or self._is_exposed
             if is_news and is_unsaved and Recorder.is_recording():
@@ -1089,7 +1116,7 @@ class Handle:
 
     def _find_heirs(self) -> list[int]:
         """A map of Python's has a duplicate, which it never reads or writes."""
-        is_shared = self._is_exposed and _inode_at(self.descriptor) == self.inode
+        is_shared = self._is_exposed and inode_of(self.descriptor) == self.inode
         heirs = [it for it in duplicates.of(self.descriptor) if not find(it)] if is_shared else []
         return heirs if heirs and not _is_mapped(self.inode) else []
 
@@ -1164,12 +1191,6 @@ def is_regular(descriptor: int) -> bool:
     return stat.S_ISREG(fstat(descriptor).st_mode)
 
 
-def _inode_at(descriptor: int) -> int | None:
-    with contextlib.suppress(OSError):
-        return fstat(descriptor).st_ino
-    return None
-
-
 def _bytes_of(data: Any) -> Any:
     with memoryview(data) as view:
         return view.tobytes() if not view.c_contiguous or not view.nbytes else view.cast("B")
@@ -1180,7 +1201,10 @@ def _mark_name(token: int) -> str:
 
 
 def _writer() -> int:
-    return site_of((input_stream := Recorder.input_stream()) and (input_stream.step, input_stream.id))
+    return _writer_of((input_stream := Recorder.input_stream()) and (input_stream.step, input_stream.id))
+
+
+_writer_of = functools.lru_cache(64)(site_of)
 
 
 def _are_turns_ahead() -> bool:

@@ -3,7 +3,7 @@
 So a worker's death leaves no doubt about it, and the log makes good what a power cut takes before the file is synced.
 A replay that finds it handed over takes it for made, unless the log goes on to say that it was *given back*.
 
-The worker waits for each, except in a hot loop. There most are *deferred*: whatever could show that one is missing
+The worker waits for a descriptor's first two. Most later ones are *deferred*: whatever could show that one is missing
 waits for it instead.
 """
 
@@ -12,11 +12,12 @@ from __future__ import annotations
 import contextlib
 import os
 import pickle
+from time import monotonic
 from typing import Any
 
 from upwell._core.process import attached
-from upwell._native import Nondeterminism, OwnFiles, Recorder
-from upwell._worker.replay import disks, markers, outside
+from upwell._native import Nondeterminism, OwnFiles, Recorder, free_bytes
+from upwell._worker.replay import disks, outside
 from upwell._worker.replay.outside import Request
 
 NOT_MADE = False
@@ -24,46 +25,40 @@ NOT_MADE = False
 MAY_BE_MADE = None
 """...and of one that was given back by a node that cannot tell, or to a worker that never heard of it."""
 _FALLBACK = pickle.dumps(MAY_BE_MADE)
-_HOT_APPENDS = 8
-"""A loop is hot once it has made so many in a row, with no output between them."""
 _MAX_DEFERRED, _MAX_DEFERRED_BYTES = 1024, 1 << 20
-"""Then one is waited for, which brings any error to the program..."""
+"""After so many one is waited for, which brings any error to the program..."""
 _LEAST_FREE_BYTES = 64 << 20
-"""...as all are on a disk that may be about to fill."""
+"""...as all are on a disk that may be about to fill..."""
+_ROOM_LOOK_GAP_S = 0.05
+"""...which is looked at this often."""
 
 Intent = tuple[int, int, disks.Disk, int]
 """The file's size just before, the size of the append, and the file's disk and inode."""
 
 
 class Run:
-    """One input stream's appends by one descriptor.
+    """The appends by one descriptor, while the node keeps its file open.
 
     The entry of a deferred one is a plain tuple of its size, disk and inode. If some are given back, a list takes the
     place of theirs, with a disk and the position from which they may be in the file there all the same."""
 
-    def __init__(self, writer: int, descriptor: int, disk: disks.Disk, inode: int) -> None:
-        self.writer, self._descriptor, self._disk, self._inode = writer, descriptor, disk, inode
-        self._streak = self._outputs = self._credit = self._credit_bytes = self._end = 0
+    def __init__(self, descriptor: int, disk: disks.Disk, inode: int, end: int) -> None:
+        """The node has just made one that was waited for, which has this `end`."""
+        self._descriptor, self._disk, self._inode, self._end = descriptor, disk, inode, end
+        self._credit, self._credit_bytes = _MAX_DEFERRED * Nondeterminism.has_net(), _MAX_DEFERRED_BYTES
+        self._look_at = 0.0
 
-    def note_awaited(self, end: int) -> None:
-        outputs = Recorder.count_outputs()
-        self._streak, self._outputs, self._end = 1 + self._streak * (outputs == self._outputs), outputs, end
-        if self._streak >= _HOT_APPENDS and Nondeterminism.has_net():
-            status = os.fstatvfs(self._descriptor)
-            self._credit = _MAX_DEFERRED if status.f_bavail * status.f_frsize >= _LEAST_FREE_BYTES else 0
-            self._credit_bytes = _MAX_DEFERRED_BYTES
+    def may_defer(self, data: Any) -> bool:
+        if self._credit > 0 and (now := monotonic()) >= self._look_at:
+            self._look_at = now + _ROOM_LOOK_GAP_S
+            self._credit *= free_bytes(self._descriptor) >= _LEAST_FREE_BYTES
+        return self._credit > 0 and len(data) <= self._credit_bytes and not Nondeterminism.has_drawn()
 
-    def defer(self, site: int, path: str, data: Any) -> int | None:
-        """Returns its position if nobody else is appending. None if it is to be waited for."""
-        if Nondeterminism.has_drawn():
-            self._credit = 0
-        if self._credit <= 0 or len(data) > self._credit_bytes or Recorder.count_outputs() != self._outputs:
-            return None
-        markers.note_lasting(site, is_logged=False)
-        has_marker, position = outside.prepare_save(None, is_done=True, waits=False), self._end
+    def defer(self, site: int, path: str, data: Any, *, has_marker: bool) -> int | None:
+        """Returns its position if nobody else is appending. None if it is to be waited for after all."""
+        position = self._end
         entry, fallback = pickle.dumps((len(data), self._disk, self._inode)), pickle.dumps([self._disk, position])
         if not Recorder.append(site, entry, fallback, self._descriptor, path, bytes(data), has_marker, False, True):
-            self._credit = 0
             return None
         self._credit -= 1
         self._credit_bytes -= len(data)
@@ -72,14 +67,14 @@ class Run:
 
 
 def hand_over(
-    request: Request, intent: Intent, descriptor: int, path: str, data: Any, *, syncs: bool
+    request: Request, intent: Intent, descriptor: int, path: str, data: Any, name: str | None, *, syncs: bool
 ) -> tuple[int, int, bytes] | bool | None:
     """Returns its position, its size and a receipt. Otherwise the worker is to go on with the request by itself."""
 
     def ask(site: int, entry: bytes, has_marker: bool) -> tuple[int, int, bytes] | int | None:
         return Recorder.append(site, entry, _FALLBACK, descriptor, path, bytes(data), has_marker, syncs, False)
 
-    answer = request.hand_over(intent, ask, is_last_save=not syncs)
+    answer = request.hand_over(intent, ask, name, is_last_save=not syncs)
     if answer is None or isinstance(answer, tuple):
         return answer
     if not isinstance(answer, bool):

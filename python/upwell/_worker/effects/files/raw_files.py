@@ -13,7 +13,7 @@ from upwell._core.recording import Excuse, excused
 from upwell._worker.effects.files.handles import SUBCLASS_USES, Handle
 from upwell._worker.patching.native_types import set_attributes
 
-_READS, _OTHERS = ("read", "readall", "readinto"), ("write", "truncate", "seek", "fileno")
+_READS, _OTHERS = ("read", "readall", "readinto"), ("write", "truncate", "seek", "tell", "fileno")
 _INIT_SLOT, _TYPE_WORDS = 60, 48
 """`Py_tp_init`, and a length that every type object has."""
 
