@@ -16,15 +16,37 @@ And a worker that died between its mark and its write left only the bytes to go 
 
 | The append | Made by | Synced | The worker waits for |
 |---|---|---|---|
-| By a file object, or a step's first by a descriptor | The node | At once, by the worker | Two saves and the sync, as before |
-| A later one by a descriptor | The node | By the node | One save and the write |
-| The same after eight in a row with no output between: *deferred* | The node | By the node | Nothing. One in 1,024 is waited for |
+| A descriptor's first | The node | At once, by the worker | Two saves and the sync |
+| Its second, which begins a *run*, and one in 1,024 after that | The node | By the node | One save and the write |
+| Any other in a run: *deferred* | The node | By the node | Nothing |
 | On a shared disk, in work that takes cuts, over 64 KB, or refused | The worker | At once, or in a run before any input or result leaves the process | As before |
 
-Whatever could show that a deferred append is missing waits for it: a call, an item, a result, a request, a snapshot, and any system call on a file or that others could notice. The node also holds the shard's saved mark at it, and sends no message in advance meanwhile.
+A run lasts for as long as the worker keeps the file open, through any number of tasks and calls. It covers file objects, and so `logging`. If the file is open for reading too, it covers only a bare descriptor within one step.
+
+Whatever could show that a deferred append is missing waits for it: a request, a snapshot, and any system call on a file or that others could notice. The node also holds the shard's saved mark at it, and sends no message in advance meanwhile.
 It holds the mark for no append that a living worker waits for, so a slow file does not slow the shard's other work.
 
-To let workers run ahead, every append of a run must be deferred: `_HOT_APPENDS`, and the counts of outputs in `Run`. Calls, items and results must then stop waiting (`files::await_appends`), and a callee on the same node must wait in their place.
+## Behind the output gate
+
+A worker that waits for saves also waits for its deferred appends ahead of a call, an item or a result. One that runs ahead does not.
+
+- Whoever is shown such a thing while the mark is held is sent `Reply::Appending` first, and treats those appends as its own. So it waits as it looks at a file, and no other reader of files ever does.
+- Drivers, other nodes and workers that wait go by the held mark.
+- A task's thread that has no input log defers its appends too, with no entry. Its own write would wait at the gate for a save. A replay makes them again, as it always has.
+
+The main job on a quiet machine of 32 cores, with four nodes, in three runs of 10 s:
+
+| | Useful, % | p99 of tasks; of calls, ms | A step's median overhead, ms |
+|---|---|---|---|
+| Workers wait | 41.8 (35.1 to 43.0) | 12.7; 12.6 | 4.6 |
+| **They run ahead** | 54.3 (51.5 to 54.7) | 15.6; 13.1 | 1.6 |
+| And nodes never spin | 54.0 (52.6 to 54.4) | 14.9; 13.2 | 1.6 |
+| That, and an append rides on the worker's next write | 54.5 (52.0 to 55.0) | 15.8; 12.6 | 1.6 |
+| Or the node's loop writes them itself | 54.9 (52.3 to 55.4) | 15.2; 12.7 | 1.6 |
+
+The worst of each had 49 s of its processors' time stolen. An append that rides would be lost with the last lines before a crash, and gains nothing. To write on the loop gains half a point, and 0.4 ms of a call between nodes, but a slow file would then silence the node.
+
+So the writer's thread is not what had made the job slower: it costs under a point. What is left of that is the wait for each append's save. A worker is now told how its deferred appends went only when it asks, so their writes wake nobody.
 
 ## What each failure does
 
@@ -37,11 +59,11 @@ To let workers run ahead, every append of a run must be deferred: `_HOT_APPENDS`
 | The file ends in the middle of another shard's line | It is extended to where that shard's mark ends, and each mends its own lines |
 | The next primary cannot reach the file | Appends with no place are *given back*: the node adds an input, which the worker had supplied, that has the replay look for them and make them. The others wait in the log for the shard to come home |
 | A replaced primary is still running | It sees its successor's mark after setting its own. And a write is the last instruction of a restartable sequence, which checks the write lease and that under 250 ms have passed |
-| The disk is full | The append is given back, and the worker's own write raises. None is deferred with under 64 MB free. If a deferred one fails all the same it is kept and tried each second, drivers are warned, and the next that is waited for raises. Until then its work shows nothing |
+| The disk is full | The append is given back, and the worker's own write raises. None is deferred with under 64 MB free, which is looked at every 50 ms. If a deferred one fails all the same it is kept and tried each second, drivers are warned, and the next that is waited for raises. Until then its work shows nothing |
 | A sync fails | The file is settled again, and every line is written again in its place |
 | Somebody truncates the file, and the node dies | The log has the end of the last synced append. If that has gone too, it was no power cut. Nor was it if the mark names the same mount. The work's own truncation syncs first |
 
-A file is closed, its marks are removed and the log forgets it as soon as all is synced, or a quarter of a second after the last step that had a run there. A shard has at most 128, with 16 MB each.
+A file's marks are removed and the log forgets it a quarter of a second after all is synced. A shard has at most 128, with 16 MB each. The node keeps up to 512 open for their runs.
 
 ## What was tried
 
@@ -71,7 +93,7 @@ With the wait for the append left out of a step's time, most of the difference w
 `cargo run --release -p upwell-sim -- --appends` has steps append through faults. It found that a refusal could reach the worker before it was saved, after which a successor made the append all the same.
 
 A second reading lost deferred lines with no fault, in six programs. The node had closed the file during a pause in the loop, and could not open it again: it had been moved to another folder, made read-only, or had no room for a mark.
-It now keeps the file open for writing until the step ends or closes it, and writes a deferred append even with no mark (`files/hot_loop_pauses_while_its_file_changes.py`).
+It now keeps the file open for writing until the worker closes it, and writes a deferred append even with no mark (`files/hot_loop_pauses_while_its_file_changes.py`).
 
 ## Left
 
@@ -79,4 +101,6 @@ It now keeps the file open for writing until the step ends or closes it, and wri
 - A node that is killed between its mark and its write, while another writer appends the same bytes, takes those for its own. So does a worker for the appends that it makes. Both histories leave the same disk and the same log.
 - After a power cut the last lines of a run come back only with the node. If its disk is used without it, they are missing until it returns.
 - A partial truncation from outside, in the quarter of a second before the node dies, passes for a power cut if the file's mount is another by then, or before Linux 6.8.
+- Behind the gate, a result may be in the log with an append that is not yet written. If the node dies just then, and its successor cannot reach the file, the line comes only when the node is back. If the write fails just then, the result is shown and the line is late, with a warning. To hold the mark for that would stop the whole shard.
+- Appends to different files are written one batch at a time, in the log's order.
 - All of a node's files share one thread for writes, so one that hangs holds up the others' appends.

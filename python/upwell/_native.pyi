@@ -1305,20 +1305,22 @@ class Recorder:
 
     @staticmethod
     def append(
-        site: int,
-        entry: bytes,
-        fallback: bytes,
+        entry: tuple[int, bytes, bytes, bool] | None,
         descriptor: int,
-        path: str,
+        path: bytes,
         data: bytes,
-        has_marker: bool,
         will_sync: bool,
         is_deferred: bool,
     ) -> tuple[int, int, bytes] | int | None:
         """Saves the `entry`, and has the node make the append. Returns its position, its size and a receipt.
 
-        If the node gives it back, it logs the `fallback`, and this is False or an `errno`. It is True if the append
-        `is_deferred` or the process has gone on from a cut meanwhile, and None if nothing was recorded or asked."""
+        The entry is a site, what to record there, what the node logs if it gives the append back, and whether the step
+        has a marker. If it is given back, this is False or an `errno`. It is True if the append `is_deferred` or the
+        process has gone on from a cut meanwhile, and None if nothing was recorded or asked."""
+
+    @staticmethod
+    def may_append_unrecorded() -> bool:
+        """Whether this thread belongs to no step, and `append` would take one from it that has no entry."""
 
     @staticmethod
     def note_unsynced(descriptor: int) -> None:

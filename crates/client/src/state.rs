@@ -294,8 +294,10 @@ impl State {
         while let Some(heard) = self.connection.as_mut().map_or(Ok(None), Connection::hear)? {
             match heard {
                 Heard::Reply(reply, deliveries) => {
-                    if matches!(reply, Reply::Unsaved) {
-                        self.session.set_exposed(lead::is_exposed());
+                    match reply {
+                        Reply::Unsaved => self.session.set_exposed(lead::is_exposed()),
+                        Reply::Appending => crate::Recorder::note_deferred_append(),
+                        _ => {}
                     }
                     if let Err(fault) = self.session.handle_reply(now, reply, deliveries) {
                         self.handle_fault(fault);

@@ -683,6 +683,8 @@ pub enum Reply {
     MayRunAhead,
     /// What follows may show what is not saved. Nothing outside may learn of it before an [`Op::AwaitSave`] is answered.
     Unsaved,
+    /// What follows may come after appends that are not in their files. They are once an [`Op::AwaitSave`] is answered.
+    Appending,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

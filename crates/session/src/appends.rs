@@ -12,6 +12,8 @@ const MAX_OUTCOMES: usize = 64;
 pub(crate) struct Appends {
     /// The request of the last that was deferred.
     deferred: u64,
+    /// The first request whose answer would cover those, and the other workers' that this one has been told of.
+    missing: u64,
     /// By file, the outcome of the last that was deferred.
     outcomes: Vec<Appended>,
 }
@@ -25,10 +27,14 @@ impl<I: RecordedInputs> Session<I> {
         if !is_deferred {
             return Some(self.requests.expect_append(number));
         }
-        self.appends.deferred = number;
+        (self.appends.deferred, self.appends.missing) = (number, number);
         self.note_lead_to(number);
         self.write(Urgency::Now);
         None
+    }
+
+    pub(crate) fn handle_appending(&mut self) {
+        self.appends.missing = self.requests.last_number + 1;
     }
 
     pub(crate) fn handle_appended(&mut self, number: u64, outcome: Appended) {
@@ -42,12 +48,17 @@ impl<I: RecordedInputs> Session<I> {
         self.requests.answer(number, Answer::Appended(Some(outcome)));
     }
 
-    /// What to wait for, unless the node has tried all that are deferred.
+    /// What to wait for, unless the node has tried all that the process could miss.
     pub fn await_appends(&mut self) -> Option<Want> {
-        self.ask_for_save_of(self.appends.deferred)
+        self.ask_for_save_of(self.appends.missing)
     }
 
-    /// The same, until it has also said how they went.
+    /// Whether a thread that belongs to no step may defer its own. What declared code makes is shown too early for that.
+    pub fn may_append_unrecorded(&self) -> bool {
+        self.runs_behind_gate() && !self.work.has_deterministic_steps()
+    }
+
+    /// What to wait for, unless the node has said how its own went.
     pub fn await_deferred_outcomes(&mut self) -> Option<Want> {
         self.lead
             .may_lack_answer_to(self.appends.deferred)

@@ -28,6 +28,7 @@ impl<I: RecordedInputs> Session<I> {
             }
             Reply::Values { number, .. } => self.requests.answer(number, Answer::Values(deliveries)),
             Reply::Ready { number, indices } => self.requests.answer(number, Answer::Ready(indices)),
+            Reply::Appending => self.handle_appending(),
             Reply::Appended { number, outcome } => self.handle_appended(number, outcome),
             Reply::Stuck { number, reason } => self.requests.answer(number, Answer::Stuck(reason)),
             Reply::Cluster { number, nodes, shards } => self.requests.answer(number, Answer::Cluster { nodes, shards }),

@@ -273,6 +273,10 @@ impl Work {
         self.steps.keys().copied().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    pub(crate) fn has_deterministic_steps(&self) -> bool {
+        self.steps.values().any(|step| step.deterministic)
+    }
+
     /// Whether it is replaying any call that has been answered, or is about to.
     pub fn has_finished_steps(&self) -> bool {
         self.steps.values().any(|step| step.finished)

@@ -10,19 +10,21 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use rustix::fs::{OFlags, SeekFrom};
 use rustix::process::{Resource, getrlimit};
+use upwell_protocol::TaskId;
 use upwell_protocol::appends::{Append, Appended, FileId, MAX_APPEND_BYTES, Receipt};
 use upwell_protocol::session::Op;
-use upwell_session::{Answer, Want};
+use upwell_session::{Answer, Context, Want};
 
 use super::{OwnInputLog, Recorder, Site, StepInputs, unsynced};
-use crate::state::Machine;
+use crate::state::{Machine, State};
+use crate::threads::exchange::Locked;
 use crate::threads::waiters;
 use crate::{Error, Host, Plain};
 
 /// More inputs than this go ahead by themselves, since they may have to wait for room.
 const MAX_RIDING_BYTES: usize = 1 << 10;
 
-/// How many have been deferred, and how many of those are known to have been tried.
+/// How many deferred ones the process could miss, and how many of those are known to have been tried.
 static DEFERRED: AtomicU64 = AtomicU64::new(0);
 static AWAITED: AtomicU64 = AtomicU64::new(0);
 
@@ -30,13 +32,20 @@ pub struct Handover<'a> {
     pub descriptor: RawFd,
     pub path: &'a [u8],
     pub bytes: &'a [u8],
-    pub site: Site,
-    pub entry: &'a [u8],
-    /// If the append is given back this follows the `entry` in the log, or replaces it if the append `is_deferred`.
-    pub fallback: &'a [u8],
-    pub has_marker: bool,
+    /// Unless it is a thread's that belongs to no step.
+    pub entry: Option<Entry<'a>>,
     pub will_sync: bool,
     pub is_deferred: bool,
+}
+
+/// What says in the input log that an append has been made.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub site: Site,
+    pub bytes: &'a [u8],
+    /// If the append is given back this follows the entry in the log, or replaces it if the append is deferred.
+    pub fallback: &'a [u8],
+    pub has_marker: bool,
 }
 
 pub enum Handed {
@@ -69,42 +78,60 @@ fn identify(descriptor: RawFd) -> Option<FileId> {
     Some(FileId { inode: status.ino(), born_ns })
 }
 
+/// Whether the thread belongs to no step, and may have the node append for it all the same.
+fn is_stray(state: &State, context: Context) -> bool {
+    let session = &state.session;
+    session.work().member(context).is_none() && !session.inputs.is_actor && session.may_append_unrecorded()
+}
+
+/// Returns the step, the inputs that are to go with the append, and those that would give it back.
+fn log_entry(
+    state: &mut Locked,
+    context: Context,
+    Entry { site, bytes, fallback, has_marker }: Entry,
+    is_deferred: bool,
+) -> Option<(Option<TaskId>, Bytes, Bytes)> {
+    let (step, input_stream) = state.session.work().reader(context).filter(|(step, _)| !step.finished)?;
+    // A process that has been restored may have this append ahead of it in the log.
+    if is_deferred && state.session.inputs.open(step.id).input_log.is_replaying(input_stream.id) {
+        return None;
+    }
+    state.session.cut_for_change(false, false);
+    if state.session.inputs.open(step.id).input_log.fresh_bytes() > MAX_RIDING_BYTES {
+        Recorder::send_input_log(state, step.id, Some(has_marker));
+    }
+    let (input_log, key) = (&mut state.session.inputs.open(step.id).input_log, (input_stream.id, site));
+    input_log.has_marker = has_marker;
+    input_log.note_save();
+    let in_its_place = is_deferred.then(|| input_log.sequel(key, fallback));
+    input_log.record(key, |track| track.record_bytes(bytes));
+    let fallback = in_its_place.unwrap_or_else(|| input_log.sequel(key, fallback));
+    Some((Some(step.id), input_log.take_pieces().concat().into(), fallback))
+}
+
 impl Recorder<'_> {
     /// Returns once the append is saved and in its file, or has been given back.
     pub fn append(self, host: &impl Host, handover: Handover) -> Result<Handed, Error> {
-        let Handover { descriptor, path, bytes, site, entry, fallback, has_marker, will_sync, is_deferred } = handover;
+        let Handover { descriptor, path, bytes, entry, will_sync, is_deferred } = handover;
         let is_apt = (1..=MAX_APPEND_BYTES).contains(&bytes.len()) && !OwnInputLog::is_mounted();
         let (Some(session), Some(file)) = (self.0, is_apt.then(|| identify(descriptor)).flatten()) else {
             return Ok(Handed::Not);
         };
-        let exchange = &session.submitter.exchange;
-        let Ok(mut state) = exchange.lock() else { return Ok(Handed::Not) };
+        let (exchange, context) = (&session.submitter.exchange, session.submitter.contexts.get());
         // A change that needs a cut is made by its own process, which can tell that it has gone on from that.
-        let reader = state.session.work().reader(session.submitter.contexts.get());
-        let Some((step, input_stream)) = reader.filter(|(step, _)| !step.finished && !state.session.is_gated()) else {
-            return Ok(Handed::Not);
+        let Some(mut state) = exchange.lock().ok().filter(|it| !it.session.is_gated()) else { return Ok(Handed::Not) };
+        let has_marker = entry.as_ref().is_some_and(|it| it.has_marker);
+        let (step, inputs, fallback) = match entry {
+            Some(entry) if let Some(logged) = log_entry(&mut state, context, entry, is_deferred) => logged,
+            None if is_stray(&state, context) => Default::default(),
+            _ => return Ok(Handed::Not),
         };
-        // A process that has been restored may have this append ahead of it in the log.
-        if is_deferred && state.session.inputs.open(step.id).input_log.is_replaying(input_stream.id) {
-            return Ok(Handed::Not);
-        }
-        state.session.cut_for_change(false, false);
-        if state.session.inputs.open(step.id).input_log.fresh_bytes() > MAX_RIDING_BYTES {
-            Self::send_input_log(&mut state, step.id, Some(has_marker));
-        }
-        let (input_log, key) = (&mut state.session.inputs.open(step.id).input_log, (input_stream.id, site));
-        input_log.has_marker = has_marker;
-        input_log.note_save();
-        let in_its_place = is_deferred.then(|| input_log.sequel(key, fallback));
-        input_log.record(key, |track| track.record_bytes(entry));
-        let fallback = in_its_place.unwrap_or_else(|| input_log.sequel(key, fallback));
-        let inputs = input_log.take_pieces().concat().into();
 
         let nonce = Site::of(&(state.session.caller, SystemTime::now())).0;
         let (size_bytes, [path, bytes]) = (bytes.len(), [path, bytes].map(Bytes::copy_from_slice));
         let append = Append { file, path, nonce, bytes, inputs, has_marker, fallback, is_deferred, will_sync };
-        let Some(ticket) = state.speak().append(Some(step.id), append) else {
-            DEFERRED.fetch_add(1, SeqCst);
+        let Some(ticket) = state.speak().append(step, append) else {
+            Self::note_deferred_append();
             // SAFETY: it has just been described, and is only moved on.
             _ = rustix::fs::seek(unsafe { BorrowedFd::borrow_raw(descriptor) }, SeekFrom::Current(size_bytes as i64));
             return Ok(Handed::Deferred);
@@ -158,6 +185,17 @@ impl Recorder<'_> {
         session.and_then(|session| session.submitter.exchange.lock().ok()).inspect(|_| unsynced::sync());
     }
 
+    /// Whether [`Recorder::append`] would take one of this thread's that has no entry.
+    pub fn may_append_unrecorded(self) -> bool {
+        let Some(session) = self.0 else { return false };
+        session.submitter.exchange.lock().is_ok_and(|state| is_stray(&state, session.submitter.contexts.get()))
+    }
+
+    /// By this worker, or by one whose work it is about to learn of.
+    pub(crate) fn note_deferred_append() {
+        DEFERRED.fetch_add(1, SeqCst);
+    }
+
     /// It takes no lock, and does not allocate.
     pub fn has_deferred_appends() -> bool {
         AWAITED.load(SeqCst) < DEFERRED.load(SeqCst)
@@ -166,6 +204,14 @@ impl Recorder<'_> {
     /// Ahead of whatever could show that they are missing. It needs no cut, and so no other thread.
     pub fn await_appends(self) {
         Self::has_deferred_appends().then(|| self.await_node(Machine::await_appends));
+    }
+
+    /// Ahead of a call, an item or a result.
+    pub fn await_appends_for_output(self) {
+        let state = self.0.filter(|_| Self::has_deferred_appends()).and_then(|it| it.submitter.exchange.lock().ok());
+        if state.is_some_and(|state| !state.session.runs_behind_gate()) {
+            self.await_appends();
+        }
     }
 
     fn await_node(self, ask: impl FnOnce(&mut Machine) -> Option<Want>) {

@@ -206,6 +206,12 @@ pub fn await_appends() {
     await_own_appends();
 }
 
+/// Ahead of a call, an item or a result.
+pub fn await_appends_for_output() {
+    upwell_client::Recorder(crate::inputs::session()).await_appends_for_output();
+    await_own_appends();
+}
+
 /// The engine's own requests do not wait, since the appends' cut may be waiting for those.
 pub fn await_own_appends() {
     if !upwell_interpose::is_claimed() {

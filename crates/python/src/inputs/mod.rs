@@ -14,14 +14,12 @@ mod shim;
 mod variable_entries;
 pub mod variables;
 
-use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use upwell_client::{self as client, Clock, Handed, Handover, OwnInputLog, Site};
+use upwell_client::{self as client, Clock, Entry, Handed, Handover, OwnInputLog, Site};
 use upwell_interpose::{ClockRecorder, Reading};
 use upwell_protocol::appends::Appended;
 use upwell_protocol::session::{InputStream, PutKind};
@@ -254,30 +252,40 @@ impl Recorder {
     }
 
     #[staticmethod]
-    #[expect(clippy::too_many_arguments, reason = "a hot loop calls it")]
     fn append<'py>(
         py: Python<'py>,
-        site: u64,
-        entry: &[u8],
-        fallback: &[u8],
+        entry: Option<(u64, Bound<PyBytes>, Bound<PyBytes>, bool)>,
         descriptor: i32,
-        path: PathBuf,
+        path: &[u8],
         bytes: &[u8],
-        has_marker: bool,
         will_sync: bool,
         is_deferred: bool,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let (host, site, path) = (Interpreter::new(py), Site(site), path.as_os_str().as_bytes());
-        crate::files::cover_reads();
-        crate::nondeterminism::output_gate::prepare_logged_change(Some(&host)).or_raise()?;
-        let handover = Handover { descriptor, path, bytes, site, entry, fallback, has_marker, will_sync, is_deferred };
-        match recorder().map_or(Ok(Handed::Not), |it| it.append(&host, handover)).or_raise()? {
+        let host = Interpreter::new(py);
+        if entry.is_some() {
+            crate::files::cover_reads();
+            crate::nondeterminism::output_gate::prepare_logged_change(Some(&host)).or_raise()?;
+        }
+        let entry = entry.as_ref().map(|(site, bytes, fallback, has_marker)| Entry {
+            site: Site(*site),
+            bytes: bytes.as_bytes(),
+            fallback: fallback.as_bytes(),
+            has_marker: *has_marker,
+        });
+        let handover = Handover { descriptor, path, bytes, entry, will_sync, is_deferred };
+        let append = || recorder().map_or(Ok(Handed::Not), |it| it.append(&host, handover));
+        match if is_deferred { upwell_interpose::exempt(append) } else { append() }.or_raise()? {
             Handed::Not => Ok(py.None().into_bound(py)),
             Handed::Unanswered | Handed::Deferred => true.into_bound_py_any(py),
             Handed::Answered(Appended::Refused) => false.into_bound_py_any(py),
             Handed::Answered(Appended::Failed(errno)) => errno.into_bound_py_any(py),
             Handed::Answered(made) => describe_made(py, made).into_bound_py_any(py),
         }
+    }
+
+    #[staticmethod]
+    fn may_append_unrecorded() -> bool {
+        recorder().is_some_and(|it| it.may_append_unrecorded())
     }
 
     #[staticmethod]

@@ -142,7 +142,7 @@ pub fn save_ahead_of(payload: &Bound<PyAny>) -> PyResult<()> {
     if WRITES_IMAGE.get() {
         return Ok(());
     }
-    crate::files::await_appends();
+    crate::files::await_appends_for_output();
     look_at(payload);
     Nondeterminism::look_at_threads(payload.py())?;
     Nondeterminism::save_ahead(payload.py())
@@ -412,7 +412,7 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn take_at_reply(py: Python) -> PyResult<bool> {
-        crate::files::await_appends();
+        crate::files::await_appends_for_output();
         crate::inputs::sync_own_appends();
         look_at_code();
         let _unheard = BEFORE_OUTPUT.lock().take();

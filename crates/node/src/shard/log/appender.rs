@@ -154,6 +154,7 @@ impl Appender {
         }
         if is_deferred {
             shard_log.hold_from(shard_log.held().or(holds));
+            shard_log.last_unawaited = lsn;
         } else {
             shard_log.flush_by(Mark::Replicated, lsn, AT_ONCE);
         }

@@ -37,7 +37,7 @@ pub(crate) struct ShardLog {
     awaited: Lsn,
     /// The end of the log when a caller was last refused.
     pub last_refusal: Lsn,
-    /// The last submission that a worker has gone on from with no wait.
+    /// The last submission or append that a worker has gone on from with no wait.
     pub last_unawaited: Lsn,
     /// For each worker, the end of the log when it last added to that or was told anything.
     known_to: Map<SessionId, Lsn>,
@@ -296,6 +296,9 @@ impl ShardLog {
     pub fn warn_if_unsaved(&self, cx: &mut Context, worker: SessionId, lsn: Lsn) {
         if lsn > Lsn(0) && !self.has_reached(Mark::Replicated, lsn) {
             cx.reply(worker, Reply::Unsaved);
+            if self.held.is_some_and(|held| held <= lsn) {
+                cx.reply(worker, Reply::Appending);
+            }
         }
     }
 

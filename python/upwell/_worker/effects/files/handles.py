@@ -501,7 +501,7 @@ class Handle:
             self._go_live(may_create=True)
             if self._flags & os.O_APPEND and outside.is_stray():
                 return self._note_appended(appends.append(self.descriptor, self._name, data))
-            return self._note_appended(write(self.descriptor, data))
+            return self._note_appended(self._append_unrecorded(data) or write(self.descriptor, data))
         if outside.may_write_otherwise():
             self._checksum = zlib.crc32(own_addresses.as_at_first(data), self._checksum)
         if not self._is_author:
@@ -512,6 +512,25 @@ class Handle:
             return write(self.descriptor, data)
         lseek(self.descriptor, len(data), os.SEEK_CUR)
         return len(data)
+
+    def _append_unrecorded(self, data: Any) -> int:
+        """For a task's thread that has no input log. Its own write would wait for a save. Returns 0 if it must."""
+        if not (owned.is_log(self._flags) and self.path and Recorder.may_append_unrecorded()):
+            return 0
+        if (run := self._run) and run.may_defer(data) and run.defer(None, self.path, data) is not None:
+            self._is_estimated = True
+            return len(data)
+        had_appended, self._has_appended = self._has_appended, True
+        disk = self._present_disk() if had_appended else ()
+        if not disk or not (made := node_appends.hand_over_unrecorded(self.descriptor, self.path, data)):
+            return 0
+        self._begin_run(made)
+        return made[1]
+
+    def _begin_run(self, made: tuple[int, int, bytes]) -> None:
+        position, count, self._receipt = made
+        end = lseek(self.descriptor, position + count, os.SEEK_SET)
+        self._run = node_appends.Run(self.descriptor, self._present_disk(), self.inode, end)
 
     def _note_appended(self, size_bytes: int) -> int:
         if self._name in owned.appended:
@@ -721,13 +740,12 @@ class Handle:
         if not isinstance(made, tuple):
             self._refused_writer = _writer() if made is node_appends.NOT_MADE else None
             return 0
-        position, count, self._receipt = made
-        lseek(self.descriptor, position + count, os.SEEK_SET)
+        position, count, _ = made
+        self._begin_run(made)
         if syncs:
             request.carry_out(self.sync, lambda _: self._written(count, position + count))
         else:
             request.settle(self._written(count, position + count))
-            self._run = node_appends.Run(self.descriptor, disk, self.inode, position + count)
         return count
 
     def _write_by_itself(self, request: Request, data: Any, *, has_news: bool) -> int:

@@ -10,8 +10,9 @@ waits for it instead.
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
-import pickle
+from pickle import dumps
 from time import monotonic
 from typing import Any
 
@@ -24,7 +25,7 @@ NOT_MADE = False
 """The outcome of one that was given back to a living worker..."""
 MAY_BE_MADE = None
 """...and of one that was given back by a node that cannot tell, or to a worker that never heard of it."""
-_FALLBACK = pickle.dumps(MAY_BE_MADE)
+_FALLBACK = dumps(MAY_BE_MADE)
 _MAX_DEFERRED, _MAX_DEFERRED_BYTES = 1024, 1 << 20
 """After so many one is waited for, which brings any error to the program..."""
 _LEAST_FREE_BYTES = 64 << 20
@@ -34,6 +35,8 @@ _ROOM_LOOK_GAP_S = 0.05
 
 Intent = tuple[int, int, disks.Disk, int]
 """The file's size just before, the size of the append, and the file's disk and inode."""
+
+_encoded = functools.lru_cache(256)(os.fsencode)
 
 
 class Run:
@@ -54,11 +57,12 @@ class Run:
             self._credit *= free_bytes(self._descriptor) >= _LEAST_FREE_BYTES
         return self._credit > 0 and len(data) <= self._credit_bytes and not Nondeterminism.has_drawn()
 
-    def defer(self, site: int, path: str, data: Any, *, has_marker: bool) -> int | None:
+    def defer(self, site: int | None, path: str, data: Any, *, has_marker: bool = False) -> int | None:
         """Returns its position if nobody else is appending. None if it is to be waited for after all."""
-        position = self._end
-        entry, fallback = pickle.dumps((len(data), self._disk, self._inode)), pickle.dumps([self._disk, position])
-        if not Recorder.append(site, entry, fallback, self._descriptor, path, bytes(data), has_marker, False, True):
+        position, entry = self._end, None
+        if site is not None:
+            entry = site, dumps((len(data), self._disk, self._inode)), dumps([self._disk, position]), has_marker
+        if not Recorder.append(entry, self._descriptor, _encoded(path), bytes(data), False, True):
             return None
         self._credit -= 1
         self._credit_bytes -= len(data)
@@ -72,7 +76,9 @@ def hand_over(
     """Returns its position, its size and a receipt. Otherwise the worker is to go on with the request by itself."""
 
     def ask(site: int, entry: bytes, has_marker: bool) -> tuple[int, int, bytes] | int | None:
-        return Recorder.append(site, entry, _FALLBACK, descriptor, path, bytes(data), has_marker, syncs, False)
+        return Recorder.append(
+            (site, entry, _FALLBACK, has_marker), descriptor, _encoded(path), bytes(data), syncs, False
+        )
 
     answer = request.hand_over(intent, ask, name, is_last_save=not syncs)
     if answer is None or isinstance(answer, tuple):
@@ -86,6 +92,14 @@ def hand_over(
     if answer:  # This process has gone on from a cut.
         attached().session.flush()
     return outcome
+
+
+def hand_over_unrecorded(descriptor: int, path: str, data: Any) -> tuple[int, int, bytes] | None:
+    """The same for a thread that has no input log."""
+    answer = Recorder.append(None, descriptor, _encoded(path), bytes(data), False, False)
+    if type(answer) is int:
+        raise OSError(answer, os.strerror(answer))
+    return answer if isinstance(answer, tuple) else None
 
 
 def find(path: str | None, disk: disks.Disk, size_bytes: int, data: bytes) -> int:
