@@ -40,6 +40,7 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     // A congestion's queues outlast it. The time that they take counts towards the recovery.
     let draining = sim.drain_queues()?;
     sim.require(Promise::Recovery, RECOVERY_LIMIT.saturating_sub(draining), Simulation::is_whole)?;
+    sim.forbid_idleness();
     finish_work(sim)?;
 
     sim.note("half of the retention passes, and a new driver reads what was written down");

@@ -14,6 +14,7 @@ mod client;
 mod cluster;
 mod context;
 mod fault;
+mod idleness;
 mod nemesis;
 mod oracle;
 mod outage;

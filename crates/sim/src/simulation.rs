@@ -8,6 +8,7 @@ use crate::client::Driver;
 use crate::cluster::{Host, address_of};
 use crate::context::{Activity, Context, DriverId, Event, HostId};
 use crate::fault::{Death, Fault};
+use crate::idleness::{self, Idleness};
 use crate::oracle::{Oracle, Promise, Violation};
 use crate::setup::Setup;
 use crate::trace::{Detail, Trace};
@@ -30,6 +31,8 @@ pub struct Simulation {
     /// When the last of the faults so far ends.
     calm_from: Time,
     clock_jumps: Duration,
+    /// From when the cluster has recovered from its last fault.
+    idleness: Option<Idleness>,
 }
 
 impl Simulation {
@@ -39,7 +42,7 @@ impl Simulation {
         let hosts: Vec<_> = (0..setup.machines.len()).map(|id| Host::new(id, &setup)).collect();
         hosts.iter().for_each(|host| cx.after_about(Duration::from_millis(50), Event::Boot(host.id)));
         let (drivers, events, calm_from, clock_jumps, has_operator) = Default::default();
-        Simulation { setup, has_operator, hosts, drivers, cx, events, calm_from, clock_jumps }
+        Simulation { setup, has_operator, hosts, drivers, cx, events, calm_from, clock_jumps, idleness: None }
     }
 
     pub fn now(&self) -> Time {
@@ -171,6 +174,7 @@ impl Simulation {
                 return Ok(false);
             }
             self.run_for(CHECK_INTERVAL)?;
+            self.look_for_idleness()?;
             if self.has_operator && self.cx.rng.percent(RETRY_PERCENT) {
                 self.retry_quarantined();
             }
@@ -179,6 +183,24 @@ impl Simulation {
             }
         }
         Ok(true)
+    }
+
+    /// From now on no task may wait beside an idle core.
+    pub fn forbid_idleness(&mut self) {
+        self.idleness = Some(Idleness::default());
+    }
+
+    fn look_for_idleness(&mut self) -> Result<(), Violation> {
+        let now = self.now();
+        let Some(mut idleness) = self.idleness.take_if(|it| it.look_at <= now) else { return Ok(()) };
+        let view = self.view().filter(|_| self.is_whole());
+        let is_sound = |node| view.as_ref().is_some_and(|it| it.working(node).is_some() && it.slowness(node).is_none());
+        let processes = self.members().filter_map(|host| Some((host.id, host.process.as_ref()?)));
+        let sound = processes.filter(|(_, process)| is_sound(process.peer.node));
+        let accounts = sound.map(|(host, process)| (host, process.account(&idleness::query(), &self.cx)));
+        let verdict = idleness.look(now, accounts.collect());
+        self.idleness = Some(idleness);
+        verdict
     }
 
     /// Whether the voters have a doubt that no node could ever settle, and that the faults have given them cause for.

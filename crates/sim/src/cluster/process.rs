@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use upwell_node::{Config, Input, Node, Output};
 use upwell_protocol::session::Reply;
-use upwell_protocol::watch::{Query, State};
+use upwell_protocol::watch::{Account, Query, State};
 use upwell_protocol::{BlobId, DiskImage, DiskOp, DiskSpace, Duration, Need, Peer, SessionId, Status, TaskId, Time};
 
 use super::blobs::Blobs;
@@ -107,13 +107,13 @@ impl Process {
         self.node.status()
     }
 
+    pub fn account(&self, query: &Query, cx: &Context) -> Account {
+        self.node.account(cx.now() + self.clock_offset, query)
+    }
+
     pub fn has_work_item(&self, work_item: TaskId, cx: &Context) -> bool {
         let query = Query { about: Some(work_item.result(0)), ..Query::default() };
-        self.node
-            .account(cx.now() + self.clock_offset, &query)
-            .work_items
-            .iter()
-            .any(|it| !matches!(it.state, State::Dead(_)))
+        self.account(&query, cx).work_items.iter().any(|it| !matches!(it.state, State::Dead(_)))
     }
 
     pub fn blob_count(&self) -> usize {

@@ -24,6 +24,8 @@ pub enum Promise {
     Collection,
     #[error("copies go where they fit, and what is dropped makes room")]
     Room,
+    #[error("no task waits beside an idle core")]
+    Work,
     #[error("the cluster recovers")]
     Recovery,
     #[error("a node keeps its contracts with its runtime and its clients")]

@@ -13,6 +13,7 @@ mod overtaking;
 mod panics;
 mod round_trips;
 mod sickness;
+mod spreading;
 mod values;
 mod work_items;
 
