@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use upwell_protocol::{Class, Duration, NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
+use upwell_protocol::{Class, Duration, Load, NodeId, Outlook, Overdue, PlacementMessage, Time, View, Want};
 use upwell_scheduler::Global;
 
 use crate::shard::Ticket;
@@ -51,6 +51,15 @@ pub(crate) fn answer(
         PlacementMessage::Changes { since, load, outlook } => {
             (!global.handle_changes(now, from, since, &load, outlook)).then_some(PlacementMessage::ReportAll)
         }
+        PlacementMessage::StrainedReport { since: None, load, outlook, strain } => {
+            global.handle_report(now, from, Load { strain, ..*load }, outlook);
+            None
+        }
+        PlacementMessage::StrainedReport { since: Some(since), load, outlook, strain } => {
+            let changes = Load { strain, ..*load };
+            (!global.handle_changes(now, from, since, &changes, outlook)).then_some(PlacementMessage::ReportAll)
+        }
+        PlacementMessage::Rebalance { .. } => None,
         PlacementMessage::Spillback { ticket, wants } => {
             let grants = wants.iter().map(|want| grant(ticket, want, None, Duration::ZERO)).collect();
             Some(PlacementMessage::Credit { ticket, grants })
@@ -85,6 +94,7 @@ pub(crate) fn answer(
         | PlacementMessage::ReportAll
         | PlacementMessage::SaveUp { .. }
         | PlacementMessage::Credit { .. }
+        | PlacementMessage::Vacancies { .. }
         | PlacementMessage::Surveyed { .. } => None,
     }
 }

@@ -238,6 +238,39 @@ pub enum PlacementMessage {
         ticket: u64,
         wants: Vec<(Want, Option<Overdue>, Duration)>,
     },
+    /// In place of any other report, from a node that has a [`Strain`]. With `since`, it has only the changes.
+    StrainedReport {
+        since: Option<u32>,
+        load: Box<Load>,
+        outlook: Outlook,
+        strain: Strain,
+    },
+    /// From a node that could pass on running actors. Each is to go only where its share of the cores would be larger.
+    Rebalance {
+        want: Want,
+        /// How many the node has in all. `None` if they would be better off on any node with room.
+        actors: Option<u32>,
+    },
+    /// The answer.
+    Vacancies {
+        shape: Shape,
+        grants: Vec<(NodeId, u32)>,
+    },
+}
+
+/// Why a node has less to offer than its free resources say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strain {
+    /// Actors keep cores busy that they have not reserved.
+    pub is_crowded: bool,
+    /// It has no worker to spare, and none comes.
+    pub is_cold: bool,
+    /// The node itself is kept waiting for a core.
+    pub is_starved: bool,
+    /// The CPU that displaced actors have asked for, but have left to tasks or could not have.
+    pub owed_cpu: i64,
+    /// How much of that new actors may not have.
+    pub withheld_cpu: i64,
 }
 
 /// All that a global scheduler knows about a node.
@@ -256,12 +289,16 @@ pub struct Load {
     /// The names of those, if the node is keeping track.
     #[serde(skip)]
     pub changed: Option<BTreeSet<String>>,
+    /// It travels in a [`PlacementMessage::StrainedReport`].
+    #[serde(skip)]
+    pub strain: Strain,
 }
 
 impl Load {
     /// The same for two loads of one node only if they are equal.
     pub fn outline(&self) -> impl Eq + use<> {
-        (self.free.cpu, self.capacity.cpu, self.queued, self.actors, self.is_overflowing, self.generation)
+        let Load { queued, actors, is_overflowing, generation, strain, .. } = *self;
+        (self.free.cpu, self.capacity.cpu, queued, actors, is_overflowing, generation, strain)
     }
 
     /// Some of these have been taken or given back.
