@@ -268,6 +268,7 @@ impl Global {
             if is_in_bundle { self.nodes.get(&asker).map(|it| &it.reported.capacity) } else { total(asker) };
         let may_stay = suits(asker) && !overdue.is_some_and(|it| it.must_leave);
         let asker_slots = asker_has.filter(|_| may_stay).map_or(0, |has| slots(has, needs));
+        let may_wait_at_home = want.shape.class == Class::Task && asker_slots > 0;
         let mut candidates = Vec::new();
         for (node, account) in &mut self.nodes {
             if account.credit_ends_at.is_some_and(|at| now >= at) && account.next_report != NextReport::Requested {
@@ -280,7 +281,8 @@ impl Global {
             if total(*node).is_some_and(|total| is_in_bundle || total.covers(needs))
                 && suits(*node)
                 && overdue.is_none_or(|it| !it.is_for_good || account.has_unlent_room_for(needs))
-                && !(account.reported.is_overflowing && want.shape.class == Class::Task && asker_slots > 0)
+                && !(account.reported.is_overflowing && may_wait_at_home)
+                && !(account.reported.strain.is_crowded && may_wait_at_home && overdue.is_none())
                 && !account.holds_back(want, overdue)
                 && !(want.shape.class == Class::Actor && self.displaced_actors.claim(now, &account.reported, needs))
                 && (*node != asker || want.shape.class != Class::Task)
@@ -359,7 +361,7 @@ fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool
     };
     // Tasks come and go too fast to place an actor by them.
     let crowding = |load: &Load| match shape.class {
-        Class::Task => (0, Reverse(load.free.cpu)),
+        Class::Task => (load.strain.is_crowded.into(), Reverse(load.free.cpu)),
         Class::Actor | Class::DisplacedActor => (load.actors, Reverse(load.capacity.cpu)),
     };
     // Tasks that go to one node share packets and saves at both ends. Half of its room is left for other askers.
@@ -452,7 +454,7 @@ fn slots(have: &Resources, needs: &Resources) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::{Shape, SpillBatch};
+    use upwell_protocol::{Shape, SpillBatch, Strain};
 
     use super::*;
 
@@ -481,6 +483,11 @@ mod tests {
             global.handle_report(Time(0), NodeId(node), load, Outlook::default());
         }
         global
+    }
+
+    fn report_strain(global: &mut Global, node: u32, strain: Strain) {
+        let load = Load { strain, ..global.nodes[&NodeId(node)].reported.clone() };
+        global.handle_report(Time(0), NodeId(node), load, Outlook::default());
     }
 
     #[test]
@@ -556,6 +563,13 @@ mod tests {
             Outlook::default(),
         );
         assert_eq!(grant(&mut global, Time(0), Class::Task, 40), [(3, 20)]);
+    }
+
+    #[test]
+    fn a_crowded_node_is_not_taken_for_free() {
+        let mut global = cluster(&[0, 4, 1]);
+        report_strain(&mut global, 2, Strain { is_crowded: true, ..Strain::default() });
+        assert_eq!(grant(&mut global, Time(0), Class::Task, 2), [(3, 1)]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! A node's dealings with the pool of global schedulers.
 
-use upwell_protocol::{Duration, Load, NodeId, Outlook, PlacementMessage, Time, View};
+use upwell_protocol::{Duration, Load, NodeId, Outlook, PlacementMessage, Strain, Time, View};
 
 use crate::Local;
 
@@ -8,6 +8,8 @@ use crate::Local;
 const REPORT_GAP: Duration = Duration::from_millis(10);
 /// Cores fall free and are taken all the time, and without a long queue here that is less pressing news.
 const CALM_REPORT_GAP: Duration = Duration::from_millis(40);
+/// A crowded node is granted only tasks that are overdue, and even so must report before it is taken to have stopped.
+const CROWDED_REPORT_GAP: Duration = Duration::from_millis(100);
 /// An unchanged one is repeated this often, for schedulers that are new or missed it.
 const REPORT_REFRESH: Duration = Duration::from_secs(1);
 /// Each bundle is a few resources of its own. A node with more than this reports only those that have changed...
@@ -102,6 +104,9 @@ impl Reporter {
         *at + match is_calm {
             _ if self.all_due_at == Time(0) => CALM_REPORT_GAP,
             _ if last.outline() == load.outline() => REPORT_REFRESH,
+            true if load.strain.is_crowded && (last.strain, last.actors) == (load.strain, load.actors) => {
+                CROWDED_REPORT_GAP
+            }
             true => CALM_REPORT_GAP,
             false => REPORT_GAP,
         }
@@ -120,13 +125,18 @@ impl Reporter {
             }
             load
         };
-        if let Some((since, load)) = since.zip(changes) {
-            return PlacementMessage::Changes { since, load: shown(load), outlook };
+        let (since, changes) = since.zip(changes).unzip();
+        if since.is_none() {
+            self.all_due_at = now + FULL_REPORT_GAP;
         }
-        self.all_due_at = now + FULL_REPORT_GAP;
-        match outlook == Outlook::default() {
-            true => PlacementMessage::Report(shown(load.clone())),
-            false => PlacementMessage::BusyReport(shown(load.clone()), outlook),
+        let (strain, load) = (load.strain, shown(changes.unwrap_or_else(|| load.clone())));
+        match since {
+            _ if strain != Strain::default() => {
+                PlacementMessage::StrainedReport { since, load: load.into(), outlook, strain }
+            }
+            Some(since) => PlacementMessage::Changes { since, load, outlook },
+            None if outlook == Outlook::default() => PlacementMessage::Report(load),
+            None => PlacementMessage::BusyReport(load, outlook),
         }
     }
 }

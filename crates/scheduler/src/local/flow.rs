@@ -66,6 +66,7 @@ impl Local {
             && *mobility == Mobility::Free
             && queue.run_time >= BULK_MOVE_WORK
             && can_flow(shape)
+            && !self.load.strain.is_crowded
     }
 
     /// From the first sign of lasting spillback, so that the first spill targets too are found for spill batches.

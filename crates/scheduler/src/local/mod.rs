@@ -1,6 +1,7 @@
 //! One node's resources, and the work items that wait for them.
 
 mod blocked;
+mod crowd;
 mod flow;
 mod level;
 mod order;
@@ -22,6 +23,7 @@ use upwell_protocol::{
 
 use self::blocked::Blocked;
 pub use self::blocked::Spell;
+use self::crowd::Crowd;
 pub use self::level::Function;
 use self::order::Choice;
 use self::pace::Pace;
@@ -38,6 +40,9 @@ use crate::gpus::Gpus;
 
 /// A work item that has been passed on twice waits this long for each further move, and goes only to an idle core.
 const RELUCTANCE: Duration = Duration::from_secs(1);
+/// A crowded node has many slots for brief tasks, and no processor time to spare for moving them. So they leave only
+/// once they have waited this long.
+const CROWDED_WAIT: Duration = Duration::from_millis(500);
 /// A report lists what tasks hold once they have run for this long.
 pub(crate) const LASTING: Duration = Duration::from_millis(50);
 /// How many queues a report names. They are the longest.
@@ -89,6 +94,7 @@ pub struct Local {
     retry_at: Option<Time>,
     blocked: Blocked,
     pace: Pace,
+    crowd: Crowd,
     unstaffed: usize,
     next_starved_turn: Time,
     costs: Costs,
@@ -120,6 +126,7 @@ impl Local {
             retry_at: None,
             blocked,
             pace,
+            crowd: Crowd::new(cores),
             unstaffed: 0,
             next_starved_turn,
             costs,
@@ -147,6 +154,25 @@ impl Local {
         self.unstaffed = count;
     }
 
+    /// An actor's call has ended, and took so much processor time.
+    pub fn note_actors_work(&mut self, work: Duration) {
+        self.crowd.note_work(work);
+    }
+
+    /// Call in every turn. `count_busy` says how many actors are in a call.
+    pub fn poll_crowd(&mut self, now: Time, count_busy: impl FnOnce() -> usize) {
+        self.crowd.poll(now, count_busy);
+        self.load.strain.is_crowded = self.crowd.extra_cpu > 0;
+    }
+
+    /// Whether these tasks have the extra slots of a crowded node.
+    fn joins_crowd(&self, (shape, ..): &Key, queue: &Queue) -> bool {
+        self.crowd.extra_cpu > 0
+            && shape.class == Class::Task
+            && (1..=UNIT.min(self.load.capacity.cpu)).contains(&shape.resources.cpu)
+            && queue.fits_in_a_time_slice()
+    }
+
     pub fn move_time(&self) -> Duration {
         self.costs.move_time()
     }
@@ -165,7 +191,8 @@ impl Local {
 
     /// Whether all that waits here will have run before a task from elsewhere could arrive.
     pub fn is_calm(&self) -> bool {
-        self.queues.iter().all(|((_, mobility, _), queue)| match mobility {
+        self.queues.iter().all(|(key @ (_, mobility, _), queue)| match mobility {
+            _ if self.joins_crowd(key, queue) => true,
             Mobility::ForwardedTask => queue.is_short_visit(self.costs, self.task_cores()),
             _ => queue.is_short(self.costs, self.task_cores()),
         })
@@ -318,7 +345,7 @@ impl Local {
             bundles.for_each(|(bundle_slot, _)| self.gpus.release(bundle_slot));
             return false;
         }
-        let overtaken = self.queues.iter().filter(|(key, queue)| !queue.has_claim && !self.has_room_for(key));
+        let overtaken = self.queues.iter().filter(|(key, queue)| !queue.has_claim && !self.has_room_for(key, queue));
         let overtaken = Vec::from_iter(overtaken.map(|(key, _)| key.clone()));
         overtaken.into_iter().for_each(|key| self.note_overtaken(self.shares.now, key));
         bundles.for_each(|(bundle_slot, resources)| self.shares.reserve(bundle_slot, resources));
@@ -402,6 +429,7 @@ impl Local {
                 _ if !self.load.capacity.covers(&shape.resources) => return Some((key, queue, since)),
                 Mobility::Settled => return None,
                 Mobility::Reluctant => since + RELUCTANCE,
+                _ if self.joins_crowd(key, queue) => since + CROWDED_WAIT,
                 Mobility::ForwardedTask => queue.visit_ends_at(self.costs, self.task_cores()),
                 Mobility::Free => self.asks_at(key, queue, queue.overflows_at(self.costs, self.task_cores())),
             };
@@ -443,13 +471,14 @@ impl Local {
 
     /// Gives up a work item of the kind that credit was asked for, if one is still waiting.
     pub fn surrender(&mut self, now: Time, want: &Want, program: CallerId) -> Option<TaskId> {
-        let is_willing = |mobility, queue: &Queue, at| {
-            at <= now || (mobility == Mobility::Free && !queue.is_worth_keeping(self.costs, self.task_cores()))
+        let is_willing = |key: &Key, queue: &Queue, at| {
+            let would_stay = self.joins_crowd(key, queue) || queue.is_worth_keeping(self.costs, self.task_cores());
+            at <= now || (key.1 == Mobility::Free && !would_stay)
         };
         let mut alike = self.movable().filter(|(key, queue, _)| {
             key.2 == program && key.0 == want.shape && (!want.may_queue || self.may_queue(key, queue))
         });
-        let key = alike.find(|((_, mobility, _), queue, at)| is_willing(*mobility, queue, *at))?.0.clone();
+        let key = alike.find(|(key, queue, at)| is_willing(key, queue, *at))?.0.clone();
         drop(alike);
         self.spillback.note_passed();
         self.pop_with(&key, Queue::pop_shallowest)

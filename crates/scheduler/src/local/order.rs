@@ -104,10 +104,14 @@ impl Local {
         })
     }
 
-    pub(super) fn has_room_for(&self, (shape, mobility, _): &Key) -> bool {
+    pub(super) fn has_room_for(&self, key @ (shape, mobility, _): &Key, queue: &Queue) -> bool {
         let is_free = match shape.class {
             Class::Task if *mobility == Mobility::OversubscribedTask => {
                 shape.resources.cpu <= self.load.free.cpu + OVERSUBSCRIBED_TASK_CPU
+            }
+            Class::Task if self.joins_crowd(key, queue) => {
+                shape.resources.cpu <= self.load.free.cpu + self.crowd.extra_cpu
+                    && self.load.free.covers_other(&shape.resources)
             }
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
@@ -128,7 +132,7 @@ impl Local {
         self.retry_at.take_if(|at| *at <= now);
         let are_enough_starting = self.unstaffed >= MAX_UNSTAFFED || self.pace.is_full();
         let may_start = |(key, queue): &(&Key, &Queue)| {
-            self.has_room_for(key)
+            self.has_room_for(key, queue)
                 && !(are_enough_starting && is_coreless(&key.0))
                 && queue.depth_at(End::Deepest) >= least_depth
         };
@@ -169,12 +173,20 @@ impl Local {
             && key.0.constraints.priority != Conditions::BEGUN
             && (queue.depth_at(End::Oldest) < queue.depth_at(End::Deepest)
                 || self.is_held_back(key, queue.depth_at(End::Oldest)));
-        let (key, end) = match is_turn_spent {
+        // Each episode of a loop is deeper than the last, so whoever lagged would wait longest.
+        let is_backlog = least_depth == 0
+            && self.joins_crowd(key, queue)
+            && now - queue.oldest_since() >= OVERDUE
+            && key.0.constraints.priority != Conditions::BEGUN
+            && !self.is_held_back(key, queue.depth_at(End::Oldest));
+        let (key, end) = match is_turn_spent || is_backlog {
             true => (key, End::Oldest),
             false => (self.forwarded_tasks_before(now, key).filter(|_| least_depth == 0).unwrap_or(key), End::Deepest),
         };
         let is_overtaken = |(other, queue): &(&Key, &Queue)| {
-            !queue.has_claim && !self.has_room_for(other) && (self.rank(now, &field, other, queue), *other) < place
+            !queue.has_claim
+                && !self.has_room_for(other, queue)
+                && (self.rank(now, &field, other, queue), *other) < place
         };
         let overtaken = Vec::from_iter(self.queues.iter().filter(is_overtaken).map(|(other, _)| other.clone()));
         let (depth, key) = (self.queues[key].depth_at(end), key.clone());

@@ -12,6 +12,7 @@ use crate::cost::{BULK_MOVE_WORK, Costs, LEAST_MOVE_TIME};
 const LONG_TIMEOUT: Duration = Duration::from_millis(200);
 /// A queue of trifles is left to drain, unless none has started for this long, because other work has the cores.
 pub(super) const STALL: Duration = Duration::from_millis(3);
+const LONGEST_TIME_SLICE: Duration = Duration::from_millis(10);
 
 /// Work items by depth. Running the deepest first finishes subtrees, which bounds how many parents are blocked; passing
 /// on the shallowest gives another node the most work for one move.
@@ -130,6 +131,10 @@ impl Queue {
 
     pub fn is_short_visit(&self, costs: Costs, cores: u32) -> bool {
         self.quick_time * self.len / cores < 2 * costs.move_time()
+    }
+
+    pub fn fits_in_a_time_slice(&self) -> bool {
+        self.quick_time <= LONGEST_TIME_SLICE
     }
 
     pub fn is_dear_to_move(&self, costs: Costs) -> bool {

@@ -230,6 +230,8 @@ impl Executor {
         }
         self.backoffs.retain(|_, until| *until > cx.now);
         lateness::report(cx, shard_log, self);
+        let count_busy = || self.instances.values().filter(|instance| !instance.in_flight.is_empty()).count();
+        self.worker_pool.local.poll_crowd(cx.now, count_busy);
         while let Some(actor) = self.checkpoints.poll(cx.now) {
             match self.instances.get_mut(&actor).is_some_and(ActorInstance::grant_checkpoint) {
                 true => self.pump(cx, shard_log, blob_replicator, actor),
@@ -630,6 +632,9 @@ impl Executor {
             self.pooling.start(task.caller.shard);
         }
         let instance = self.instances.get(&id.work_item).zip(shard_log.tables().work_item(id.work_item));
+        if instance.is_some() {
+            self.worker_pool.local.note_actors_work(Duration::from_micros(finish.work_us.into()));
+        }
         let partial = finish
             .checkpoint
             .take_if(|_| id.index > 0 && instance.is_some_and(|(it, work_item)| it.is_catching_up(work_item)));

@@ -155,6 +155,38 @@ fn a_settled_work_item_leaves_only_if_actors_hold_its_cores() {
     assert_eq!(local.surplus_at(), Some(Time(0)));
 }
 
+/// One core, on which twenty actors have been in calls for two seconds, and have computed for this part of the time.
+fn among_actors(work_share: f32) -> (Local, Time) {
+    let (mut local, mut now, gap) = (Local::new(Resources::cpus(1)), Time(0), Duration::from_millis(100));
+    for _ in 0..20 {
+        now = now + gap;
+        local.note_actors_work(gap.mul_f32(work_share));
+        local.poll_crowd(now, || 20);
+    }
+    (local, now)
+}
+
+#[test]
+fn only_brief_tasks_among_actors_that_compute_get_more_slots() {
+    let count_starts = |work_share, takes| {
+        let (mut local, now) = among_actors(work_share);
+        (0..20).for_each(|it| local.push(now, arrival(work_item(it), one_cpu(Class::Task), 0, takes), Mobility::Free));
+        std::iter::from_fn(|| local.start(now)).count()
+    };
+    assert_eq!([count_starts(0.5, BRIEF_TASK), count_starts(0.01, BRIEF_TASK), count_starts(0.5, OVERDUE)], [8, 1, 1]);
+}
+
+#[test]
+fn a_crowded_node_keeps_its_brief_tasks_and_runs_the_overdue_in_order() {
+    let (mut local, now) = among_actors(0.5);
+    for depth in 0..4 {
+        let task = arrival(work_item(depth.into()), one_cpu(Class::Task), depth, BRIEF_TASK);
+        local.push(now + BRIEF_TASK * depth.into(), task, Mobility::Free);
+    }
+    assert_eq!(local.surplus_at(), Some(now + CROWDED_WAIT));
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| local.start(now + 2 * OVERDUE))), [0, 1, 2, 3].map(work_item));
+}
+
 const HERE: ShardId = ShardId(1);
 const SPILL_TARGET: NodeId = NodeId(2);
 const BRIEF_TASK: Duration = Duration::from_micros(500);
