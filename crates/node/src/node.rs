@@ -393,6 +393,9 @@ impl Node {
             PlacementMessage::SaveUp { group, max_wait } => {
                 self.with_shard(now, self.id().shard(), |shard, _| shard.expect_group(now, group, max_wait));
             }
+            PlacementMessage::Vacancies { shape, grants } => {
+                self.with_shard(now, self.id().shard(), |shard, cx| shard.handle_vacancies(cx, &shape, grants));
+            }
             PlacementMessage::Credit { ticket, grants } => {
                 let Ticket { shard, number } = ticket.into();
                 self.with_shard(now, shard, |shard, cx| shard.handle_credit(cx, number, grants));

@@ -59,7 +59,14 @@ pub(crate) fn answer(
             let changes = Load { strain, ..*load };
             (!global.handle_changes(now, from, since, &changes, outlook)).then_some(PlacementMessage::ReportAll)
         }
-        PlacementMessage::Rebalance { .. } => None,
+        PlacementMessage::Rebalance { want, actors } => {
+            let suits = want.shape.constraints.filter(view, &want.shape.resources);
+            let is_better =
+                |node| node != from && view.slowness(node).is_none() && view.living(node).is_some_and(&suits);
+            let asked = (&want, actors, total(from)?.cpu);
+            let grants = global.grant_vacancies(now, asked, |node| total(node).filter(|_| is_better(node)));
+            Some(PlacementMessage::Vacancies { shape: want.shape.clone(), grants })
+        }
         PlacementMessage::Spillback { ticket, wants } => {
             let grants = wants.iter().map(|want| grant(ticket, want, None, Duration::ZERO)).collect();
             Some(PlacementMessage::Credit { ticket, grants })

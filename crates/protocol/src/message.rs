@@ -301,6 +301,16 @@ impl Load {
         (self.free.cpu, self.capacity.cpu, queued, actors, is_overflowing, generation, strain)
     }
 
+    /// What is free for new actors and groups.
+    pub fn vacant(&self) -> Resources {
+        let withheld_cpu = self.strain.withheld_cpu.min(self.free.cpu).max(0);
+        Resources { cpu: self.free.cpu - withheld_cpu, other: self.free.other.clone() }
+    }
+
+    pub fn has_vacancy_for(&self, needs: &Resources) -> bool {
+        self.free.covers(needs) && (needs.cpu == 0 || needs.cpu <= self.free.cpu - self.strain.withheld_cpu)
+    }
+
     /// Some of these have been taken or given back.
     pub fn note_change(&mut self, changed: &Resources) {
         self.generation = self.generation.wrapping_add(u32::from(!changed.other.is_empty()));

@@ -14,6 +14,8 @@ const MAX_EXTRA_IDLE: usize = 16;
 /// Each time that a tenant comes back for a worker that was replaced, one more is kept, up to this many.
 const MAX_REGULARS: usize = 512;
 const IDLE_LIFETIME: Duration = Duration::from_secs(30);
+/// A worker is forked in some milliseconds, once its template is running.
+const LONGEST_START: Duration = Duration::from_secs(2);
 
 pub struct Pool {
     /// How many workers are kept even when there is nothing to do.
@@ -26,6 +28,8 @@ pub struct Pool {
     /// Whose those were, lately.
     turned_out: VecDeque<Tenant>,
     regulars: usize,
+    /// When the latest worker came.
+    added_at: Option<Time>,
     /// When each was asked for, in order.
     starting: BTreeMap<Variables, VecDeque<Time>>,
     /// How many work items have found no worker since the last [`Pool::poll_starts`].
@@ -44,7 +48,8 @@ struct Worker {
 impl Pool {
     pub fn new(cores: usize) -> Self {
         let (workers, idle, replaced, turned_out, regulars, starting, wanted) = Default::default();
-        Pool { warm: cores.min(MAX_WARM_PROCESSES), workers, idle, replaced, turned_out, regulars, starting, wanted }
+        let warm = cores.min(MAX_WARM_PROCESSES);
+        Pool { warm, workers, idle, replaced, turned_out, regulars, added_at: None, starting, wanted }
     }
 
     pub fn add(&mut self, now: Time, session: SessionId, variables: Variables) {
@@ -52,6 +57,14 @@ impl Pool {
         self.starting.retain(|_, asked| !asked.is_empty());
         self.workers.insert(session, Worker { variables, tenant: None, asked_at, idle_since: now });
         self.idle.push_front(session);
+        self.added_at = Some(now);
+    }
+
+    /// Whether it has asked for workers, and none has ever come, or none is idle and none has come lately.
+    pub fn is_cold(&self, now: Time) -> bool {
+        let asked_at = self.starting.get(&Variables::default()).and_then(VecDeque::front);
+        let is_late = |asked_at: Time, added_at| self.idle.is_empty() && now - asked_at.max(added_at) >= LONGEST_START;
+        asked_at.is_some_and(|asked_at| self.added_at.is_none_or(|added_at| is_late(*asked_at, added_at)))
     }
 
     pub fn remove(&mut self, session: SessionId) {

@@ -19,6 +19,10 @@ const FULL_REPORT_GAP: Duration = Duration::from_secs(60);
 /// Tasks that wait for a save give their cores back. So a node whose save has taken this long offers none, or it would
 /// look idle and be sent the whole cluster's spillback.
 const STALLED_AFTER: Duration = Duration::from_millis(400);
+/// A node is starved while its reports are this late on average, and until they are half as late.
+const STARVED_LATENESS: Duration = Duration::from_millis(100);
+/// No report counts as later than this, so that one or two pauses prove nothing.
+const MOST_LATENESS: Duration = Duration::from_millis(200);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 const MAX_PAUSE: Duration = Duration::from_millis(16);
@@ -69,6 +73,9 @@ pub struct Reporter {
     /// When the save that is under way will have taken too long.
     stalls_at: Option<Time>,
     is_stalled: bool,
+    /// The deadline that the node's loop was last given, and the recent mean of how far it has missed those.
+    wake_at: Option<Time>,
+    lateness: Duration,
 }
 
 impl Reporter {
@@ -112,8 +119,20 @@ impl Reporter {
         }
     }
 
-    /// Call at the deadline.
-    pub fn report(&mut self, now: Time, local: &mut Local) -> PlacementMessage {
+    /// Call in every turn, once the load has stopped changing.
+    pub fn poll(&mut self, now: Time, local: &mut Local) -> Option<PlacementMessage> {
+        if let Some(wake_at) = self.wake_at.filter(|at| *at <= now) {
+            self.lateness = (self.lateness * 3 + (now - wake_at).min(MOST_LATENESS)) / 4;
+            let is_starved = &mut local.load_mut().strain.is_starved;
+            *is_starved = self.lateness >= STARVED_LATENESS / (1 + u32::from(*is_starved));
+        }
+        let deadline = self.deadline(local);
+        let report = (deadline <= now).then(|| self.report(now, local));
+        self.wake_at = Some(if report.is_some() { self.deadline(local) } else { deadline });
+        report
+    }
+
+    fn report(&mut self, now: Time, local: &mut Local) -> PlacementMessage {
         let (outlook, is_calm, load) = (local.outlook(now), local.is_calm(), local.load_mut());
         let outline = Load { free: load.free.among([]), capacity: load.capacity.among([]), changed: None, ..*load };
         let since = self.last.replace((outline, now, is_calm)).map(|(last, ..)| last.generation);
@@ -265,6 +284,16 @@ mod tests {
         assert_eq!(known, Load { changed: None, ..local.load().clone() });
         reporter.report_all();
         assert!(matches!(reporter.report(Time(2), &mut local), PlacementMessage::Report(_)));
+    }
+
+    #[test]
+    fn a_node_that_keeps_waking_late_says_that_it_is_starved() {
+        let (mut local, mut reporter) = (Local::new(Resources::cpus(1)), Reporter::default());
+        let said = [0, 5_000, 0, 0, 0, 0, 500, 500, 500, 0, 0, 0, 0].map(|late_ms| {
+            let report = reporter.poll(reporter.deadline(&local) + Duration::from_millis(late_ms), &mut local);
+            u8::from(matches!(report, Some(PlacementMessage::StrainedReport { strain, .. }) if strain.is_starved))
+        });
+        assert_eq!(said, [0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 0]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use upwell_protocol::session::{Notice, Reply};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
     BlobId, CallerId, Counts, Displaced, Duration, Duty, Epoch, Failure, Forwarded, GroupId, Lsn, MessageBatch, Need,
-    NodeId, Prospect, Resources, SessionId, ShardId, TaskId, Time, earliest,
+    NodeId, Prospect, Resources, SessionId, Shape, ShardId, TaskId, Time, earliest,
 };
 use upwell_store::tables::{Displacement, Effect, MoveReason, Record, orphan_sets};
 
@@ -32,7 +32,7 @@ use self::log::{
 };
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
-use self::placement::{BundleSlots, Drain, Intake, Placer, Planner, Surveys, bundle_slots};
+use self::placement::{BundleSlots, Drain, Intake, Placer, Planner, Rebalancer, Surveys, bundle_slots};
 use self::sessions::{
     Burst, Callers, FlushPredictor, Lingering, QuotaTimer, Reads, RequestHandler, SessionRouter, TerminationCheck,
     Throttle,
@@ -64,6 +64,7 @@ pub(crate) struct Shard {
     flush_predictor: FlushPredictor,
     placer: Placer,
     planner: Planner,
+    rebalancer: Rebalancer,
     quota_timer: QuotaTimer,
     burst: Burst,
     reads: Reads,
@@ -125,6 +126,7 @@ impl Shard {
             name_timer: NameTimer::default(),
             flush_predictor: FlushPredictor::default(),
             placer: Placer::default(),
+            rebalancer: Rebalancer::default(),
             quota_timer: QuotaTimer::default(),
             burst: Burst::default(),
             reads: Reads::default(),
@@ -412,6 +414,7 @@ impl Shard {
             }
             self.poll_drain(cx);
             self.blob_replicator.poll(cx, &mut self.shard_log);
+            self.rebalance(cx);
             self.poll_claims(cx);
             self.executor.poll(cx, &mut self.shard_log, &mut self.blob_replicator);
             while let Some(worker) = self.executor.worker_pool.poll_retirement(cx.now) {
@@ -450,6 +453,17 @@ impl Shard {
             if is_alive && self.executor.worker_of(id).is_none() {
                 self.executor.worker_pool.withdraw(id);
                 let record = Record::Move { work_item: id, to: node.shard(), reason: MoveReason::Spillback };
+                self.shard_log.commit(cx, record);
+            }
+        }
+    }
+
+    fn rebalance(&mut self, cx: &mut Context) {
+        while let Some((actor, worker, to)) = self.rebalancer.poll(cx, &self.shard_log, &mut self.executor) {
+            self.session_router().close(cx, worker);
+            self.executor.worker_pool.withdraw(actor);
+            if self.shard_log.tables().work_item(actor).is_some() {
+                let record = Record::Move { work_item: actor, to: to.shard(), reason: MoveReason::Spillback };
                 self.shard_log.commit(cx, record);
             }
         }
@@ -494,7 +508,7 @@ impl Shard {
     fn poll_surveys(&mut self, cx: &mut Context) {
         self.planner.poll(cx, &self.shard_log, &mut self.surveys);
         let at_home = self.shard_log.shard.home() == cx.me();
-        if let Some(free) = self.surveys.poll(cx, at_home.then(|| &self.executor.worker_pool.local.load().free)) {
+        if let Some(free) = self.surveys.poll(cx, at_home.then(|| self.executor.worker_pool.local.load())) {
             self.planner.forget(|group| self.suspension.is_suspended(group.task));
             self.planner.handle_survey(cx, &mut self.shard_log, &free);
         }
@@ -535,6 +549,7 @@ impl Shard {
             self.name_timer.deadline(),
             self.placer.deadline(self.shard_log.shard, &self.executor),
             self.planner.deadline(),
+            self.rebalancer.deadline(),
             self.quota_timer.deadline(),
             self.reads.deadline(),
             self.surveys.deadline(),
@@ -595,6 +610,10 @@ impl Shard {
 
     pub fn handle_credit(&mut self, cx: &mut Context, number: u32, grants: Vec<Vec<(NodeId, u32)>>) {
         self.placer.handle_credit(cx, &mut self.shard_log, &mut self.executor, number, grants);
+    }
+
+    pub fn handle_vacancies(&mut self, cx: &mut Context, shape: &Shape, grants: Vec<(NodeId, u32)>) {
+        self.rebalancer.handle_vacancies(cx, &self.shard_log, &mut self.executor, shape, grants);
     }
 
     pub fn handle_surveyed(

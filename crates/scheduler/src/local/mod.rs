@@ -2,6 +2,7 @@
 
 mod blocked;
 mod crowd;
+mod debts;
 mod flow;
 mod level;
 mod order;
@@ -87,6 +88,9 @@ pub struct Local {
     gpus: Gpus,
     queues: BTreeMap<Key, Queue>,
     shares: Shares,
+    /// The CPU that is owed to each displaced actor.
+    debts: BTreeMap<TaskId, i64>,
+    is_machine_missing: bool,
     claims: BTreeMap<Claimant, Claim>,
     /// The claims are not reviewed before this.
     look_at: Time,
@@ -121,6 +125,8 @@ impl Local {
             gpus,
             queues,
             shares: Shares::default(),
+            debts: BTreeMap::new(),
+            is_machine_missing: false,
             claims: BTreeMap::new(),
             look_at: Time(0),
             retry_at: None,
@@ -171,6 +177,11 @@ impl Local {
             && shape.class == Class::Task
             && (1..=UNIT.min(self.load.capacity.cpu)).contains(&shape.resources.cpu)
             && queue.fits_in_a_time_slice()
+    }
+
+    /// Tells whether a work item would have to wait long for a worker.
+    pub fn set_cold(&mut self, is_cold: bool) {
+        self.load.strain.is_cold = is_cold;
     }
 
     pub fn move_time(&self) -> Duration {
@@ -237,6 +248,11 @@ impl Local {
         self.shares.grant(work_item).is_some()
     }
 
+    /// The shape of a work item that has started, with what it holds.
+    pub fn taken_by(&self, work_item: TaskId) -> Option<&Shape> {
+        self.shares.grant(work_item).map(|grant| &grant.taken)
+    }
+
     /// The next work item that can start. It has its resources until [`Local::stop`].
     pub fn start(&mut self, now: Time) -> Option<TaskId> {
         self.start_from(now, 0)
@@ -265,8 +281,7 @@ impl Local {
         self.spillback.note_started();
         let (mut taken, _, program) = key;
         if taken.class == Class::DisplacedActor {
-            // Tasks keep a core, or a run that filled its cluster would stop for good on losing a machine.
-            taken.resources.cpu = taken.resources.cpu.min(self.load.capacity.cpu - UNIT).max(0);
+            taken.resources.cpu = self.borrow_cpu(work_item, taken.resources.cpu);
         }
         self.load.free.subtract(&taken.resources);
         self.load.note_change(&taken.resources);
@@ -325,6 +340,7 @@ impl Local {
         if taken.class != Class::Task {
             self.load.capacity.add(&taken.resources);
             self.load.actors -= 1;
+            self.settle_debts(work_item);
         }
         if taken.constraints.bundle_slot.is_some() {
             self.load.drop_zeros(&taken.resources);

@@ -114,7 +114,8 @@ impl Local {
                     && self.load.free.covers_other(&shape.resources)
             }
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
-            Class::Actor | Class::Task => self.load.free.covers(&shape.resources),
+            Class::Actor => self.load.has_vacancy_for(&shape.resources),
+            Class::Task => self.load.free.covers(&shape.resources),
         };
         is_free && self.gpus.has_room_for(shape.constraints.bundle_slot, shape.gpus())
     }

@@ -71,7 +71,11 @@ fn cuts_into(taken: &Resources, kept: &Resources, free: &Resources) -> bool {
 impl Local {
     /// The queue's first work item did not fit, and one that ranks behind it has started.
     pub(super) fn note_overtaken(&mut self, now: Time, key: Key) {
-        let cpu = if key.0.class == Class::DisplacedActor { 0 } else { key.0.resources.cpu };
+        let cpu = match key.0.class {
+            Class::DisplacedActor => 0,
+            Class::Actor if key.0.resources.cpu > 0 => key.0.resources.cpu + self.load.strain.withheld_cpu,
+            Class::Actor | Class::Task => key.0.resources.cpu,
+        };
         let needs = Resources { cpu, other: key.0.resources.other.clone() };
         self.queues.get_mut(&key).expect("it was overtaken").has_claim = true;
         self.claims.insert(Claimant::Queue(key), Claim { needs, since: now, saves_until: None });

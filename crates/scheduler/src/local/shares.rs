@@ -106,6 +106,10 @@ impl Shares {
         Some(taken)
     }
 
+    pub fn add_cpu(&mut self, actor: TaskId, cpu: i64) {
+        self.grants.entry(actor).and_modify(|grant| grant.taken.resources.cpu += cpu);
+    }
+
     fn has_bundle_of(&self, group: GroupId) -> bool {
         self.bundles.range(BundleSlot { group, bundle: None }..).next().is_some_and(|(it, _)| it.group == group)
     }

@@ -89,6 +89,8 @@ pub(crate) struct ActorInstance {
     departure: Departure,
     /// It is to leave because it is idle and its driver is absent.
     pub is_suspending: bool,
+    /// It is to leave for a node that has more room.
+    pub is_rebalancing: bool,
     pub keeps_no_history: bool,
     /// Its worker is running its hooks, and has until then.
     pub farewell_by: Option<Time>,
@@ -164,6 +166,7 @@ impl ActorInstance {
             max_in_flight: Some(MIN_STEPS_IN_FLIGHT),
             departure: Departure::Staying,
             is_suspending: false,
+            is_rebalancing: false,
             keeps_no_history: false,
             farewell_by: None,
             vitals: Vitals::default(),

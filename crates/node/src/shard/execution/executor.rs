@@ -468,7 +468,8 @@ impl Executor {
         unwinding::review_trial(cx, shard_log, self, actor);
         let Some(instance) = self.instances.get_mut(&actor) else { return };
         instance.schedule.set_crowding(self.checkpoints.crowding);
-        instance.set_leaving(shard_log, instance.is_suspending || (self.is_draining && !is_pinned(shard_log, actor)));
+        let is_drained = self.is_draining && !is_pinned(shard_log, actor);
+        instance.set_leaving(shard_log, instance.is_suspending || instance.is_rebalancing || is_drained);
         instance.record_checkpoint(cx, shard_log, blob_replicator, &mut self.checkpoints);
         if !self.pending_checkpoints.is_under_way(instance.session) {
             instance.end_image(cx.now, &mut self.checkpoints);

@@ -225,7 +225,9 @@ impl WorkerPool {
 
     /// The workers to start, once all the work items that lack one have tried to claim one.
     pub fn poll_starts(&mut self, now: Time) -> Vec<Variables> {
-        self.pool.poll_starts(now)
+        let starts = self.pool.poll_starts(now);
+        self.local.set_cold(self.pool.is_cold(now));
+        starts
     }
 
     /// A worker that is no longer needed.

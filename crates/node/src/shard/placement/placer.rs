@@ -49,6 +49,8 @@ pub(crate) struct Placer {
     /// Who has yet to answer it.
     unanswered_by: Option<Peer>,
     reporter: Reporter,
+    /// From its home node. It then has no load to report.
+    is_away: bool,
     /// Large arguments that a task was sent to. A second task fetches one instead, or popular data would draw a crowd.
     followed: VecDeque<BlobId>,
     last_spread: Option<NodeId>,
@@ -512,10 +514,10 @@ impl Placer {
         executor.worker_pool.local.set_save_time(shard_log.stopwatch.mean());
         pass_to_spill_targets(cx, shard_log, &mut executor.worker_pool.local);
         let local = &mut executor.worker_pool.local;
-        self.reporter.note_save(cx.now, shard_log.stopwatch.running_since());
-        if self.reporter.deadline(local) <= cx.now {
-            let report = self.reporter.report(cx.now, local);
-            if shard_log.shard.home() == cx.me() {
+        self.is_away = shard_log.shard.home() != cx.me();
+        if !self.is_away {
+            self.reporter.note_save(cx.now, shard_log.stopwatch.running_since());
+            if let Some(report) = self.reporter.poll(cx.now, local) {
                 Schedulers::of(cx.view, cx.me()).own().for_each(|scheduler| cx.send(scheduler, report.clone()));
             }
         }
@@ -554,7 +556,7 @@ impl Placer {
             self.starvation.deadline(),
             local.flow_at(shard),
             self.ask_at(executor),
-            Some(self.reporter.deadline(local)),
+            (!self.is_away).then(|| self.reporter.deadline(local)),
             self.reporter.stalls_at(),
         ])
     }

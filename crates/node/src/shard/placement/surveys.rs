@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use upwell_protocol::session::{NodeReport, Reply};
-use upwell_protocol::{Displaced, Duration, GroupId, Map, Member, NodeId, PlacementMessage, Resources, ShardId, Time};
+use upwell_protocol::{
+    Displaced, Duration, GroupId, Load, Map, Member, NodeId, PlacementMessage, Resources, ShardId, Time,
+};
 
 use super::ticket::Ticket;
 use crate::context::Context;
@@ -60,8 +62,8 @@ impl Surveys {
         }
     }
 
-    /// `free_here` is fresher than any report. Returns what the planner asked for, once that is known.
-    pub fn poll(&mut self, cx: &mut Context, free_here: Option<&Resources>) -> Option<Map<NodeId, Resources>> {
+    /// `load_here` is fresher than any report. Returns what the planner asked for, once that is known.
+    pub fn poll(&mut self, cx: &mut Context, load_here: Option<&Load>) -> Option<Map<NodeId, Resources>> {
         let (now, mut for_planner) = (cx.now, None);
         while self.awaiting_view.first().is_some_and(|(asked_at, _)| cx.is_view_as_recent_as(*asked_at)) {
             Self::describe(cx, self.awaiting_view.remove(0).1, &Map::default());
@@ -69,8 +71,8 @@ impl Surveys {
         self.look_at = now + STALE_VIEW_GAP;
         for (_, mut survey) in self.open.extract_if(.., |_, survey| survey.unanswered == 0 || survey.timeout_at <= now)
         {
-            let here = free_here.zip(cx.view.living(cx.me()));
-            survey.free.extend(here.map(|(free, info)| (cx.me(), free.among(info.resources.other.keys()))));
+            let here = load_here.zip(cx.view.living(cx.me()));
+            survey.free.extend(here.map(|(load, info)| (cx.me(), load.vacant().among(info.resources.other.keys()))));
             let Some(asker) = survey.asker else {
                 for_planner = Some(survey.free);
                 continue;

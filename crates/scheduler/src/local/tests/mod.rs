@@ -73,6 +73,21 @@ fn displaced_actors_start_on_a_full_node_and_leave_tasks_a_core() {
 }
 
 #[test]
+fn the_core_that_displaced_actors_leave_to_tasks_is_not_for_new_actors_unless_a_machine_is_missing() {
+    let mut local = Local::new(Resources::cpus(2));
+    for (position, class) in (0..).zip([Class::DisplacedActor, Class::DisplacedActor, Class::Actor]) {
+        local.push(Time(0), arrival(work_item(position), one_cpu(class), 0, LEAST_MOVE_TIME), Mobility::Pinned);
+    }
+    assert_eq!((std::iter::from_fn(|| local.start(Time(0))).count(), local.load().vacant().cpu), (2, 0));
+    local.set_machine_missing(true);
+    assert_eq!(local.load().vacant().cpu, UNIT);
+    local.set_machine_missing(false);
+    local.stop(work_item(0));
+    assert_eq!((local.load().strain.owed_cpu, local.load().free.cpu), (0, UNIT));
+    assert_eq!(local.start(Time(0)), Some(work_item(2)));
+}
+
+#[test]
 fn a_reluctant_work_item_leaves_only_after_a_long_wait() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     local.push(Time(0), arrival(work_item(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Reluctant);

@@ -1,10 +1,13 @@
 //! A global scheduler: it hears load summaries and spillback, and hands out credit. It never sees a work item.
 
+mod rebalancing;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use upwell_protocol::{
-    Class, Displaced, Duration, GroupId, Load, NodeId, Outlook, Overdue, Prospect, Resources, Time, UNIT, View, Want,
+    Class, Displaced, Duration, GroupId, Load, NodeId, Outlook, Overdue, Prospect, Resources, Shape, Strain, Time,
+    UNIT, View, Want,
 };
 
 use crate::displaced::DisplacedActors;
@@ -20,6 +23,8 @@ const LAST_MOVE_CREDIT_LIFETIME: Duration = Duration::from_millis(50);
 /// Credit that is used shows in a report within this long. A node that has sent none may have stopped, so it is asked
 /// for one, and its credit stands until that comes. Or it would be granted to the whole cluster, again and again.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(150);
+/// A displaced actor may take this long to show in a report. Other shards are placing theirs meanwhile.
+const ARRIVAL_TIME: Duration = Duration::from_secs(1);
 /// A node that has not reported for this long has died, or reports elsewhere now.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
 /// The owner of a stuck group surveys several times in this.
@@ -59,6 +64,8 @@ struct Account {
     granted_at: Time,
     /// Spill batches that are on their way to the node: how many work items, and until when.
     coming: (u32, Time),
+    /// How many actors it will have once the displaced ones that it was granted have come, and until when that holds.
+    promised: (u32, Time),
     next_report: NextReport,
 }
 
@@ -75,6 +82,19 @@ impl Account {
         self.expected.free.add(&std::mem::take(&mut self.credit));
         (self.expected.queued, self.expected.actors) = (self.reported.queued, self.reported.actors);
         self.credit_ends_at = None;
+    }
+
+    fn count_promised_actors(&mut self, now: Time) {
+        if now < self.promised.1 {
+            self.expected.actors = self.expected.actors.max(self.promised.0);
+        }
+    }
+
+    /// Whether one more actor could have cores of its own there, if those that are coming are like it.
+    fn has_cores_for(&self, needs: &Resources) -> bool {
+        let coming = i64::from(self.expected.actors.saturating_sub(self.reported.actors));
+        needs.cpu == 0
+            || needs.cpu.saturating_mul(coming + 1) <= self.reported.capacity.cpu - self.reported.strain.owed_cpu
     }
 
     fn has_unlent_room_for(&self, needs: &Resources) -> bool {
@@ -135,7 +155,8 @@ impl Global {
     }
 
     pub fn handle_report(&mut self, now: Time, node: NodeId, load: Load, outlook: Outlook) {
-        let (granted_at, coming) = self.nodes.get(&node).map(|old| (old.granted_at, old.coming)).unwrap_or_default();
+        let (granted_at, coming, promised) =
+            self.nodes.get(&node).map(|old| (old.granted_at, old.coming, old.promised)).unwrap_or_default();
         let (expected, reported) = (load.clone(), load);
         let account = Account {
             expected,
@@ -146,6 +167,7 @@ impl Global {
             credit_ends_at: None,
             granted_at,
             coming,
+            promised,
             next_report: NextReport::NotDue,
         };
         self.nodes.insert(node, account);
@@ -189,7 +211,7 @@ impl Global {
 
     pub fn survey(&self, now: Time, view: &View) -> Vec<(NodeId, Resources)> {
         let room = |(node, Account { reported, .. }): (&NodeId, &Account)| {
-            let mut free = unreserved(&reported.free, view, *node);
+            let mut free = unreserved(&reported.vacant(), view, *node);
             self.displaced_actors.claimed(now, reported).for_each(|name| _ = free.other.remove(name));
             (*node, free)
         };
@@ -277,11 +299,14 @@ impl Global {
             if now >= account.coming.1 {
                 account.coming.0 = 0;
             }
+            if want.shape.class == Class::DisplacedActor {
+                account.count_promised_actors(now);
+            }
             // An actor has no reason to stay where it was made, but no reason to leave either.
             if total(*node).is_some_and(|total| is_in_bundle || total.covers(needs))
                 && suits(*node)
                 && overdue.is_none_or(|it| !it.is_for_good || account.has_unlent_room_for(needs))
-                && !(account.reported.is_overflowing && may_wait_at_home)
+                && !((account.reported.is_overflowing || account.reported.strain.is_cold) && may_wait_at_home)
                 && !(account.reported.strain.is_crowded && may_wait_at_home && overdue.is_none())
                 && !account.holds_back(want, overdue)
                 && !(want.shape.class == Class::Actor && self.displaced_actors.claim(now, &account.reported, needs))
@@ -295,6 +320,7 @@ impl Global {
         if want.shape.class != Class::Task && *needs == Resources::default() && candidates.iter().any(has_cpus) {
             candidates.retain(has_cpus);
         }
+        pass_over_laggards(&mut candidates, &want.shape);
         // Actors are dealt round the cells, or the first would be filled while others stayed empty.
         let is_dealt = want.shape.class != Class::Task && cells > 1;
         let count = if is_dealt { want.count.min(cell_size) } else { want.count };
@@ -326,6 +352,9 @@ impl Global {
             if let Some(spill_batch) = want.spill_batch {
                 account.coming = (account.coming.0 + *granted, now + spill_batch.takes);
             }
+            if want.shape.class == Class::DisplacedActor {
+                account.promised = (account.expected.actors, now + ARRIVAL_TIME);
+            }
             account.credit_ends_at = account.credit_ends_at.max(Some(now + life));
             account.granted_at = now;
             account.outlook.queued.extend(overdue.map(|it| (it.line, *granted)));
@@ -345,14 +374,35 @@ struct Candidate<'a> {
     granted: u32,
 }
 
+/// Leaves out the nodes on which work would be slow to start, if they are few, and another has room for it. Were they
+/// many, as when a cluster starts, the rest would be swamped. A new actor can wait for a cold node, which it has for life.
+fn pass_over_laggards(candidates: &mut Vec<Candidate>, shape: &Shape) {
+    let lags = |it: &Candidate| {
+        let Strain { is_cold, is_starved, .. } = it.account.reported.strain;
+        is_starved || (is_cold && shape.class != Class::Actor)
+    };
+    let has_room = |it: &Candidate| match shape.class {
+        Class::Task => it.account.reported.capacity.covers(&shape.resources),
+        Class::Actor | Class::DisplacedActor => fits(&it.account.expected, shape),
+    };
+    let laggards = candidates.iter().filter(|it| lags(it)).count();
+    if laggards > 0 && 2 * laggards <= candidates.len() && candidates.iter().any(|it| !lags(it) && has_room(it)) {
+        candidates.retain(|it| !lags(it));
+    }
+}
+
+fn fits(load: &Load, shape: &Shape) -> bool {
+    match shape.class {
+        Class::DisplacedActor => load.free.covers_other(&shape.resources),
+        Class::Actor => load.has_vacancy_for(&shape.resources),
+        Class::Task => load.free.covers(&shape.resources),
+    }
+}
+
 /// Grants room that is free now. Returns how many work items are left. Reports lag behind a flood of actors, so when
 /// those are dealt, each node gets one before the one that looks emptiest gets more.
 fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool) -> u32 {
     let shape = &want.shape;
-    let fits = |load: &Load| match shape.class {
-        Class::DisplacedActor => load.free.covers_other(&shape.resources),
-        Class::Actor | Class::Task => load.free.covers(&shape.resources),
-    };
     // A core that a spill batch is about to take still looks free.
     let is_spoken_for = |account: &Account| {
         want.spill_batch.is_some_and(|it| {
@@ -369,13 +419,14 @@ fn fill(candidates: &mut [Candidate], want: &Want, mut left: u32, is_dealt: bool
         shape.class == Class::Task && *granted > 0 && 2 * account.expected.free.cpu > account.reported.free.cpu
     };
     while left > 0 {
-        let roomy = candidates.iter_mut().filter(|it| fits(&it.account.expected) && !is_spoken_for(it.account));
+        let roomy = candidates.iter_mut().filter(|it| fits(&it.account.expected, shape) && !is_spoken_for(it.account));
         // Equals take turns, or the first of them would get every small spillback.
         let Some(best) = roomy.min_by_key(|c| {
             (
                 // Nothing else would keep one node from getting all the tasks that reserve no CPU.
                 if shape.class == Class::Task && shape.resources.cpu == 0 { c.granted } else { 0 },
                 !shares_a_trip(c),
+                shape.class == Class::DisplacedActor && !c.account.has_cores_for(&shape.resources),
                 is_dealt && c.granted > 0,
                 crowding(&c.account.expected),
                 c.granted,
@@ -399,9 +450,13 @@ fn queue_behind_tasks(candidates: &mut [Candidate], want: &Want, overdue: Overdu
     let cpu = if want.shape.class == Class::DisplacedActor { 0 } else { want.shape.resources.cpu };
     let needs = Resources { cpu, other: want.shape.resources.other.clone() };
     let waiting = |it: &Candidate| it.account.backlog_for(Some(overdue)) + it.granted;
+    let room = |Load { capacity, strain, .. }: &Load| Resources {
+        cpu: if cpu > 0 { capacity.cpu - strain.withheld_cpu } else { capacity.cpu },
+        ..capacity.among(needs.other.keys())
+    };
     for _ in 0..left {
         let roomy =
-            candidates.iter_mut().filter(|it| u64::from(waiting(it)) < slots(&it.account.reported.capacity, &needs));
+            candidates.iter_mut().filter(|it| u64::from(waiting(it)) < slots(&room(&it.account.reported), &needs));
         let crowding =
             |it: &&mut Candidate| (it.account.reported.actors + waiting(it), Reverse(it.account.reported.capacity.cpu));
         // Where tasks have lasted longest, they are least likely to end soon.
@@ -454,7 +509,7 @@ fn slots(have: &Resources, needs: &Resources) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use upwell_protocol::{Shape, SpillBatch, Strain};
+    use upwell_protocol::SpillBatch;
 
     use super::*;
 
@@ -570,6 +625,29 @@ mod tests {
         let mut global = cluster(&[0, 4, 1]);
         report_strain(&mut global, 2, Strain { is_crowded: true, ..Strain::default() });
         assert_eq!(grant(&mut global, Time(0), Class::Task, 2), [(3, 1)]);
+    }
+
+    #[test]
+    fn a_displaced_actor_goes_where_it_can_start_at_once_unless_few_nodes_are_fit() {
+        for strain in [Strain { is_cold: true, ..Strain::default() }, Strain { is_starved: true, ..Strain::default() }]
+        {
+            let mut global = cluster(&[4, 4, 4]);
+            report_strain(&mut global, 2, strain);
+            assert_eq!(grant(&mut global, Time(0), Class::DisplacedActor, 4), [(1, 2), (3, 2)]);
+            let mut global = cluster(&[4, 4, 4]);
+            [2, 3].into_iter().for_each(|node| report_strain(&mut global, node, strain));
+            assert_eq!(grant(&mut global, Time(0), Class::DisplacedActor, 3), [(1, 1), (2, 1), (3, 1)]);
+        }
+    }
+
+    #[test]
+    fn displaced_actors_count_against_their_nodes_before_any_report_shows_them() {
+        let mut global = cluster(&[4, 4, 4]);
+        global.nodes.get_mut(&NodeId(1)).unwrap().reported.actors = 1;
+        (1..=3).for_each(|node| report_strain(&mut global, node, Strain::default()));
+        assert_eq!(grant(&mut global, Time(0), Class::DisplacedActor, 2), [(2, 1), (3, 1)]);
+        (1..=3).for_each(|node| report_strain(&mut global, node, Strain::default()));
+        assert_eq!(grant(&mut global, Time(0), Class::DisplacedActor, 1), [(1, 1)]);
     }
 
     #[test]

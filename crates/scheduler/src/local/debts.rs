@@ -1,0 +1,43 @@
+//! The cores that displaced actors use without holding them.
+//!
+//! Such an actor starts even on a full node, and always leaves tasks a core, or a run that filled its cluster would stop
+//! for good on losing a machine. What it lacks is *owed* to it, and it gets that as other actors end. New actors may not
+//! have what is owed, unless a machine is missing: they too may be what the run needs to go on.
+
+use upwell_protocol::{Resources, TaskId, UNIT};
+
+use super::Local;
+
+impl Local {
+    /// Returns how much a displaced actor that asks for this much CPU is to hold.
+    pub(super) fn borrow_cpu(&mut self, actor: TaskId, cpu: i64) -> i64 {
+        let held = cpu.min(self.load.capacity.cpu - UNIT).max(0);
+        self.debts.extend((held < cpu).then_some((actor, cpu - held)));
+        self.total_debts();
+        held
+    }
+
+    /// An actor has given back all that it held.
+    pub(super) fn settle_debts(&mut self, ended: TaskId) {
+        self.debts.remove(&ended);
+        self.debts.retain(|actor, owed| {
+            let paid = Resources { cpu: (self.load.capacity.cpu - UNIT).clamp(0, *owed), ..Resources::default() };
+            self.load.shrink(&paid);
+            self.shares.add_cpu(*actor, paid.cpu);
+            *owed -= paid.cpu;
+            *owed > 0
+        });
+        self.total_debts();
+    }
+
+    pub fn set_machine_missing(&mut self, is_missing: bool) {
+        self.is_machine_missing = is_missing;
+        self.total_debts();
+    }
+
+    fn total_debts(&mut self) {
+        let owed_cpu = self.debts.values().sum();
+        self.load.strain.owed_cpu = owed_cpu;
+        self.load.strain.withheld_cpu = if self.is_machine_missing { 0 } else { owed_cpu };
+    }
+}
