@@ -18,6 +18,7 @@ mod replay;
 mod scheduling;
 mod shard;
 mod shards;
+mod sleepers;
 mod spreading;
 mod supervisor;
 mod trackers;

@@ -278,6 +278,11 @@ impl Node {
         self.coordinator.heard_at()
     }
 
+    /// How many shards, and how many copies, its next turn looks at.
+    pub fn count_awake(&self) -> (usize, usize) {
+        (self.shards.awake().count(), self.commons.copies.count_awake())
+    }
+
     pub fn status(&self) -> Status {
         let mut counts = Counts {
             blobs: self.commons.blobs.count() as u64,
@@ -557,7 +562,7 @@ impl Node {
     fn handle_blob(&mut self, now: Time, event: BlobEvent) {
         match event {
             BlobEvent::Settled(blob) => {
-                self.shards.each(now, &mut self.commons, |shard, _| shard.handle_blob_settled(blob))
+                self.shards.each_awake(now, &mut self.commons, |shard, _| shard.handle_blob_settled(blob))
             }
             BlobEvent::Replicated(blob) => {
                 self.commons.copies.handle_blob_replicated(now, blob);
@@ -642,7 +647,7 @@ impl Node {
     fn poll_event_log(&mut self, now: Time) {
         let Commons { view, event_buffer, outbox, .. } = &mut self.commons;
         if let Some(view) = view.as_ref().filter(|_| self.stage == Stage::Living) {
-            let saves = self.shards.iter().filter_map(Shard::pending_save);
+            let saves = self.shards.awake().filter_map(Shard::pending_save);
             self.saves.poll(now, outbox.me.node, view, saves, &mut event_buffer.unlogged);
         }
         outbox.outputs.extend(event_buffer.unlogged.drain(..).map(|event| Output::Event(Box::new(event))));

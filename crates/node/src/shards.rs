@@ -16,6 +16,7 @@ use upwell_store::copies::Contents;
 use crate::context::{Commons, Context};
 use crate::replay::{Inheritance, Product, Purpose};
 use crate::shard::{Reached, Shard};
+use crate::sleepers::Sleepers;
 use crate::supervisor::{Supervisor, Verdict};
 use crate::{LastResult, Output, Replay, Replayed, panics};
 
@@ -24,6 +25,7 @@ const FIRST_SERIALS: u64 = 1 << 28;
 
 pub(crate) struct Shards {
     led: BTreeMap<ShardId, Shard>,
+    sleepers: Sleepers,
     /// Those that the node has been promoted to, and whose logs are being replayed.
     promotions: BTreeMap<ShardId, Promotion>,
     sessions: Map<SessionId, Attachment>,
@@ -53,8 +55,8 @@ fn restart_warning(id: ShardId, message: &str) -> String {
 impl Shards {
     pub fn new(seed: u64) -> Self {
         let first_serial = (seed % FIRST_SERIALS) as u32;
-        let (led, promotions, sessions, supervisor, has_bad_deadline) = Default::default();
-        Shards { led, promotions, sessions, first_serial, supervisor, has_bad_deadline }
+        let (led, sleepers, promotions, sessions, supervisor, has_bad_deadline) = Default::default();
+        Shards { led, sleepers, promotions, sessions, first_serial, supervisor, has_bad_deadline }
     }
 
     pub fn get(&self, id: ShardId) -> Option<&Shard> {
@@ -63,6 +65,10 @@ impl Shards {
 
     pub fn iter(&self) -> impl Iterator<Item = &Shard> {
         self.led.values()
+    }
+
+    pub fn awake(&self) -> impl Iterator<Item = &Shard> {
+        self.sleepers.awake.iter().map(|id| &self.led[id])
     }
 
     pub fn hold(&self, blob: BlobId) -> bool {
@@ -82,16 +88,24 @@ impl Shards {
         id: ShardId,
         act: impl FnOnce(&mut Shard, &mut Context),
     ) {
-        if let (Some(shard), Some(mut cx)) = (self.led.get_mut(&id), commons.lend(now))
-            && let Err(message) = panics::catch(|| shard.act(&mut cx, act))
-        {
+        let (Some(shard), Some(mut cx)) = (self.led.get_mut(&id), commons.lend(now)) else { return };
+        self.sleepers.wake(id);
+        if let Err(message) = panics::catch(|| shard.act(&mut cx, act)) {
             self.stop(&mut cx, id, session, &message);
         }
     }
 
     pub fn each(&mut self, now: Time, commons: &mut Commons, act: impl Fn(&mut Shard, &mut Context)) {
+        self.led.keys().for_each(|id| self.sleepers.wake(*id));
+        self.each_awake(now, commons, act);
+    }
+
+    pub fn each_awake(&mut self, now: Time, commons: &mut Commons, act: impl Fn(&mut Shard, &mut Context)) {
         let Some(mut cx) = commons.lend(now) else { return };
-        let outcomes = self.led.iter_mut().map(|(id, shard)| (*id, panics::catch(|| shard.act(&mut cx, &act))));
+        let outcomes = self.sleepers.awake.iter().map(|id| {
+            let shard = self.led.get_mut(id).expect("only a shard that is here wakes");
+            (*id, panics::catch(|| shard.act(&mut cx, &act)))
+        });
         let panicked: Vec<_> = outcomes.filter_map(|(id, outcome)| Some((id, outcome.err()?))).collect();
         panicked.into_iter().for_each(|(id, message)| self.stop(&mut cx, id, None, &message));
     }
@@ -100,7 +114,13 @@ impl Shards {
         if self.has_bad_deadline.take() {
             self.each(now, commons, |shard, _| _ = shard.deadline());
         }
-        self.each(now, commons, Shard::poll);
+        self.sleepers.wake_due(now);
+        self.each_awake(now, commons, Shard::poll);
+        let home = commons.outbox.me.node.shard();
+        self.sleepers.let_sleep(now, |id| {
+            let shard = (id != home).then(|| &self.led[&id])?;
+            panics::catch(|| shard.is_at_rest().then(|| shard.deadline())).ok().flatten()
+        });
     }
 
     /// What to ask of the coordinator, for the shards that have panicked.
@@ -109,7 +129,7 @@ impl Shards {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let deadlines = self.iter().map(Shard::deadline).chain([self.supervisor.deadline()]);
+        let deadlines = self.awake().map(Shard::deadline).chain([self.sleepers.deadline(), self.supervisor.deadline()]);
         panics::catch(|| earliest(deadlines)).unwrap_or_else(|_| {
             self.has_bad_deadline.set(true);
             Some(Time(0))
@@ -124,6 +144,7 @@ impl Shards {
     /// The shard has panicked, while serving `session` if there is one.
     fn stop(&mut self, cx: &mut Context, id: ShardId, session: Option<SessionId>, message: &str) {
         let shard = self.led.remove(&id).expect("only a shard that is here acts");
+        self.sleepers.forget(id);
         let verdict = self.judge(cx, id, shard.epoch(), session.and_then(|it| shard.driver_on(it)), message);
         for (other, Attachment { has_asked, .. }) in self.sessions.extract_if(|_, it| it.shard == id) {
             let last_word = match verdict {
@@ -181,6 +202,7 @@ impl Shards {
 
     pub fn demote(&mut self, now: Time, commons: &mut Commons, id: ShardId) {
         self.promotions.remove(&id);
+        self.sleepers.forget(id);
         for session in self.led.remove(&id).iter().flat_map(Shard::sessions) {
             commons.outbox.push(Output::Close(session));
         }
@@ -190,6 +212,7 @@ impl Shards {
     /// The node's life is over, and its sessions end with it.
     pub fn clear(&mut self) {
         self.led.clear();
+        self.sleepers = Sleepers::default();
         self.promotions.clear();
         self.supervisor = Supervisor::default();
     }
@@ -245,6 +268,7 @@ impl Shards {
         }
         let first = CallerId { shard: id, epoch, serial: self.first_serial };
         self.led.insert(id, Shard::recover(cx, first, inheritance, saved));
+        self.sleepers.wake(id);
     }
 
     pub fn admit_worker(&mut self, now: Time, commons: &mut Commons, session: SessionId, variables: Variables) {

@@ -64,6 +64,7 @@ pub fn audit(sim: &mut Simulation) -> Result<(), Violation> {
     sim.oracle_mut().notebook.retention_passed();
     skip_time(sim, RETENTION_PERIODS * JUMPS_PER_PERIOD)?;
     sim.require(Promise::Collection, COLLECTION_LIMIT, is_collected)?;
+    sim.require(Promise::Rest, COLLECTION_LIMIT, |sim| sim.most_awake().0 <= 1)?;
 
     let failures = sim.oracle().failures_shown().len();
     start_script(sim, read(&objects));

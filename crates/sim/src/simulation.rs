@@ -185,6 +185,12 @@ impl Simulation {
         Ok(true)
     }
 
+    /// The most shards, and the most copies, that any node's next turn looks at.
+    pub fn most_awake(&self) -> (usize, usize) {
+        let counts = self.members().flat_map(|host| &host.process).map(|process| process.count_awake());
+        counts.fold((0, 0), |most, (shards, copies)| (most.0.max(shards), most.1.max(copies)))
+    }
+
     /// From now on no task may wait beside an idle core.
     pub fn forbid_idleness(&mut self) {
         self.idleness = Some(Idleness::default());

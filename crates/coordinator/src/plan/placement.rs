@@ -46,8 +46,9 @@ impl<'a> Placement<'a> {
         for (shard, config) in &view.shards {
             copysets.entry(config.copyset).or_default().extend(find(&living, shard.home()));
         }
-        // Dead machines count until they are forgotten, so that a mass death does not lower the number of copies.
-        let machines = view.listed_members().map(|member| &member.info.machine).collect::<Set<_>>().len();
+        // Machines that have died count until they are forgotten, so that a mass death does not lower the copies.
+        let expected = view.listed_members().filter(|member| member.alive || member.duty < Duty::Leaving);
+        let machines = expected.map(|member| &member.info.machine).collect::<Set<_>>().len();
         let copies = match usize::from(view.cluster_config.copies) {
             0 | 1 => 1,
             copies if machines >= LARGE_CLUSTER_MACHINES => copies.max(LARGE_CLUSTER_COPIES),
@@ -179,6 +180,8 @@ impl<'a> Placement<'a> {
         } else {
             let holders = config.holders();
             let holders: Vec<_> = holders.filter_map(|peer| find(&self.living, peer.node)).collect();
+            // Or each newcomer to a copyset would be sent the shards of all that have left it.
+            preferred.extend(holders.iter().filter(|_| find(&self.living, shard.home()).is_none()));
             preferred.extend(self.copysets.get(&config.copyset).into_iter().flatten());
             preferred.sort_by_key(|mate| holders.iter().all(|holder| holder.peer != mate.peer));
             preferred.extend(holders);

@@ -559,6 +559,13 @@ impl Shard {
         ])
     }
 
+    /// Whether only its deadline, a view or something that names it could give it anything to do.
+    pub fn is_at_rest(&self) -> bool {
+        self.shard_log.is_at_rest()
+            && self.sessions().next().is_none()
+            && self.blob_replicator.shared_inputs.to_copy.is_empty()
+    }
+
     pub fn handle_view(&mut self, cx: &mut Context) {
         if self.drain.is_none() && self.shard_log.shard.home() == cx.me() && cx.view.duty(cx.me()) == Duty::Draining {
             self.drain = Some(Drain::begin(cx.now, &self.shard_log, &mut self.executor));

@@ -107,6 +107,10 @@ impl Process {
         self.node.status()
     }
 
+    pub fn count_awake(&self) -> (usize, usize) {
+        self.node.count_awake()
+    }
+
     pub fn account(&self, query: &Query, cx: &Context) -> Account {
         self.node.account(cx.now() + self.clock_offset, query)
     }

@@ -26,6 +26,8 @@ pub enum Promise {
     Room,
     #[error("no task waits beside an idle core")]
     Work,
+    #[error("a node polls only what has something to do")]
+    Rest,
     #[error("the cluster recovers")]
     Recovery,
     #[error("a node keeps its contracts with its runtime and its clients")]

@@ -1,13 +1,85 @@
 //! Work that must find the idle cores.
 
-use upwell_protocol::{Duration, Placement};
-use upwell_sim::finish_work;
+use upwell_protocol::{Duration, NodeId, Placement};
 use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{Function, Instruction::*, Library};
+use upwell_sim::{Detail, Fault, Promise, Setup, Simulation, audit, finish_work};
 
-use crate::{GO_AWAY, MACHINES, stage};
+use crate::{GO_AWAY, HOME, MACHINES, Outcome, TIMEOUT, TIMINGS, destroy, stage};
 
 const TASKS: usize = 100;
+
+fn play(setup: impl Fn(u64) -> Setup, library: &Library, play: impl Fn(&mut Simulation) -> Outcome) {
+    for seed in 0..TIMINGS {
+        let mut sim = Simulation::new(setup(seed), library.clone(), Detail::Faults);
+        let outcome = sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole).and_then(|()| play(&mut sim));
+        let outcome = outcome.and_then(|()| audit(&mut sim));
+        outcome.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", sim.trace().story()));
+    }
+}
+
+#[test]
+fn the_shards_of_machines_that_have_left_are_not_polled() {
+    const LEAVERS: usize = 9;
+    let mut library = Library::default();
+    let task = library.add(Function::default());
+    let on = |host: usize| Task(task.with(&[], &[]), Placement::Node { node: NodeId(host as u32), soft: true });
+    let visits = library.add(Function::of((0..3 + LEAVERS).map(on).chain([Get((0..3 + LEAVERS).collect())])));
+    let calls = library.add(Function::of((0..10 * TASKS).flat_map(|slot| [on(HOME), Get(vec![slot])])));
+    play(
+        |seed| Setup::plain(seed, 3 + LEAVERS),
+        &library,
+        |sim| {
+            sim.start_driver(visits, HOME);
+            finish_work(sim)?;
+            for host in 3..3 + LEAVERS {
+                sim.strike(destroy(host));
+                sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)?;
+            }
+            sim.start_driver(calls, HOME);
+            assert!(sim.run_until(TIMEOUT, |sim| sim.most_awake() <= (1, 3))?, "{:?}", sim.most_awake());
+            finish_work(sim)
+        },
+    );
+}
+
+#[test]
+fn displaced_actors_spread_out_again_whatever_dies_as_they_move() {
+    const ACTORS: usize = 24;
+    const ROUNDS: usize = 100;
+    let mut library = Library::default();
+    let simulator = library.add(Function::default());
+    let step = library.add(Function::of([Compute(Duration::from_millis(400))]));
+    let round = |number: usize| {
+        let calls = (0..ACTORS).map(|actor| Call(actor, step.with(&[], &[])));
+        calls.chain([Get((ACTORS * number..ACTORS * (number + 1)).collect())])
+    };
+    let actors = std::iter::repeat_n(Actor(simulator.with(&[], &[]), Placement::Anywhere, None), ACTORS);
+    let script = library.add(Function::of(actors.chain((1..=ROUNDS).flat_map(round))));
+    for has_death in [false, true] {
+        play(
+            |seed| Setup { latecomers: 3, ..Setup::plain(seed, 8) },
+            &library,
+            |sim| {
+                sim.start_driver(script, HOME);
+                for host in [3, 4] {
+                    sim.run_for(Duration::from_secs(2))?;
+                    sim.strike(destroy(host));
+                    sim.require(Promise::Recovery, TIMEOUT, Simulation::is_whole)?;
+                }
+                (5..8).for_each(|host| sim.strike(Fault::Join(host)));
+                let has_moved = |sim: &Simulation| sim.oracle().starts_of(step).last() >= Some(&5);
+                assert!(sim.run_until(TIMEOUT, has_moved)?, "no actor has moved");
+                if has_death {
+                    sim.strike(destroy([2, 5, 6][sim.setup.seed as usize % 3]));
+                }
+                finish_work(sim)?;
+                assert_eq!(sim.oracle().acknowledged_calls(), ACTORS * ROUNDS);
+                Ok(())
+            },
+        );
+    }
+}
 
 #[test]
 fn a_fan_out_on_a_pending_value_uses_every_node() {

@@ -265,6 +265,11 @@ impl ShardCopy {
         }
     }
 
+    /// Whether a poll would do nothing, whatever the time and the disk.
+    pub fn is_at_rest(&self) -> bool {
+        self.remains.is_none() && self.segment_writer.is_at_rest(&self.log) && self.deadline().is_none()
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         match &self.role {
             Role::Primary(primary) => primary.deadline(),

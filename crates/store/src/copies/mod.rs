@@ -29,6 +29,7 @@ mod limits;
 mod log;
 mod primary;
 mod remains;
+mod roster;
 #[cfg(test)]
 mod tests;
 mod timer;
@@ -46,7 +47,7 @@ use upwell_protocol::{
 
 use self::disk::{DamagedPiece, Found, Piece, Recovered, Wal, stretch_of_chunk, stretch_of_entry};
 pub use self::disk::{Piece as LogPiece, closed_to_first_release, format_of, has_damage};
-use self::{copy::ShardCopy, limits::STRANGERS_ASKED, timer::Timer};
+use self::{copy::ShardCopy, limits::STRANGERS_ASKED, roster::Roster, timer::Timer};
 pub use self::{event::Event, limits::Limits, log::Contents};
 
 /// What [`Copies::append`] returns to a caller that has yet to see its [`Event::Demoted`].
@@ -59,7 +60,7 @@ pub struct Copies {
     incarnations: Vec<Incarnation>,
     limits: Limits,
     view: Option<Arc<View>>,
-    copies: BTreeMap<ShardId, ShardCopy>,
+    copies: Roster,
     wal: Wal,
     is_disk_full: bool,
     /// The files that were found may have held any copy.
@@ -81,12 +82,12 @@ impl Copies {
 
     pub fn with_limits(me: Peer, files: Files, blobs_on_disk: &[BlobId], now: Time, limits: Limits) -> Self {
         let (wal, Recovered { copies: found, is_unreadable, damaged_pieces }) = Wal::open(files, limits);
-        let mut copies = BTreeMap::new();
+        let mut copies = Roster::default();
         for &blob in blobs_on_disk {
-            copies.entry(blob.owner()).or_insert_with(|| ShardCopy::empty(blob.owner(), limits)).found_blob(blob);
+            copies.get_or_insert_with(blob.owner(), || ShardCopy::empty(blob.owner(), limits)).found_blob(blob);
         }
         for (shard, found) in found {
-            copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, limits)).recover(found);
+            copies.get_or_insert_with(shard, || ShardCopy::empty(shard, limits)).recover(found);
         }
         Self {
             me,
@@ -133,7 +134,7 @@ impl Copies {
             // A view that lists an earlier incarnation of this node has yet to learn that it needs this disk.
             let listed = config.holders().any(|peer| peer.node == me.node);
             if listed {
-                self.copies.entry(shard).or_insert_with(|| ShardCopy::empty(shard, self.limits));
+                self.copies.get_or_insert_with(shard, || ShardCopy::empty(shard, self.limits));
             }
             if config.primary.is_none() && config.last_in_sync.contains_key(&me.node) {
                 replica_reports.push(self.replica_report(shard, config));
@@ -154,9 +155,8 @@ impl Copies {
             !config.lists(self.me.node)
                 && (config.lost || (config.primary.is_some() && (self.is_disk_full || is_replaced())))
         };
-        for (shard, mut copy) in self.copies.extract_if(.., |shard, _| view.shards.get(shard).is_some_and(is_unwanted))
-        {
-            copy.release_blobs(&mut self.outbox);
+        for shard in Vec::from_iter(self.shards().filter(|shard| view.shards.get(shard).is_some_and(is_unwanted))) {
+            self.copies.remove(shard).expect("it was just listed").release_blobs(&mut self.outbox);
             self.outbox.push(Event::Reaches(shard, None));
             self.wal.forget(shard);
         }
@@ -244,13 +244,13 @@ impl Copies {
 
     /// A hint that recent messages to `address` may be lost.
     pub fn handle_disconnected(&mut self, now: Time, address: SocketAddr) {
-        self.copies.values_mut().for_each(|copy| copy.handle_disconnected(now, address));
+        self.copies.each_awake(|copy| copy.handle_disconnected(now, address));
         self.due = Some(now);
     }
 
     pub fn handle_synced(&mut self, now: Time, ticket: u64) {
         let synced = self.wal.handle_synced(now, ticket);
-        self.copies.values_mut().for_each(|copy| copy.segment_writer.handle_synced(synced));
+        self.copies.each_awake(|copy| copy.segment_writer.handle_synced(synced));
         self.due = Some(now);
     }
 
@@ -277,7 +277,7 @@ impl Copies {
 
     /// More of the blob has come. However long the whole takes, a copy is not evicted while that goes on.
     pub fn handle_blob_advanced(&mut self, blob: BlobId) {
-        self.copies.entry(blob.owner()).and_modify(|copy| copy.handle_blob_advanced(blob));
+        self.copies.get_mut(&blob.owner()).into_iter().for_each(|copy| copy.handle_blob_advanced(blob));
     }
 
     /// The blob's bytes are gone. If it was kept, the node fetches it again and calls [`Self::handle_blob_kept`].
@@ -358,6 +358,11 @@ impl Copies {
         self.copies.keys().copied()
     }
 
+    /// How many copies its next poll looks at.
+    pub fn count_awake(&self) -> usize {
+        self.copies.awake().count()
+    }
+
     /// The size of each copy's log.
     pub fn log_sizes(&self) -> impl Iterator<Item = (ShardId, u64)> {
         self.copies.iter().map(|(shard, copy)| (*shard, copy.bytes() as u64))
@@ -389,7 +394,7 @@ impl Copies {
 
     /// Whether a log is being written again, after which its old files go.
     pub fn is_making_room(&self) -> bool {
-        self.copies.values().any(|copy| copy.segment_writer.is_rewriting(&self.wal))
+        self.copies.awake().any(|copy| copy.segment_writer.is_rewriting(&self.wal))
     }
 
     /// Has every copy of the blob's shard keep it. Answered by [`Event::BlobCopied`], even if it is copied already.
@@ -470,15 +475,16 @@ impl Copies {
         events.append(&mut self.outbox);
         if durability == Durability::Memory {
             // First, so that the writes come before the receipts that speak of them.
-            self.copies.values_mut().for_each(|copy| copy.stage(&mut self.wal));
+            self.copies.each_awake(|copy| copy.stage(&mut self.wal));
             self.wal.write(now, durability, events);
         }
-        let horizon = self.wal.horizon(self.copies.values().map(ShardCopy::bytes).sum());
-        for copy in self.copies.values_mut() {
+        let horizon = self.wal.horizon(self.copies.bytes());
+        self.copies.wake_behind(horizon);
+        self.copies.each_awake(|copy| {
             // Before the copy writes, since an idle node may not be polled again.
             copy.segment_writer.move_past(horizon);
             copy.poll(now, durability, &mut self.wal, events);
-        }
+        });
         if self.replica_report_timer.fires(now, !self.replica_reports.is_empty()) {
             events.extend(self.replica_reports.iter().cloned().map(Event::Propose));
             self.ask_for_pieces(events);
@@ -486,7 +492,8 @@ impl Copies {
         if durability != Durability::None {
             self.poll_disk(now, durability, events);
         }
-        let copies = earliest(self.copies.values().map(ShardCopy::deadline));
+        self.copies.let_sleep();
+        let copies = earliest(self.copies.awake().map(ShardCopy::deadline));
         self.due = earliest([copies, self.replica_report_timer.deadline(), self.wal.deadline()]);
     }
 
@@ -515,10 +522,10 @@ impl Copies {
             .replica_reports
             .iter()
             .any(|replica_report| matches!(replica_report, ShardChange::ReplicaReport { reach: None, .. }));
-        let is_damaged = self.copies.values().any(|copy| copy.remains().is_some());
+        let is_damaged = self.copies.awake().any(|copy| copy.remains().is_some());
         self.wal.spare_found_files(is_awaited || is_damaged);
         self.damaged_pieces.retain(|_| is_damaged);
-        self.wal.remove_before(self.copies.values().filter_map(|copy| copy.segment_writer.needs_from()).min(), events);
+        self.wal.remove_before(self.copies.needs_from(), events);
     }
 }
 

@@ -252,6 +252,11 @@ impl ShardLog {
         }
     }
 
+    /// Whether all is saved, and nothing waits for a value.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_saved(self.appended) && self.parked.is_empty() && self.agenda.is_empty()
+    }
+
     pub fn is_waited_for(&self, object: ObjectId) -> bool {
         self.parked.contains_key(&object)
     }

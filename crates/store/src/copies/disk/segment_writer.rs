@@ -96,6 +96,12 @@ impl SegmentWriter {
         self.anchor.is_some() || self.rewrite.as_ref().is_some_and(|rewrite| !rewrite.lacks_room(wal))
     }
 
+    /// Whether all of the log is durable, and none of it is to be written again.
+    pub fn is_at_rest(&self, log: &Log) -> bool {
+        let is_rewriting = self.rewrite.is_some() || self.anchor.is_some() || self.wants_rewrite;
+        !is_rewriting && self.tips.is_empty() && (self.base, self.durable) == (log.base().at, log.tip())
+    }
+
     pub fn needs_from(&self) -> Option<Address> {
         self.needs_from
     }
