@@ -8,6 +8,7 @@ mod level;
 mod order;
 mod pace;
 mod queue;
+mod rounding;
 mod saving;
 mod shares;
 mod spill_targets;
@@ -235,12 +236,21 @@ impl Local {
 
     fn enqueue(&mut self, now: Time, arrival: Arrival, mobility: Mobility, is_forwarded_task: bool) {
         let Arrival { work_item, program, shape, function, depth, run_time, fetched_bytes } = arrival;
-        let queue = self.queues.entry((shape, mobility, program)).or_insert_with(|| Queue::new(now, run_time));
+        let queue = self.queue_for(now, (shape, mobility, program), run_time);
         queue.has_forwarded_tasks = is_forwarded_task;
         queue.refetch_time = fetch_time(fetched_bytes).min(RELUCTANCE);
         queue.note_run_time(run_time);
         queue.admit(depth).push(now, work_item, function);
         self.load.queued += 1;
+    }
+
+    fn queue_for(&mut self, now: Time, key: Key, run_time: RunTime) -> &mut Queue {
+        let rounded = self.rounded(&key);
+        let is_rounded = rounded.is_some();
+        let key = (rounded.unwrap_or(key.0), key.1, key.2);
+        let queue = self.queues.entry(key).or_insert_with(|| Queue::new(now, run_time));
+        queue.is_rounded |= is_rounded;
+        queue
     }
 
     /// Whether the work item has been given its resources.
@@ -308,8 +318,8 @@ impl Local {
     /// Returns a work item that was taken to the head of its queue.
     pub fn put_back(&mut self, now: Time, arrival: Arrival, mobility: Mobility) {
         let Arrival { work_item, program, shape, function, depth, .. } = arrival;
-        let queue = self.queues.entry((shape, mobility, program));
-        queue.or_insert_with(|| Queue::new(now, RunTime::default())).admit(depth).put_back(now, work_item, function);
+        let queue = self.queue_for(now, (shape, mobility, program), RunTime::default());
+        queue.admit(depth).put_back(now, work_item, function);
         self.load.queued += 1;
     }
 
@@ -506,8 +516,12 @@ impl Local {
     }
 
     pub fn surrender_where(&mut self, unwanted: impl Fn(&Shape, Mobility) -> bool) -> Vec<TaskId> {
-        let keys =
-            Vec::from_iter(self.queues.keys().filter(|(shape, mobility, _)| unwanted(shape, *mobility)).cloned());
+        self.surrender_queues(
+            self.queues.keys().filter(|(shape, mobility, _)| unwanted(shape, *mobility)).cloned().collect(),
+        )
+    }
+
+    fn surrender_queues(&mut self, keys: Vec<Key>) -> Vec<TaskId> {
         let work_items: Vec<_> = keys.iter().flat_map(|key| self.remove_queue(key).into_work_items()).collect();
         self.load.queued -= work_items.len() as u32;
         work_items

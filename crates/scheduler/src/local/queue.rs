@@ -33,6 +33,8 @@ pub(super) struct Queue {
     /// The latest work item is another node's spillback. Nodes that evened out such queues would all pick the same
     /// short one.
     pub has_forwarded_tasks: bool,
+    /// Some have asked for less than its shape says: see [`super::rounding`].
+    pub is_rounded: bool,
 }
 
 /// A work item that is to wait for a node's resources.

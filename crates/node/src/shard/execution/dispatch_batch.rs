@@ -11,7 +11,6 @@ use upwell_store::tables::{Progress, StepId, WorkItem};
 use super::unwinding;
 use crate::context::Context;
 use crate::shard::log::{Mark, ShardLog, Visibility, Waiter};
-use crate::shard::placement::shape_of;
 
 /// A dispatch batch takes no more tasks once their arguments come to this, since they are copied while other workers
 /// wait.
@@ -82,7 +81,7 @@ pub(crate) fn lead(
 /// Takes queued tasks that can follow `first`, up to `size` in all, and returns the orders for the whole dispatch
 /// batch.
 fn fill(cx: &mut Context, shard_log: &mut ShardLog, local: &mut Local, first: Run, size: usize) -> Vec<Run> {
-    let shape = shape_of(shard_log.tables().work_item(first.spec.id).expect("a step is run from the tables"));
+    let shape = local.taken_by(first.spec.id).expect("a task that is run has started").clone();
     // Code that may be shown to a deterministic task may not yet be shown to others.
     let likeness = |spec: &Spec| (spec.code(), spec.driver, spec.deterministic, spec.runs_ahead);
     let (alike, program) = (likeness(&first.spec), first.spec.driver);

@@ -18,7 +18,7 @@ mod ticket;
 mod waiting;
 
 pub(crate) use self::bundle_slots::BundleSlots;
-pub(crate) use self::demand::{arrival_of, is_pinned, mobility_of, shape_of};
+pub(crate) use self::demand::{arrival_of, is_pinned, mobility_of};
 pub(crate) use self::drain::Drain;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::lent_room::LentRoom;

@@ -9,6 +9,8 @@ use upwell_scheduler::Surplus;
 
 /// One request for credit asks about the work items of this many placement groups, and the next about others.
 const GROUPS_PER_REQUEST: usize = 256;
+/// The same for the lines of tasks that are in no group.
+const LINES_PER_REQUEST: usize = 256;
 
 /// Work items by their shapes and programs, each with when it came. None is empty.
 type Lines = BTreeMap<(Shape, CallerId), VecDeque<(Time, TaskId)>>;
@@ -20,6 +22,7 @@ pub(super) struct Outbound {
     for_good: BTreeSet<(Shape, CallerId)>,
     /// The next request begins after this.
     asked_through: Option<GroupId>,
+    next_line: Option<(Shape, CallerId)>,
 }
 
 fn group_of(shape: &Shape) -> Option<GroupId> {
@@ -46,11 +49,9 @@ impl Outbound {
     }
 
     pub fn pop(&mut self, shape: &Shape, program: CallerId) -> Option<TaskId> {
-        let work_items = self.by_group.get_mut(&group_of(shape))?.get_mut(&(shape.clone(), program))?;
-        let (_, work_item) = work_items.pop_front()?;
-        if work_items.is_empty() {
-            self.tidy(group_of(shape), |_| false);
-        }
+        let line = (shape.clone(), program);
+        let (_, work_item) = self.by_group.get_mut(&group_of(shape))?.get_mut(&line)?.pop_front()?;
+        self.tidy_line(&line, |_| false);
         Some(work_item)
     }
 
@@ -89,13 +90,16 @@ impl Outbound {
     pub fn surplus(&mut self, now: Time, is_gone: impl Fn(TaskId) -> bool) -> Vec<Surplus> {
         let later = self.by_group.range((Excluded(self.asked_through), Unbounded));
         let round = later.chain(self.by_group.range((Excluded(None), Included(self.asked_through))));
-        let mut groups = Vec::from_iter(round.map(|(group, _)| *group).take(GROUPS_PER_REQUEST));
+        let groups = Vec::from_iter(round.map(|(group, _)| *group).take(GROUPS_PER_REQUEST));
         // Requests go round the cells too. With an even stride, a group might always miss its own.
         self.asked_through = groups.iter().rev().nth(now.0 as usize % 31).copied().flatten();
-        groups.insert(0, None);
         groups.iter().for_each(|group| self.tidy(*group, &is_gone));
+        let page = self.turn_page(now);
+        page.iter().for_each(|line| self.tidy_line(line, &is_gone));
         self.for_good.retain(|line| self.by_group.get(&None).is_some_and(|lines| lines.contains_key(line)));
-        let mut lines = Vec::from_iter(groups.iter().filter_map(|group| self.by_group.get(group)).flatten());
+        let ungrouped = page.iter().filter_map(|line| self.by_group.get(&None)?.get_key_value(line));
+        let mut lines =
+            Vec::from_iter(ungrouped.chain(groups.iter().filter_map(|group| self.by_group.get(group)).flatten()));
         lines.sort_by_key(|((shape, _), _)| Reverse(shape.displaced_width()));
         Vec::from_iter(lines.into_iter().map(|(line @ (shape, program), work_items)| Surplus {
             want: Want { shape: shape.clone(), count: work_items.len() as u32, may_queue: true, spill_batch: None },
@@ -105,6 +109,31 @@ impl Outbound {
             is_saved_for: false,
             is_for_good: self.for_good.contains(line),
         }))
+    }
+
+    /// The lines to ask about, of those in no group. Actors' sort first, and are in every request.
+    fn turn_page(&mut self, now: Time) -> Vec<(Shape, CallerId)> {
+        let Some(lines) = self.by_group.get(&None) else { return Vec::new() };
+        let is_task = |(shape, _): &&(Shape, CallerId)| shape.class == Class::Task;
+        let mut page = Vec::from_iter(lines.keys().take_while(|line| !is_task(line)).cloned());
+        let first = self.next_line.take().filter(|_| lines.len() > LINES_PER_REQUEST);
+        let later = first.iter().flat_map(|first| lines.range(first..)).map(|(line, _)| line);
+        let earlier = lines.keys().take_while(|line| first.as_ref().is_none_or(|first| *line < first));
+        page.extend(later.chain(earlier).filter(is_task).take(LINES_PER_REQUEST).cloned());
+        self.next_line = page.iter().rev().nth(now.0 as usize % 31).cloned();
+        page
+    }
+
+    fn tidy_line(&mut self, line: &(Shape, CallerId), is_gone: impl Fn(TaskId) -> bool) {
+        let Some(lines) = self.by_group.get_mut(&group_of(&line.0)) else { return };
+        let Some(work_items) = lines.get_mut(line) else { return };
+        while work_items.pop_front_if(|(_, work_item)| is_gone(*work_item)).is_some() {}
+        if work_items.is_empty() {
+            lines.remove(line);
+        }
+        if lines.is_empty() {
+            self.by_group.remove(&group_of(&line.0));
+        }
     }
 
     fn tidy(&mut self, group: Option<GroupId>, is_gone: impl Fn(TaskId) -> bool) {

@@ -285,6 +285,10 @@ impl Placer {
             }
             // An actor is placed for life, which is worth a look at the whole cluster.
             _ if is_fresh && work_item.actor.is_some() && view.members.len() > 1 => return Destination::Outbound,
+            // A long queue stays in this log until other nodes have room for it, and so is written only once more.
+            _ if !at_home && needs.cpu > 0 && tables.work_item_count() > cx.copies.limits().open_work_items => {
+                return Destination::Outbound;
+            }
             // These would never spill back, so all of a dead node's would be replayed on the one that has its shard.
             _ if !at_home && work_item.actor.is_none() && needs.cpu == 0 && has_run(work_item) => {
                 return Destination::Outbound;
@@ -509,6 +513,9 @@ impl Placer {
         while let Some(&(_, since, work_item)) = self.stranded.first().filter(|(until, ..)| *until <= cx.now) {
             self.stranded.pop_first();
             self.place_since(cx, shard_log, executor, work_item, since);
+        }
+        for task in executor.worker_pool.local.surrender_overstated() {
+            self.place(cx, shard_log, executor, task);
         }
         self.starvation.poll(cx, shard_log, executor);
         executor.worker_pool.local.set_save_time(shard_log.stopwatch.mean());

@@ -88,6 +88,27 @@ fn the_core_that_displaced_actors_leave_to_tasks_is_not_for_new_actors_unless_a_
 }
 
 #[test]
+fn tasks_that_each_ask_for_another_amount_share_queues_and_have_at_least_that() {
+    let memory = |amount| Resources { cpu: 0, other: [("memory".into(), amount)].into() };
+    let (mut local, all) = (Local::new(memory(64 << 30)), 64 << 30);
+    let asks = |position: u64| all - (position as i64) * 6_000_001;
+    for position in (0..10_000).rev() {
+        let shape = Shape { resources: memory(asks(position)), ..one_cpu(Class::Task) };
+        local.push(Time(0), arrival(work_item(position), shape, 0, LEAST_MOVE_TIME), Mobility::Free);
+    }
+    assert!(local.queues.len() < 100, "{}", local.queues.len());
+    for _ in 0..5_000 {
+        let task = local.start(Time(0)).unwrap();
+        let (asked, taken) = (asks(task.position), local.taken_by(task).unwrap().resources.other["memory"]);
+        assert!((asked..asked + asked / 16).contains(&taken), "{asked} {taken}");
+        local.stop(task);
+    }
+    assert_eq!(local.surrender_overstated(), []);
+    local.load.shrink(&memory(1));
+    assert!(local.surrender_overstated().contains(&work_item(1)));
+}
+
+#[test]
 fn a_reluctant_work_item_leaves_only_after_a_long_wait() {
     let (mut local, shape) = (Local::new(Resources::cpus(1)), one_cpu(Class::Task));
     local.push(Time(0), arrival(work_item(0), shape.clone(), 0, LEAST_MOVE_TIME), Mobility::Reluctant);
