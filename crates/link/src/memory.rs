@@ -30,6 +30,23 @@ pub fn usage() -> Option<Usage> {
     usages(Path::new("/")).min_by_key(|usage| usage.free_bytes())
 }
 
+/// Of whichever has the least left, of the groups in which running out costs more than one process. The kernel then
+/// kills them all, as Kubernetes has it do, or stops them all until somebody else kills one.
+pub fn fatal_usage() -> Option<Usage> {
+    fatal_usage_in(Path::new("/"))
+}
+
+fn fatal_usage_in(root: &Path) -> Option<Usage> {
+    let groups = groups(root, "memory");
+    let is_fatal = |group: &PathBuf| {
+        let control = fs::read_to_string(group.join("memory.oom_control")).unwrap_or_default();
+        number(&group.join("memory.oom.group")).or(field(&control, "oom_kill_disable")) == Some(1)
+    };
+    // A limit above such a group is just as fatal to it.
+    let fatal = groups.iter().skip_while(|group| !is_fatal(group));
+    fatal.filter_map(|group| of_group(group, of_machine(root)?.all_bytes)).min_by_key(|usage| usage.free_bytes())
+}
+
 /// How many processes of this one's group the kernel has killed for lack of memory, or else of its machine.
 pub fn kills() -> Option<u64> {
     let groups = groups(Path::new("/"), "memory").into_iter();
@@ -113,12 +130,30 @@ mod tests {
     use super::*;
 
     fn tightest(files: &[(&str, &str)]) -> Option<Usage> {
+        usages(root_with(files).path()).min_by_key(|usage| usage.free_bytes())
+    }
+
+    fn root_with(files: &[(&str, &str)]) -> tempfile::TempDir {
         let root = tempfile::tempdir().unwrap();
         for (name, text) in files.iter().chain(&[("proc/meminfo", "MemTotal: 100 kB\nMemAvailable: 60 kB")]) {
             let path = root.path().join(name);
             fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, text)).unwrap();
         }
-        usages(root.path()).min_by_key(|usage| usage.free_bytes())
+        root
+    }
+
+    #[test]
+    fn only_a_group_that_is_killed_as_a_whole_is_fatal() {
+        let fatal = |as_a_whole| {
+            let root = root_with(&[
+                ("proc/self/cgroup", "0::/pod/container"),
+                ("sys/fs/cgroup/pod/container/memory.oom.group", as_a_whole),
+                ("sys/fs/cgroup/pod/memory.max", "1000"),
+                ("sys/fs/cgroup/pod/memory.current", "900"),
+            ]);
+            fatal_usage_in(root.path())
+        };
+        assert_eq!([fatal("0"), fatal("1")], [None, Some(Usage { used_bytes: 900, all_bytes: 1000 })]);
     }
 
     #[test]

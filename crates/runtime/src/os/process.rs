@@ -5,6 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::{fs, io, time::Duration};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{
     Pid, PidfdFlags, Signal, getpgid, getpriority_process, pidfd_open, pidfd_send_signal, setpriority_process,
 };
@@ -82,7 +83,7 @@ impl Process {
         files
     }
 
-    fn children(&self) -> Vec<Process> {
+    pub fn children(&self) -> Vec<Process> {
         let threads = fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten().flatten();
         let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
         lists.split_whitespace().filter_map(|pid| Process::open(pid.parse().ok()?).ok()).collect()
@@ -98,6 +99,10 @@ impl Process {
                 child.kill();
             }
         }
+    }
+
+    pub fn await_exit(&self, timeout: Duration) {
+        _ = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Timespec::try_from(timeout).ok().as_ref());
     }
 
     /// Does nothing if it has ended already.

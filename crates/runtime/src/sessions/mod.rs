@@ -11,6 +11,7 @@ mod favours;
 mod fork_server;
 mod holdings;
 mod memory_kills;
+mod memory_monitor;
 mod outbox;
 mod session;
 pub mod write_lease;
@@ -93,7 +94,7 @@ impl Sessions {
             stranded,
             departed,
             deaths,
-            kills: KillCounter::default(),
+            kills: KillCounter::start()?,
             favours,
             contacts,
             fork_server,
