@@ -1,0 +1,32 @@
+# Bug N970: fixed.
+# It takes a minute or so.
+"""A machine comes to have a tenth of its processor time, and others have room. Its actors stayed there for good.
+Right: they move, and each call takes effect once."""
+
+from _tools import *
+
+
+@ray.remote(num_cpus=1)
+class Counter:
+    count = 0
+
+    def add(self):
+        self.count += 1
+        return self.count
+
+
+def main():
+    slow = form(6, "--cpus", 2)[-1]
+    counters, rounds = [Counter.remote() for _ in range(6)], itertools.count(1)
+
+    def is_relieved():
+        assert get([counter.add.remote() for counter in counters]) == [next(rounds)] * len(counters)
+        return slow.id not in homes()
+
+    assert not is_relieved()
+    starve(slow, 0.1)
+    has_moved = until(is_relieved, 100)
+    return differs([has_moved, is_relieved(), "starts again" in slow.log.read_text()], [True, True, False])
+
+
+run(main)
