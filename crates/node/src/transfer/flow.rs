@@ -174,7 +174,7 @@ impl<T> FlowControl<T> {
         });
         let took = (now - flight.left_at).saturating_sub(held);
         // A path that is first used behind a queue would take that for its length, and add a queue of its own.
-        let quickest = took.saturating_sub(self.link(path).window.queueing(now));
+        let quickest = took.saturating_sub(self.link(path).window.standing_queue(now));
         let history = self.histories.entry(path).or_insert(History { quickest, ..History::default() });
         (history.quickest, history.landed_at) = (history.quickest.min(took), now);
         let (base, was_limited) = (history.quickest, flight.was_limited && held <= took);

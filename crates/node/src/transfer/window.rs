@@ -145,6 +145,11 @@ impl Window {
         if self.in_flight_bytes == 0 && now - self.changed_at > MEMORY { Duration::ZERO } else { self.queueing }
     }
 
+    /// The same, less what jitter could account for.
+    pub fn standing_queue(&self, now: Time) -> Duration {
+        self.queueing(now).saturating_sub((self.jitter * DELAY_PER_JITTER).min(MOST_JITTER))
+    }
+
     pub fn busy_time(&self, now: Time) -> Duration {
         self.busy + if self.is_busy() { now - self.changed_at } else { Duration::ZERO }
     }
