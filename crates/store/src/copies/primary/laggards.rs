@@ -24,6 +24,8 @@ const LONG_PERSISTENCE: Duration = Duration::from_secs(30);
 const SHORT_QUEUE: Duration = Duration::from_millis(20);
 /// A backup that lags has also lately been late for this many times as long as the best one.
 const OUTLIER_RATIO: u32 = 4;
+/// And this many times over a longer while. Where all lose packets, one is now and then unlucky for seconds on end.
+const LONG_OUTLIER_RATIO: u32 = 2;
 
 /// One entry's way to the copies. Its times count from when it `began`.
 pub struct Sample {
@@ -76,6 +78,8 @@ struct Lateness {
     in_this_period: Duration,
     /// Over all periods, each counting for less than the next.
     lately: Duration,
+    /// The same, with four times the memory.
+    for_long: Duration,
     /// The periods against it, less those for it.
     persisted_for: Duration,
 }
@@ -85,6 +89,7 @@ impl Lateness {
     fn end_period(&mut self, period: Duration, enough: Duration) -> bool {
         let late = std::mem::take(&mut self.in_this_period);
         self.lately = self.lately * 3 / 4 + late;
+        self.for_long = self.for_long * 15 / 16 + late;
         self.persisted_for = if late * LATE_ONE_PART_IN >= period {
             enough.min(self.persisted_for + period)
         } else {
@@ -181,11 +186,15 @@ impl Laggards {
     }
 
     fn outliers(&mut self, period: Duration, enough: Duration, of: fn(&mut Record) -> &mut Lateness) -> Vec<Peer> {
-        let end = |(peer, it): (&Peer, &mut Record)| (*peer, of(it).end_period(period, enough), of(it).lately);
+        let end = |(peer, it): (&Peer, &mut Record)| {
+            (*peer, of(it).end_period(period, enough), of(it).lately, of(it).for_long)
+        };
         let all: Vec<_> = self.records.iter_mut().map(end).collect();
-        let best = all.iter().map(|(.., lately)| *lately).min().unwrap_or_default();
+        let best = all.iter().map(|(_, _, lately, _)| *lately).min().unwrap_or_default();
+        let best_for_long = all.iter().map(|(.., for_long)| *for_long).min().unwrap_or_default();
         all.into_iter()
-            .filter(|(_, persists, lately)| *persists && *lately >= best * OUTLIER_RATIO)
+            .filter(|(_, persists, lately, _)| *persists && *lately >= best * OUTLIER_RATIO)
+            .filter(|(.., for_long)| *for_long >= best_for_long * LONG_OUTLIER_RATIO)
             .map(|it| it.0)
             .collect()
     }
