@@ -16,17 +16,17 @@ class Counter:
 
 
 def main():
-    slow = form(6, "--cpus", 2)[-1]
+    nodes = form(6, "--cpus", 2)
     counters, rounds = [Counter.remote() for _ in range(6)], itertools.count(1)
 
-    def is_relieved():
+    def call_all():
         assert get([counter.add.remote() for counter in counters]) == [next(rounds)] * len(counters)
-        return slow.id not in homes()
+        return homes()
 
-    assert not is_relieved()
+    slow = [node for node in nodes if node.id in call_all()][-1]
     starve(slow, 0.1)
-    has_moved = until(is_relieved, 100)
-    return differs([has_moved, is_relieved(), "starts again" in slow.log.read_text()], [True, True, False])
+    has_moved = until(lambda: slow.id not in call_all(), 100)
+    return differs([has_moved, slow.id not in call_all(), "starts again" in slow.log.read_text()], [True, True, False])
 
 
 run(main)

@@ -52,7 +52,7 @@ fn displaced_actors_spread_out_again_whatever_dies_as_they_move() {
     let step = library.add(Function::of([Compute(Duration::from_millis(400))]));
     let round = |number: usize| {
         let calls = (0..ACTORS).map(|actor| Call(actor, step.with(&[], &[])));
-        calls.chain([Get((ACTORS * number..ACTORS * (number + 1)).collect())])
+        [BeginBatch].into_iter().chain(calls).chain([EndBatch, Get((ACTORS * number..ACTORS * (number + 1)).collect())])
     };
     let actors = std::iter::repeat_n(Actor(simulator.with(&[], &[]), Placement::Anywhere, None), ACTORS);
     let script = library.add(Function::of(actors.chain((1..=ROUNDS).flat_map(round))));
