@@ -4,7 +4,7 @@
 //! what a failure would. So one that has met no failure stays on a sound machine, and so does any whose recovery is more
 //! than a checkpoint and a short replay. See `journal/spreading-again.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use upwell_protocol::{Class, Duration, NodeId, PlacementMessage, SessionId, Shape, TaskId, Time, Want};
 use upwell_scheduler::{Mobility, Schedulers};
@@ -21,6 +21,9 @@ const SETTLING_TIME: Duration = Duration::from_secs(5);
 const SLOW_TIME: Duration = Duration::from_secs(30);
 /// An actor takes no calls while it is about to move, so it stays if it has not got that far by then.
 const PACKING_TIMEOUT: Duration = Duration::from_secs(5);
+const SLOW_PACKING_TIMEOUT: Duration = Duration::from_secs(60);
+/// It is then left alone for this long.
+const RETRY_GAP: Duration = Duration::from_secs(300);
 const MAX_MOVING: usize = 4;
 /// Since it last lost its machine.
 const MAX_MOVES: u8 = 4;
@@ -38,8 +41,8 @@ pub(crate) struct Rebalancer {
     asked: usize,
     /// Where each is going, and when that is given up.
     moving: BTreeMap<TaskId, (NodeId, Time)>,
-    /// Those that were to move, and did not.
-    staying: BTreeSet<TaskId>,
+    /// Those that were to move and did not, each with when it may be tried again.
+    staying: BTreeMap<TaskId, Time>,
 }
 
 fn can_move(shard_log: &ShardLog, work_item: &WorkItem) -> bool {
@@ -85,7 +88,7 @@ impl Rebalancer {
             }
             instance.is_rebalancing = false;
             executor.alarms.insert((cx.now, actor));
-            self.staying.insert(actor);
+            self.staying.insert(actor, cx.now + RETRY_GAP);
         }
         None
     }
@@ -105,7 +108,7 @@ impl Rebalancer {
         let is_slow = load.strain.is_starved || cx.view.slowness(cx.me()).is_some_and(|how| how.is_grave());
         self.slow_since = since(self.slow_since, is_slow);
         self.overfull_since = since(self.overfull_since, load.strain.is_crowded || load.strain.owed_cpu > 0);
-        self.staying.retain(|actor| executor.instances.contains_key(actor));
+        self.staying.retain(|_, until| cx.now < *until);
 
         let mut shapes = BTreeMap::<Shape, usize>::new();
         self.movable(cx, shard_log, executor).into_iter().for_each(|(_, shape)| *shapes.entry(shape).or_default() += 1);
@@ -137,7 +140,7 @@ impl Rebalancer {
         let movable = executor.instances.iter().filter(|_| is_wanted).filter_map(|(actor, instance)| {
             let work_item = shard_log.tables().work_item(*actor)?;
             let may_move = (has_been_slow || local.taken_by(*actor)?.class == Class::DisplacedActor)
-                && !self.staying.contains(actor)
+                && !self.staying.contains_key(actor)
                 && !instance.is_leaving()
                 && !instance.is_restoring()
                 && !instance.is_catching_up(work_item);
@@ -157,8 +160,9 @@ impl Rebalancer {
         let others = grants.into_iter().filter(|(node, _)| *node != cx.me());
         let places = others.flat_map(|(node, count)| (0..count).map(move |_| node));
         let actors = self.movable(cx, shard_log, executor).into_iter().filter(|(_, its)| its == shape);
+        let until = cx.now + if self.has_been_slow(cx.now) { SLOW_PACKING_TIMEOUT } else { PACKING_TIMEOUT };
         for ((actor, _), to) in actors.zip(places).take(MAX_MOVING.saturating_sub(self.moving.len())) {
-            self.moving.insert(actor, (to, cx.now + PACKING_TIMEOUT));
+            self.moving.insert(actor, (to, until));
             executor.instances.entry(actor).and_modify(|instance| instance.is_rebalancing = true);
             executor.alarms.insert((cx.now, actor));
         }
