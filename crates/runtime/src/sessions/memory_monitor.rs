@@ -1,6 +1,6 @@
 //! Kills the largest worker just before the kernel would kill the whole node, as it does in a Kubernetes pod.
 //!
-//! Anywhere else the kernel kills one process, at the last moment, and is left to. See `journal/memory-monitor.md`.
+//! Anywhere else the kernel kills one process, at the last moment, and is left to. See S4555 in `journal/bugs`.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};

@@ -1,0 +1,37 @@
+# Where lost actors go, and how they spread again
+
+**The problem.** A global scheduler knew only what a node had free, and how many actors. So a lost actor went to the emptiest node, which is the one that has just joined or the one that is starved. And it stayed wherever it had landed
+([S4553](bugs/S4553-displaced-actors-stay-where-they-fell.md), [M3101](bugs/M3101-actor-is-sent-to-a-starved-node.md), [N970](bugs/N970-constructor-stands-still.md)).
+
+## Strain
+
+A report now has a *strain*, when there is any.
+
+| A node is | When | It then gets |
+|---|---|---|
+| Cold | No worker has ever come, or none is idle and none has come for two seconds | No task that could wait where it is, and no displaced actor |
+| Starved | Its own reports are 100 ms late on average. One or two pauses are not enough | No work |
+| [Crowded](crowded-nodes.md) | Its actors keep cores busy that they have not reserved | Only tasks that are overdue |
+
+Cold and starved nodes are passed over only while they are at most half of those that suit, and another has room. When a cluster starts they are all cold, and the first to be warm would get every actor.
+With a Python that takes 12 s to start, a lost actor was back in 0.2 s, where it had taken 12.
+
+A displaced actor goes first to a node that has cores for it, and counts against that node for a second. Credit used to be forgotten with the next report, 10 ms later, so shards that were placing actors at once all chose the same nodes.
+
+## What is owed
+
+A displaced actor leaves tasks a core, or a run that filled its cluster would stop on losing a machine. That core looked free to new actors too. It is now *owed*: tasks may use it, and new actors and `available_resources` do not see it.
+While any machine is missing they do, as before. A program that keeps making short-lived actors would otherwise stop for good.
+
+## Moving
+
+A node that is crowded or in debt for five seconds asks a global scheduler for *vacancies* for its displaced actors, four at a time. One is granted only if the other node would end up with no more actors for each core, so none is sent back.
+Where actors have too few cores between them, any node with a core will do. The actor then leaves as in a drain.
+
+**A move may cost what a failure does,** as [the known issues](../docs/known-issues.md) say. So an actor that has met no failure is not moved, unless its machine has been starved or ten times slower than the rest for 30 s.
+Nor is one with threads, output snapshots, a GPU, a custom resource, a bundle, an affinity for its node or a checkpoint of over 256 MB, or one that keeps no history. One that has no checkpoint within five seconds stays, and is left alone for five minutes.
+That limit kept every actor on a machine with a tenth of its time, where one image took eight, so there it is a minute.
+
+SPREAD_FIGURES
+
+**Left.** A machine that is merely two or three times slower keeps its share of the actors. Nothing measures that: in a closed loop every node is equally busy.
