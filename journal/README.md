@@ -31,7 +31,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no wait gives up](no-wait-gives-up.md) · [no output without one](no-output-without-a-cut.md) · [threads without one](escapes.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [their stores to maps](childrens-stores.md) · [one base for siblings](shared-bases.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
 
-**Scheduling.** [Who runs next](who-runs-next.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
+**Scheduling.** [Who runs next](who-runs-next.md) · [idle cores](idle-cores.md) · [crowded nodes](crowded-nodes.md) · [spreading again](spreading-again.md) · [machines that have left](departed-nodes.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
 
 **Speed.** [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
@@ -706,7 +706,13 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [S2804](bugs/S2804-tiny-disk-takes-its-shard-back.md): a node whose disk could never have room takes its shard back every few seconds. **Still open, in whole or in part.**
 - [M2501](bugs/M2501-narrow-actors-go-first.md): narrow displaced actors took the only room that a wide one fitted.
 - [M2502](bugs/M2502-actor-is-never-moved-for-room.md): an actor is never moved to make room. **Still open, in whole or in part.**
-- [M3101](bugs/M3101-actor-is-sent-to-a-starved-node.md): an actor that has lost its node may be sent to a starved one. **Still open, in whole or in part.**
+- [M3101](bugs/M3101-actor-is-sent-to-a-starved-node.md): an actor that has lost its node may be sent to a starved one.
+- [S4550](bugs/S4550-fan-out-runs-on-one-node.md): a fan-out ran on one node.
+- [S4551](bugs/S4551-departed-nodes-slow-every-call.md): every machine that had left made each call dearer.
+- [S4552](bugs/S4552-the-view-keeps-every-machine.md): the view keeps every machine that has ever joined. **Still open, in whole or in part.**
+- [S4553](bugs/S4553-displaced-actors-stay-where-they-fell.md): displaced actors went to cold nodes, were not counted, and never spread again.
+- [S4554](bugs/S4554-many-shapes-are-quadratic.md): tasks that each ask for another amount cost the square of their number.
+- [S4555](bugs/S4555-task-kills-pod-after-pod.md): a task that outgrew its pod killed one pod after another.
 - [N2201](bugs/N2201-group-of-a-lost-shard.md): tasks wait for ever in a group whose shard is lost.
 - [N2202](bugs/N2202-ownerless-task-runs-on.md): a lost shard's task runs on, and cannot be stopped.
 - [N2203](bugs/N2203-lock-of-a-lost-shard.md): a file stays locked for an actor of a lost shard.

@@ -6,7 +6,7 @@
 They all wake every ten seconds, since room on a disk comes with no word. A copy sleeps after eight polls with nothing to do. The write-ahead log keeps the sum of the sleepers' sizes and the oldest address that they need, and wakes one when it is to be rewritten.
 Such shards no longer report a load, nor move to each newcomer to their copyset. Machines that were drained no longer count towards the 200 that raise the copies to four.
 
-DEPARTED_FIGURES
+After 300 spot nodes had left, 2,000 calls cost the three that remained 5.6 s of processor time, against 5.1 before any came. It had been 4 to 7 times as much.
 
 In the simulator every run ends with each node polling no shard but its own.
 

@@ -21,7 +21,7 @@ largest district had 27. One driver starts 40,000 actors on 2,000 nodes in 13.5 
 
 The third row showed the cause: receivers all evened out their queues into the same few nodes, and further moves had
 been undoing that. A third move remains possible, when no job of a queue has started for a second and a core is idle
-elsewhere. Without it a task could wait hours behind a long one.
+elsewhere. Without it a task could wait hours behind a long one. [That rule has since given way](idle-cores.md) to the second row's.
 
 **Two wrong guesses.** 100 tasks of 1 s on 100 idle nodes took 2 or 3 s, because some cores were granted twice. Most of that
 came from asking a district twice in a lap, and from reports left at schedulers that a node no longer used. Before finding

@@ -32,6 +32,4 @@ Where actors have too few cores between them, any node with a core will do. The 
 Nor is one with threads, output snapshots, a GPU, a custom resource, a bundle, an affinity for its node or a checkpoint of over 256 MB, or one that keeps no history. One that has no checkpoint within five seconds stays, and is left alone for five minutes.
 That limit kept every actor on a machine with a tenth of its time, where one image took eight, so there it is a minute.
 
-SPREAD_FIGURES
-
 **Left.** A machine that is merely two or three times slower keeps its share of the actors. Nothing measures that: in a closed loop every node is equally busy.

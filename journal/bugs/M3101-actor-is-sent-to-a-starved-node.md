@@ -7,4 +7,4 @@
 **Cause.** That node's thread for large values got 5 ms of each second, and was still receiving, presumably the actor's image. Among eight nodes, where the starved one kept a copy of the shard, the same move took 2.5 s.
 The global scheduler goes by free resources, and nothing tells it that a node is starved.
 
-**Still open.** Nothing has been tried. That program ends about six seconds after the thaw, so this stall counts there as up to 28 s, of the 30 that it allows. A slower rejoining would fail it.
+**Fix.** A node that keeps waking late [says so](../spreading-again.md), and is passed over. That is shown on six nodes, of which one is paused for nine tenths of the time.

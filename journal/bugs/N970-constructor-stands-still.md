@@ -52,7 +52,9 @@ That suggests slow page faults in the hypervisor. We found no wait of the engine
 
 A node that is marked as ten times slower is now granted only work that has waited 100 ms and found no other room (`a_very_slow_machine_gets_no_new_actor_while_others_have_room`).
 
-**Still open.** It keeps the work that it has, and may be given bundles. And only slow saves earn the mark.
+After 30 s of that, or of waking late, its plain actors [move away](../spreading-again.md). And a crowded node's tasks [no longer queue for one slot](../crowded-nodes.md).
+
+**Still open.** It keeps its running tasks and its other actors, and may be given bundles. None of this has been run on hundreds of machines.
 
 ## The end of the run is not this bug
 
