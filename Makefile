@@ -73,7 +73,8 @@ test-rust: .venv/build-tools rust-tools
 # Ray stays out of .venv, so that only the tests of its libraries can find it.
 OLDEST_RAY := 2.53.0
 NEWEST_RAY := 2.61.0
-test-tools: build .venv/dev-tools system-tools first-release second-release third-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done
+test-tools: build .venv/dev-tools system-tools first-release second-release third-release build/ray/common/.done build/ray/$(NEWEST_RAY)/.done \
+	build/verl/.done
 
 # The tests of recovery on the oldest and the newest Python, which micromamba fetches.
 OTHER_PYTHONS ?= 3.10 3.14
@@ -265,6 +266,11 @@ SHORT_PACKAGES := aiohttp "gymnasium[mujoco]" httpx joblib license-expression ma
 	touch $@
 
 build/ray/common/.done: benchmarks/ray_libraries/requirements.txt | .venv/build-tools
+	rm -rf $(@D)
+	$(BIN)/pip install --quiet --no-deps --target $(@D) --requirement $<
+	touch $@
+
+build/verl/.done: tests/ray_libraries/verl-requirements.txt | .venv/build-tools
 	rm -rf $(@D)
 	$(BIN)/pip install --quiet --no-deps --target $(@D) --requirement $<
 	touch $@

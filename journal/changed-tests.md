@@ -336,3 +336,4 @@ It also tried the last mends of each area with new programs.
 ## A warning that snapshots dominate
 
 The warning that work "spends N% of its time on snapshots" is [new](escapes.md), and a busy machine can bring it about. So `tests/recovery/testbed.py` counts it among the warnings of slowness. Nobody else has read this yet.
+`test_whatever_is_missing_names_upwell` demanded that `ray.util.collective`, `JobSubmissionClient`, `list_actors` and `core_worker` be refused. [They work now](frameworks.md), so it asks for a neighbour of each that is still missing. Nobody else has read this yet.

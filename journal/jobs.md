@@ -36,3 +36,15 @@ Ray's own libraries time most of their calls, and those metrics are still droppe
 
 They used to end [once no work was left](ending-a-drivers-actors.md), which a simulator that loops never allows. Sparing them while the job still has tasks was considered, for a script that starts a run and leaves. But a simulator may loop over tasks too, and a submitted script has no reason to leave.
 So they get ten seconds, which a last call that nobody waits for usually needs, and `--linger-s inf` gives the old rule. Tasks are left alone, since P1 promises their results.
+
+## What it costs
+
+One run each, on three local nodes of a crowded machine. A command's CPU time includes about 0.3 s for Python to start, or 0.7 s if it is a driver.
+
+| | Usual | Ten times that |
+|---|---|---|
+| `submit --working-dir`, of 200 files and 4 MB | 0.72 s | 0.88 s |
+| A line that an actor prints, of 10,000: its worker; all nodes, with the job's start | 61; 261 µs | 59; 89 µs |
+| `upwell logs` of those | 0.32 s | 0.41 s |
+| A counter's update, of 10,000: the same | 22; 332 µs | 15; 61 µs |
+| `list jobs`, with 10 | 0.27 s | 0.27 s |

@@ -24,3 +24,5 @@ A replay takes each edit at the same point, a pickled actor takes them again at 
 The asking goes to one shard, at half a question a second for each busy worker. That suits hundreds of workers, and not tens of thousands.
 
 Functions get their new code in place, by what [`upwell replay`](replay-under-a-debugger.md) uses. The script tells which of its functions it has waited in, and an edit of any of those is refused, since a running frame keeps its code.
+
+**What it costs.** In one run on a crowded machine, `resume --reload` took 0.76 s of CPU time for 20 modules of 50 functions, and 1.28 s for 200. The job had ended 2.6 s later in both. With `--pause-on-error` an empty call took its worker 241 and 356 µs in two runs, and without it 232 and 351.

@@ -17,4 +17,7 @@ The order is strict, since filling gaps needs run times that nobody knows. Tasks
 **Parking** is the suspension that an absent driver's idle actors already had. A parked job is announced as absent, and its actors leave as at a drain, busy or not. One that is still in a call after 15 s loses its worker, and is replayed later. So parking loses what a death would, and a [known issue](../docs/known-issues.md) of recovery is one of parking.
 The urgent job starts only once the room is free. A parked job's task might wait for a suspended actor while it holds a GPU or a bundle, so a job that holds anything after a minute goes on, and is not asked again.
 
+**What it costs.** These are single runs on three local nodes of a crowded machine. The nodes together used 0.03 of a core when idle, 0.09 with 10 jobs queued, and 0.10 with 100, and `submit` took 0.7 s of CPU time with either.
+An urgent one-line job had ended after 3.5 s when it had 3 small actors parked, and after 3.8 s with 30. Those were back 1.9 s later in both.
+
 **Not done.** A claim is not packed into nodes, so six free CPUs on three machines admit a job whose actor needs four. There are no quotas, and anyone with the key may give any priority.

@@ -57,6 +57,9 @@ def working_folder() -> str:
 def running_here() -> str | None:
     """The address of the cluster that was started on this machine without --dir, if it is running."""
 
+def listing(address: str, things: str) -> str:
+    """As `upwell list --json` has "actors", "tasks" or "jobs". By a node's socket, only that node's work."""
+
 def sampled_spans(address: str) -> str:
     """The runs that the cluster's nodes remember, as JSON. `ConnectionError` if none answers."""
 

@@ -137,6 +137,12 @@ mod _native {
     }
 
     #[pyfunction]
+    fn listing(py: Python, address: &str, things: &str) -> PyResult<String> {
+        let rows = py.detach(|| upwell_watch::listing::as_json(&address.parse()?, things));
+        rows.map_err(|error| PyConnectionError::new_err(error.to_string()))
+    }
+
+    #[pyfunction]
     fn locate<'py>(
         py: Python<'py>,
         id: &[u8],

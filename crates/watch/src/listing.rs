@@ -258,3 +258,20 @@ pub fn spans_as_json(address: &Address) -> Result<String, Error> {
     };
     Ok(serde_json::json!(sightings.iter().flat_map(spans_of).collect::<Vec<_>>()).to_string())
 }
+
+/// The "jobs", "actors" or "tasks". By a node's socket it is only that node's actors or tasks.
+pub fn as_json(address: &Address, things: &str) -> Result<String, Error> {
+    let all_if = |wanted| if things == wanted { u32::MAX } else { 0 };
+    let query = Query { actors: all_if("actors"), tasks: all_if("tasks"), ..Query::default() };
+    Ok(match address {
+        Address::Local(socket) => {
+            let sighting = Sighting::local(socket, &query)?;
+            let view = sighting.seen.status.view.as_ref().ok_or(Error::NoView)?;
+            let rows = sighting.seen.account.work_items.iter().map(|it| WorkRow::new(it, sighting.node(), view));
+            serde_json::json!(Vec::from_iter(rows))
+        }
+        _ if things == "jobs" => serde_json::json!(jobs(&mut Line::open(address)?, None, usize::MAX)?),
+        _ => serde_json::json!(work(&mut Line::open(address)?, None, &query, usize::MAX)?),
+    }
+    .to_string())
+}

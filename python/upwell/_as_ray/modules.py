@@ -29,7 +29,7 @@ _EMPTY = """
 _INSTALLED = """
     air rllib train tune experimental.tqdm_ray util.dask
     _common _private core dashboard data widgets
-    util.annotations util.common util.debug util.iter util.iter_metrics util.timer util.tpu
+    util.annotations util.collective util.common util.debug util.iter util.iter_metrics util.timer util.tpu
 """
 
 

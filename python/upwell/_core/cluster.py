@@ -66,6 +66,12 @@ def available_resources() -> dict[str, float]:
     return replayed(site_of("free"), lambda: _total("free"))
 
 
+def available_resources_per_node() -> dict[str, dict[str, float]]:
+    return replayed(
+        site_of("free by node"), lambda: {node["id"]: _amounts(node, "free") for node in _described() if node["alive"]}
+    )
+
+
 def _described() -> list[dict[str, Any]]:
     return [node for node in attached().session.describe() if node["resources"]]
 

@@ -8,6 +8,7 @@ use super::{Call, Context, Interruption};
 pub const ADDRESS_SPACE_END: usize = usize::MAX;
 pub const RSEQ_SIGNATURE: usize = 0;
 pub const POLLS: &[(c_long, usize)] = &[];
+pub const PAUSES: &[c_long] = &[];
 pub const SELECTS: &[c_long] = &[];
 pub const OPTIONAL_REGISTERS_QUESTION: (c_long, usize) = (0, 0);
 

@@ -18,6 +18,7 @@ pub const ADDRESS_SPACE_END: usize = 0x7fff_ffff_f000;
 pub const RSEQ_SIGNATURE: usize = 0x5305_3053;
 /// Calls that wait for descriptors for a number of milliseconds, and which argument that is.
 pub const POLLS: &[(c_long, usize)] = &[(libc::SYS_poll, 2), (libc::SYS_epoll_wait, 3), (libc::SYS_epoll_pwait, 3)];
+pub const PAUSES: &[c_long] = &[libc::SYS_pause];
 /// Calls that count their own timeouts down.
 pub const SELECTS: &[c_long] = &[libc::SYS_select, libc::SYS_pselect6, libc::SYS_ppoll];
 /// A call, and its first argument. The second is the address of a word.

@@ -82,7 +82,7 @@ impl Wait {
         }
         // The time that is left of a poll is unknown, so after a restore it starts afresh.
         let can_go_on = self.deadline().is_some()
-            || self.number == libc::SYS_pause
+            || arch::PAUSES.contains(&self.number)
             || self.sleep().is_some_and(|(length, rest)| rest == length || rest == 0)
             || arch::SELECTS.contains(&self.number)
             || self.poll_timeout_ms().is_some_and(|timeout_ms| timeout_ms < 0 || clock_jump_ns.is_some());
@@ -175,7 +175,8 @@ pub fn handlers_due(signals: u64, frame: &libc::ucontext_t) -> impl Iterator<Ite
 /// Cuts short the wait to which a thread is going back, if one of these signals would have, had it not been stopped.
 pub fn interrupt_for(signals: u64, frame: &mut libc::ucontext_t) {
     let number = arch::interruption(frame).result as c_long;
-    let is_never_restarted = [libc::SYS_clock_nanosleep, libc::SYS_nanosleep, libc::SYS_pause].contains(&number)
+    let is_never_restarted = [libc::SYS_clock_nanosleep, libc::SYS_nanosleep].contains(&number)
+        || arch::PAUSES.contains(&number)
         || arch::SELECTS.contains(&number)
         || arch::POLLS.iter().any(|(poll, _)| *poll == number);
     if handlers_due(signals, frame).any(|action| is_never_restarted || action.flags & libc::SA_RESTART as usize == 0) {

@@ -50,8 +50,13 @@ class Node(absent.Partial):
         return folder
 
 
+class CoreWorker(absent.Partial):
+    def get_actor_id(self) -> upwell.ActorID:
+        return upwell.get_runtime_context().current_actor._actor_id
+
+
 class Worker(absent.Partial):
-    node = Node()
+    node, core_worker = Node(), CoreWorker()
 
     @property
     def connected(self) -> bool:

@@ -1,9 +1,12 @@
-"""Stands in for Ray's state API. Train asks it whether an actor is alive."""
+"""Stands in for Ray's state API. It lists only the actors and tasks that have not ended."""
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+from typing import Any
+
 import upwell
-from upwell._as_ray import absent
+from upwell._as_ray import absent, listings
 from upwell._remote.interface import Interface
 from upwell.actor import ActorHandle
 from upwell.exceptions import ActorDiedError, ActorUnavailableError, GetTimeoutError, ObjectLostError
@@ -13,10 +16,118 @@ _ANSWER_S = 1.0
 
 __getattr__ = absent.names_of(__name__)
 
+_ACTOR_STATES = {"waiting": "DEPENDENCIES_UNREADY", "replaying": "RESTARTING", "dead": "DEAD"}
+_ACTOR_STATES |= dict.fromkeys(("queued", "fetching", "starting"), "PENDING_CREATION")
+_TASK_STATES = {
+    "waiting": "PENDING_ARGS_AVAIL",
+    "fetching": "PENDING_ARGS_FETCH",
+    "queued": "PENDING_NODE_ASSIGNMENT",
+    "starting": "SUBMITTED_TO_WORKER",
+}
+_Filters = Iterable[tuple[str, str, Any]] | None
 
-class ActorState(absent.Partial):
-    def __init__(self, actor_id: str, state: str) -> None:
-        self.actor_id, self.state = actor_id, state
+
+class _State(absent.Partial):
+    """Its fields can be read as attributes or as items."""
+
+    def __init__(self, **fields: Any) -> None:
+        vars(self).update(fields)
+
+    def __getitem__(self, key: str) -> Any:
+        return vars(self)[key]
+
+    def get(self, key: str, default: Any = None) -> Any:
+        return vars(self).get(key, default)
+
+    def asdict(self) -> dict[str, Any]:
+        return dict(vars(self))
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({', '.join(f'{key}={value!r}' for key, value in vars(self).items())})"
+
+
+class ActorState(_State):
+    pass
+
+
+class TaskState(_State):
+    pass
+
+
+class NodeState(_State):
+    pass
+
+
+class PlacementGroupState(_State):
+    pass
+
+
+def _chosen(states: Iterable[_State], filters: _Filters, limit: int) -> list[Any]:
+    def passes(state: _State, key: str, predicate: str, value: Any) -> bool:
+        if key not in vars(state):
+            raise ValueError(f"Upwell cannot filter by {key!r}, but only by {', '.join(vars(state))}")
+        return (str(state[key]).lower() == str(value).lower()) == (predicate == "=")
+
+    filters = list(filters or ())
+    if any(predicate not in ("=", "!=") for _, predicate, _ in filters):
+        raise ValueError('A filter is (key, "=", value) or (key, "!=", value)')
+    return [state for state in states if all(passes(state, *it) for it in filters)][:limit]
+
+
+def list_actors(address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any) -> list[ActorState]:
+    states = (
+        ActorState(
+            actor_id=row["id"],
+            class_name=row["label"],
+            state=_ACTOR_STATES.get(row["state"], "ALIVE"),
+            name=row["name"] or "",
+            node_id=row["node"],
+            num_restarts=row["restarts"],
+        )
+        for row in listings.rows("actors", address)
+    )
+    return _chosen(states, filters, limit)
+
+
+def list_tasks(address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any) -> list[TaskState]:
+    states = (
+        TaskState(
+            task_id=row["id"],
+            name=row["label"],
+            func_or_class_name=row["label"],
+            state=_TASK_STATES.get(row["state"], "RUNNING"),
+            node_id=row["node"],
+        )
+        for row in listings.rows("tasks", address)
+    )
+    return _chosen(states, filters, limit)
+
+
+def list_nodes(address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any) -> list[NodeState]:
+    states = (
+        NodeState(
+            node_id=node["NodeID"],
+            node_ip=node["NodeManagerAddress"],
+            node_name=node["NodeName"],
+            state="ALIVE" if node["Alive"] else "DEAD",
+            is_head_node="node:__internal_head__" in node["Resources"],
+            resources_total=node["Resources"],
+            labels=node["Labels"],
+        )
+        for node in upwell.nodes()
+    )
+    return _chosen(states, filters, limit)
+
+
+def get_node(id: str, address: str | None = None, timeout: float | None = None) -> NodeState | None:
+    return next(iter(list_nodes(address, [("node_id", "=", id)])), None)
+
+
+def list_placement_groups(
+    address: str | None = None, filters: _Filters = None, limit: int = 100, **_: Any
+) -> list[PlacementGroupState]:
+    groups, keys = upwell.util.placement_group_table().values(), ("placement_group_id", "name", "state")
+    return _chosen((PlacementGroupState(**{key: group[key] for key in keys}) for group in groups), filters, limit)
 
 
 def get_actor(id: str, address: str | None = None, timeout: float | None = None) -> ActorState:
@@ -24,9 +135,9 @@ def get_actor(id: str, address: str | None = None, timeout: float | None = None)
     try:
         upwell.get(actor.__ray_ready__.remote(), timeout=_ANSWER_S)
     except (ActorDiedError, ObjectLostError):
-        return ActorState(id, "DEAD")
+        return ActorState(actor_id=id, state="DEAD")
     except ActorUnavailableError:
-        return ActorState(id, "RESTARTING")
+        return ActorState(actor_id=id, state="RESTARTING")
     except GetTimeoutError:
         pass
-    return ActorState(id, "ALIVE")
+    return ActorState(actor_id=id, state="ALIVE")
