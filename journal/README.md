@@ -20,7 +20,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 ## All the rest
 
 **Logs and disks.** [One log for all of a node's copies](one-log-on-disk.md) · [how it is written](log-writes-and-syncs.md) · [two marks on it](two-marks.md) ·
-[running ahead of it](running-ahead.md) ·
+[running ahead of it](running-ahead.md) · [workers that do, behind the gate](workers-run-ahead.md) ·
 [large tables](large-tables.md) · [damaged blobs](damaged-blobs.md) · [shared memory](shared-memory-lifetimes.md)
 
 **Membership.** [Councils of voters](councils.md) · [old disks](old-disks.md) · [failure detection](failure-detection.md) · [sick machines](sick-machines.md) · [where copies go](copysets.md) ·

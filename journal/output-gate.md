@@ -62,18 +62,7 @@ A private node saves nothing, so there the inputs are only sent ahead of a print
 - A clock that a child process has read. Its random numbers follow from a seed that is saved, and so come again.
 - Stores to memory that is shared with a child, though [its sends wait](bugs/R3201-send-showed-a-lost-draw.md#memory-shared-with-a-child), and the handlers of signals that cannot be postponed.
 
-### To run ahead behind it
-
-Three changes were tried, and not kept, with programs that ask to run ahead: they lose their exemption in `client/src/worker/lead.rs`, each reply to a read counts as lead, and so does each submission that is not confirmed.
-An outside observer then saw nothing early or lost, in 369 tasks, actors and scripts through nine kinds of fault. Without the gate it had found about 90 leaks in such a run.
-Of 26 channels that were tried once each with the backups frozen, one lost its value: a write that was already blocked, and sent what its buffer held later. In four others the worker had not got ahead, two of them stores to shared maps.
-
-So a default that runs ahead still needs these:
-
-- A worker must tell its node that it has the gate. Its greeting cannot, since a restored image takes over the connection of a newer worker.
-- One whose memory can reach others unaided must be shown only what is saved: with a writable shared map, `shmat`, `vmsplice`, a blocked write, or no net. Nothing notices that yet.
-- A submission that waits for a cut is not covered by `AwaitSave`.
-- A change that the save depends on, such as freeing a full disk or waking the node, would wait for good. That holds today too, but only until the step's order is saved.
+Workers [run ahead behind it](workers-run-ahead.md).
 
 ## Which cut
 

@@ -32,7 +32,7 @@ PIPE_BYTES = 1 << 20
 
 @pytest.fixture
 def cluster(own_cluster, monkeypatch, request):
-    monkeypatch.setenv("UPWELL_WORKERS_WAIT", getattr(request, "param", "0"))
+    monkeypatch.setenv("UPWELL_WORKERS_WAIT", getattr(request, "param", ""))
     own_cluster.up(3, 2)
     upwell.init(own_cluster.address)
     return own_cluster

@@ -640,11 +640,11 @@ fn writer(volumes: &mut Option<[VolumeWriter; 2]>, volume: Volume) -> &mut Volum
     if volume == Volume::Log { log } else { coordinator }
 }
 
-/// It spares a task each wait for a save. It is off until it has passed the checks in journal/workers-run-ahead.md.
+/// To have them wait gains nothing but for a comparison, or in tracing a bug: see journal/workers-run-ahead.md.
 fn workers_run_ahead() -> io::Result<bool> {
     match std::env::var("UPWELL_WORKERS_WAIT").unwrap_or_default().as_str() {
-        "0" => Ok(true),
-        "" | "1" => Ok(false),
+        "" | "0" => Ok(true),
+        "1" => Ok(false),
         other => Err(io::Error::other(format!("UPWELL_WORKERS_WAIT must be 0 or 1, not {other:?}"))),
     }
 }

@@ -1,0 +1,64 @@
+# Workers run ahead of the log, behind the gate
+
+**Problem.** A task waited for a save at each `remote()`, and for another at each `get`. In the main job that was most of a step's overhead, and it left 41% of the cores useful.
+[`--run-ahead`](running-ahead.md) removes both waits, but an outside observer can tell: it found about 90 leaks in a run. So that could not be the default.
+
+**Decision.** A worker goes on from its submissions at once, and reads its own node's unsaved values. It dies with the unsaved tail of that log, so only what it shows to others matters.
+Each such act waits at [the output gate](output-gate.md) until all that the worker knows is saved. A driver outlives its node, and so still waits. `UPWELL_WORKERS_WAIT=1` on a node has its workers wait too.
+
+| Part | Where |
+|---|---|
+| What a worker knows, and what it withholds from its program | `session/src/lead.rs` |
+| Who is shown what, and when it is told that this is unsaved | `node/src/shard/execution/lead.rs`, `log/visibility.rs` |
+| The calls that wait | `interpose/src/x86_64/lead.rs`, `python/src/nondeterminism/output_gate.rs` |
+| The ways past the gate | `interpose/src/x86_64/sharing.rs` |
+
+The log's records are unchanged. The node says `MayRunAhead` once, and `Unsaved` ahead of any reply for which a worker would otherwise have waited. The gate asks `AwaitSave`.
+
+GAINS
+
+## The holes of the trials, and what closed each
+
+| Hole | Now |
+|---|---|
+| Memory that others read with no system call | The worker is *exposed* while it has a writable shared map, and for good after `shmat`, `vmsplice`, asynchronous I/O or zero-copy sends, or with no net. The call that exposes it waits first |
+| A blocked write sends what its buffer holds later | It is exposed while any write to others is under way |
+| Handlers that cannot be postponed | A native one for `SIGPROF` or `SIGURG` exposes it. That of a fault tries for the session's lock for a second, as its last words do, and then waits like any thread |
+| A change that the save depends on waits for good | `AwaitSave` waits only for the log as it was when that worker last added to it, or was told anything. It used to wait for the log's end |
+| A submission that is held for a cut, which `AwaitSave` overtakes | While outputs wait for cuts, submissions wait as before. Reads still run ahead |
+| An image of an older engine | A restored worker is taken for one until it says `KnowsLead`. The node holds its reads, and any call that a worker has gone on from |
+| An observer of files makes a change itself, before the gate is asked | The lead is awaited ahead of the observer too |
+| A program with `--run-ahead` has no gate | It is sent no other program's unsaved call. A warm worker still waits for what its earlier tasks have learnt |
+
+An exposed worker's session withholds each reply that follows an `Unsaved`, and its submissions wait. That is one place, in the deterministic core, and it needs no word to the node. So the state may change with each system call.
+
+An exposure ends at `munmap`. An anonymous map, or one of `multiprocessing`'s semaphores, counts only once a child has been started, so tqdm's lock costs nothing.
+A worker that uses a GPU should be exposed by the device's maps. That was not run.
+
+**Left.** A fault's handler that has interrupted the holder of the session's lock passes, and so does glibc's complaint of a damaged heap. Debuggers, core dumps, a process's name and the dashboard can show unsaved things.
+
+## What waits as before
+
+- **Declared code,** since lineage must find what it has read.
+- **A submission that no step makes,** since its maker is told if it is refused.
+- **A large value** is still copied before its record is made. A program with `--run-ahead` copies only those that outlive their entry of the log.
+
+## Options not taken
+
+None of these was built again. The figures are from earlier trials.
+
+| Option | Why not |
+|---|---|
+| Every reply counts as lead | A write after the read of an old value would wait for a save. `Unsaved` costs a few bytes in a write that is made anyway |
+| The client waits for the log's end wherever it hands a value over | An exposed worker took two saves a round for one (26 ms for 12), and each new way to read needs its own wait |
+| An exposed worker tells its node to show it only what is saved | That spares it a round trip to the node. But a task's arguments are gathered before its worker is chosen, and a blocked write begins and ends too often |
+| Copy the buffer of a blocked write | It may be of any size, and a write that an image has interrupted goes on from the program's own |
+| Gate the workers of `--run-ahead` too | Its users have chosen not to wait there |
+
+## Evidence
+
+- **The simulator** (`cargo run --release -p upwell-sim -- --gates`). Workers act on the outside, become exposed, and are restored as older engines, through every kind of fault, and beside cuts, appends and programs with no gate.
+  What a worker has read or submitted is judged in full as its next act passes the gate. PLANTS
+- **The model** has a task read unsaved replies and show them, through two failovers. With the gate taken away it contradicts the actor. At first it did not, since the task could read only when the log had room for its next record.
+- **Real processes.** `tests/test_workers_ahead.py` freezes the backups, sees that the worker has got ahead, and watches twelve channels.
+  An outside observer of 369 tasks, actors and scripts through nine kinds of fault saw nothing early or lost, on each of three seeds.
