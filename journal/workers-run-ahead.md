@@ -41,6 +41,7 @@ A worker that uses a GPU should be exposed by the device's maps. That was not ru
 
 - **Declared code,** since lineage must find what it has read.
 - **A submission that no step makes,** since its maker is told if it is refused.
+- **One submission or put in each 32 MB,** with 1 kB for each. A loop that puts large values and drops them would otherwise fill the store, since its releases queue behind the copying.
 - **A large value** is still copied before its record is made. A program with `--run-ahead` copies only those that outlive their entry of the log.
 
 ## Options not taken

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import inspect
 import mmap
 import multiprocessing
 import os
@@ -11,6 +12,7 @@ import select
 import signal
 import socket
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -42,23 +44,24 @@ def cluster(own_cluster, monkeypatch, request):
 def nothing_saved(cluster):
     """From when a worker is in `await_freeze`. Gives what says whether that has come to `reach`."""
     nodes = {node["id"]: psutil.Process(node["pid"]) for node in cluster.nodes()}
-    own = nodes.pop(here())
 
     def named(name):
-        for worker in own.children(recursive=True):
-            with contextlib.suppress(OSError):
-                if Path(f"/proc/{worker.pid}/comm").read_text().strip() == name:
-                    return worker
+        for node_id, node in nodes.items():
+            for worker in node.children(recursive=True):
+                with contextlib.suppress(OSError):
+                    if Path(f"/proc/{worker.pid}/comm").read_text().strip() == name:
+                        return node_id, worker
 
-    worker = until(lambda: named("ready"))
+    home, worker = until(lambda: named("ready"))
+    others = [node for node_id, node in nodes.items() if node_id != home]
     upwell.put("all before it is saved").hex()
-    for node in nodes.values():
+    for node in others:
         node.suspend()
     try:
         worker.rlimit(resource.RLIMIT_MSGQUEUE, (0, 0))
         yield lambda: named("reached") is not None
     finally:
-        for node in nodes.values():
+        for node in others:
             node.resume()
 
 
@@ -280,3 +283,47 @@ def test_an_act_waits_for_nothing_that_came_after_all_that_its_worker_knows(clus
         upwell.put("unsaved")
         until((tmp_path / "seen").exists)
     get(done)
+
+
+@remote(num_cpus=0)
+def pour(count):
+    await_freeze()
+    for _ in range(count):
+        upwell.put(bytes(4 << 20))
+    reach()
+
+
+@pytest.mark.parametrize("count", [2, 16])
+def test_a_task_gets_only_so_far_ahead_of_the_copying_of_its_values(cluster, count):
+    done = pour.options(**on_node(here(), soft=True)).remote(count)
+    with nothing_saved(cluster) as has_reached:
+        until(has_reached) if count == 2 else time.sleep(2 * GRACE_S)
+        assert has_reached() == (count == 2)
+    get(done)
+
+
+SCRIPT = f"""
+import ctypes, resource, upwell
+PR_SET_NAME = {PR_SET_NAME}
+{inspect.getsource(await_freeze)}
+{inspect.getsource(reach)}
+upwell.init()
+upwell.get(upwell.put(None))
+await_freeze()
+key = upwell.get(upwell.put({MARK}))
+reach()
+print(key, flush=True)
+"""
+
+
+def test_a_submitted_script_runs_ahead_and_its_print_waits(cluster, tmp_path):
+    (tmp_path / "job.py").write_text(SCRIPT)
+    words = [sys.executable, "-m", "upwell", "submit", "--address", cluster.address, tmp_path / "job.py"]
+    with (tmp_path / "seen").open("wb") as output:
+        job = subprocess.Popen(words, stdout=output)
+    with nothing_saved(cluster) as has_reached:
+        until(has_reached)
+        time.sleep(GRACE_S)
+        assert MARK not in (tmp_path / "seen").read_bytes()
+    assert job.wait() == 0
+    assert MARK in (tmp_path / "seen").read_bytes()

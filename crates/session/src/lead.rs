@@ -11,7 +11,13 @@ use std::collections::VecDeque;
 use upwell_protocol::Time;
 use upwell_protocol::session::{Op, Reply};
 
+use crate::pacing::OVERHEAD_BYTES;
+use crate::requests::inline_bytes;
 use crate::{Delivery, Fault, RecordedInputs, Session, Urgency, Want};
+
+/// A worker waits for a save whenever it has made this much more. Its node cannot free a value before that, and holds
+/// each record in memory.
+const MAX_UNAWAITED_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Default)]
 pub(crate) struct Lead {
@@ -24,6 +30,8 @@ pub(crate) struct Lead {
     answered: u64,
     /// Its node will answer no more, and its libraries have files to finish.
     is_over: bool,
+    /// Of what it has made since it last waited for anything that it made.
+    unawaited_bytes: u64,
     is_allowed: bool,
     is_exposed: bool,
     /// Replies are withheld until this is answered.
@@ -39,6 +47,17 @@ impl Lead {
 
     pub fn end(&mut self) {
         self.is_over = true;
+    }
+
+    /// Counts a submission or a put. Returns whether so little is unawaited that its maker may go on.
+    pub fn has_room_for(&mut self, op: &Op) -> bool {
+        let blob_bytes = if let Op::Put { value, .. } = op { value.blob().map_or(0, |it| it.size_bytes) } else { 0 };
+        self.unawaited_bytes += blob_bytes + inline_bytes(op) as u64 + OVERHEAD_BYTES;
+        self.unawaited_bytes < MAX_UNAWAITED_BYTES
+    }
+
+    pub fn note_awaited(&mut self) {
+        self.unawaited_bytes = 0;
     }
 
     /// In a process that now speaks to another node, which will say again whatever it is to know.

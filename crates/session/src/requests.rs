@@ -277,7 +277,7 @@ impl Requests {
     }
 }
 
-fn inline_bytes(op: &Op) -> usize {
+pub(crate) fn inline_bytes(op: &Op) -> usize {
     match op {
         Op::Submit { spec, .. } => spec.args.len(),
         Op::Put { value, .. } if let Body::Inline(bytes) = &value.body => bytes.len(),

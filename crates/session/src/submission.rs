@@ -227,7 +227,8 @@ impl<I: RecordedInputs> Session<I> {
         let is_excused = self.program_for(context).runs_ahead || step.is_some_and(|step| step.derivable);
         let is_owed_save = self.saves && purpose == Purpose::Shown && !is_excused;
         // What no step makes may be refused, and its maker is told that. Declared code has rules of its own.
-        let is_ahead = is_owed_save && step.is_some_and(|step| !step.deterministic) && self.runs_behind_gate();
+        let is_plain_step = step.is_some_and(|step| !step.deterministic);
+        let is_ahead = self.lead.has_room_for(&op) && is_owed_save && is_plain_step && self.runs_behind_gate();
         let needs_save = is_owed_save && !is_ahead;
         let (within, is_replaying) = (step.map(|step| step.id), step.is_some_and(|step| step.replaying));
         let is_call = matches!(&op, Op::Submit { spec, .. } if spec.callee().is_some());
@@ -238,7 +239,9 @@ impl<I: RecordedInputs> Session<I> {
         let number = self.send(within, confirm, op, blobs);
         if is_ahead {
             self.note_ahead_to(number);
-        } else if needs_save && !confirm {
+        } else if confirm {
+            self.lead.note_awaited();
+        } else if needs_save {
             self.note_lead_to(number);
         }
         let ticket = within.filter(|_| is_replaying).map(|step| self.requests.expect_identity(number, step));
