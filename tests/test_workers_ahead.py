@@ -318,7 +318,7 @@ print(key, flush=True)
 
 def test_a_submitted_script_runs_ahead_and_its_print_waits(cluster, tmp_path):
     (tmp_path / "job.py").write_text(SCRIPT)
-    words = [sys.executable, "-m", "upwell", "submit", "--address", cluster.address, tmp_path / "job.py"]
+    words = [sys.executable, "-m", "upwell", "submit", "--wait", "--address", cluster.address, tmp_path / "job.py"]
     with (tmp_path / "seen").open("wb") as output:
         job = subprocess.Popen(words, stdout=output)
     with nothing_saved(cluster) as has_reached:

@@ -89,6 +89,11 @@ impl<I: RecordedInputs> Session<I> {
         self.lead.is_exposed || self.work.program_ahead.is_some()
     }
 
+    /// Whether replies wait for an answer that somebody must read.
+    pub fn is_withholding(&self) -> bool {
+        self.lead.answered < self.lead.withholds_until
+    }
+
     /// `deliveries` has one for each of [`Reply::values`].
     pub fn handle_reply(&mut self, now: Time, reply: Reply, deliveries: Vec<Delivery>) -> Result<(), Fault> {
         match reply {
@@ -105,7 +110,7 @@ impl<I: RecordedInputs> Session<I> {
                     self.pass_on(now, reply, deliveries)?;
                 }
             }
-            _ if self.lead.answered < self.lead.withholds_until && !only_confirms(&reply) => {
+            _ if self.is_withholding() && !only_confirms(&reply) => {
                 self.lead.withheld.push_back((self.lead.withholds_until, reply, deliveries));
             }
             _ => self.pass_on(now, reply, deliveries)?,

@@ -78,7 +78,9 @@ impl IoThread {
                 continue;
             }
 
-            let is_nudged = state.session.role == Role::Worker && self.attention.is_called_for();
+            // What it was nudged for may be among what is withheld.
+            let is_nudged = state.session.role == Role::Worker
+                && (self.attention.is_called_for() || state.session.is_withholding());
             let may_read = (state.session.role != Role::Worker || is_nudged) && !state.waiters.has_leader();
             if may_read {
                 state.read();
