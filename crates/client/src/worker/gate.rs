@@ -179,7 +179,10 @@ impl<'a> Gate<'a> {
     }
 
     pub fn is_awaited(self) -> Result<bool, Error> {
-        Ok(self.0.submitter.exchange.open()?.session.is_cut_awaited())
+        let state = self.0.submitter.exchange.open()?;
+        // A cut that has been tried in vain is no longer urgent, though the thread that asked for it still waits.
+        let has_waiter = state.waiters.iter().any(|it| matches!(it.want, Want::Heard(session::Want::Release)));
+        Ok(has_waiter || state.session.is_cut_awaited())
     }
 
     pub fn may_cut(self) -> Result<bool, Error> {
