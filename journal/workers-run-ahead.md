@@ -15,7 +15,9 @@ Each such act waits at [the output gate](output-gate.md) until all that the work
 
 The log's records are unchanged. The node says `MayRunAhead` once, and `Unsaved` ahead of any reply for which a worker would otherwise have waited. The gate asks `AwaitSave`.
 
-GAINS
+## What it gains
+
+A task that steps an actor on its own node took 0.30 ms a round, against 2.0 to 3.6 with waiting, and 2.7 while it was exposed. Those are medians of 300 rounds, in one run on a crowded machine.
 
 ## The holes of the trials, and what closed each
 
@@ -59,7 +61,11 @@ None of these was built again. The figures are from earlier trials.
 ## Evidence
 
 - **The simulator** (`cargo run --release -p upwell-sim -- --gates`). Workers act on the outside, become exposed, and are restored as older engines, through every kind of fault, and beside cuts, appends and programs with no gate.
-  What a worker has read or submitted is judged in full as its next act passes the gate. PLANTS
+  What a worker has read or submitted is judged in full as its next act passes the gate. Each of six planted bugs (`GATE_BUGS`) was caught within 400 seeds.
+  Two at first seemed caught for a flaw of the simulator's own: its older engines went on from cuts by this engine's session.
 - **The model** has a task read unsaved replies and show them, through two failovers. With the gate taken away it contradicts the actor. At first it did not, since the task could read only when the log had room for its next record.
 - **Real processes.** `tests/test_workers_ahead.py` freezes the backups, sees that the worker has got ahead, and watches twelve channels.
   An outside observer of 369 tasks, actors and scripts through nine kinds of fault saw nothing early or lost, on each of three seeds.
+- **A second reading** tried 7 kinds of runner, with threads, event loops, native threads and handlers, on 18 channels. Of the 126, 79 ran ahead and none showed anything early. The same program finds leaks with `--run-ahead`.
+- **The programs of `tests/bugs`,** but for the heavy ones: 8 of 1,370 failed on a crowded machine. None was traced to running ahead. Three failed as well with waiting, and one of those was [a stall](bugs/F4400-cut-waits-for-its-waiter.md).
+  `child_adds_to_a_map_twice` hung once, which four more runs did not repeat.
