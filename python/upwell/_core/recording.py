@@ -205,7 +205,12 @@ def repeat_locations() -> bool:
 
 
 def _inherited(kind: str, present: T) -> T:
-    return replayed_aside(site_of("inherited", kind), present)
+    return replayed_aside(_site_of_inherited(kind), present)
+
+
+@functools.cache
+def _site_of_inherited(kind: str) -> int:
+    return site_of("inherited", kind)
 
 
 def is_own(kind: str, location: str) -> bool:

@@ -201,9 +201,8 @@ class Inheritance:
             with contextlib.suppress(Exception):  # Its changes then count for all.
                 self._extend_reach([function], definitions)
 
-    @unrecorded()
     def is_found_deeper(self, definitions: list[Any]) -> bool:
-        """In large values, in libraries, and in what no task names."""
+        """In large values, in libraries, and in what no task names. Call it under `unrecorded`."""
         try:
             if self._has_hidden_state or _unnamed.has_changed():
                 return True
@@ -219,7 +218,9 @@ class Inheritance:
             if any(map(cached_results.has_changed_result, self._caches)):
                 return True
             used = self._packages & _of_packages.keys()
-            return cached_results.any_rests_on_inputs(used) or any(_of_packages[it].first_change(()) for it in used)
+            return bool(used) and (
+                cached_results.any_rests_on_inputs(used) or any(_of_packages[it].first_change(()) for it in used)
+            )
         except Exception:
             return True
 

@@ -13,6 +13,7 @@ from upwell._core import classes
 from upwell._core.code import Parcel
 from upwell._core.errors import exception_of, is_error
 from upwell._core.process import Attachment, process
+from upwell._core.recording import unrecorded
 from upwell._core.serialization import Pickler, forwarded
 from upwell._native import TaskContext, digest
 from upwell._worker.replay import disks
@@ -58,6 +59,8 @@ class Library:
         self._by_id: dict[bytes, Loaded] = {}
         # Every process that submits a function puts its own copy.
         self._by_content: dict[bytes, Loaded] = {}
+        self._unlooked: set[bytes] = set()
+        """Those whose names may not be known yet."""
         self._surroundings = surroundings
         self.holds: dict[Captures, ObjectRef[Any]] = {}
         """A value on the lease for each code whose refs are in use outside it."""
@@ -76,10 +79,12 @@ class Library:
         return loaded
 
     def inherits_deeper(self, loaded: Loaded) -> bool:
-        for each in self._by_content.values():
-            if each.inheritance:
-                each.inheritance.note_names(each.target, each.definitions)
-        return loaded.inheritance is not None and loaded.inheritance.is_found_deeper(loaded.definitions)
+        with unrecorded():
+            while self._unlooked:
+                each = self._by_content.get(self._unlooked.pop())
+                if each and each.inheritance:
+                    each.inheritance.note_names(each.target, each.definitions)
+            return loaded.inheritance is not None and loaded.inheritance.is_found_deeper(loaded.definitions)
 
     def load(self, payload: Incoming) -> Loaded:
         if is_error(payload):
@@ -101,6 +106,7 @@ class Library:
             inheritance = None if isinstance(code[0], type) else self._inheritance_of(*code[:2], has_refs)
             loaded = Loaded(code, attachment, parcel.path, captures, likeness, inheritance)
             _remember(self._by_content, content, loaded)
+            self._unlooked = (self._unlooked & self._by_content.keys()) | {content}
         else:
             self._enter(loaded.attachment, loaded.path)
             loaded.own_classes.enter()

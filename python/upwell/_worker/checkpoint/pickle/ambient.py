@@ -285,8 +285,10 @@ def _read_settings(places: Iterable[int] = range(len(_SETTINGS))) -> dict[int, A
     found = {}
     for place in places:
         if module := sys.modules.get((setting := _SETTINGS[place]).module):
-            with contextlib.suppress(AttributeError):  # This version of the library has no such thing.
+            try:
                 found[place] = setting.read(module)
+            except AttributeError:  # This version of the library has no such thing.
+                continue
     return found
 
 
