@@ -43,6 +43,7 @@ from upwell._worker.replay import (
     appends,
     checksums,
     disks,
+    escapes,
     logs,
     markers,
     outside,
@@ -616,7 +617,7 @@ class Handle:
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
         run = self._run if self._run and self._run.may_defer(data) else None
-        if run and self._is_in_run() and not self._may_have_tail:
+        if run and self._is_in_run() and not (self._may_have_tail or escapes.would_bring_cuts()):
             markers.note_lasting(self._writes, is_logged=False)
             if self._defer(run, data, None):
                 return len(data)
