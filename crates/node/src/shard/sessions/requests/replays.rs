@@ -1,0 +1,106 @@
+//! What a worker says that bears on a replay, its own or a later one.
+
+use upwell_protocol::session::{Op, When};
+use upwell_store::tables::{By, WorkItem, is_news};
+
+use super::{Asker, RequestHandler};
+use crate::context::Context;
+use crate::shard::execution::{cuts, judge_background, unwinding};
+use crate::{Output, Recording};
+
+impl RequestHandler<'_> {
+    pub(super) fn keep_inputs(&mut self, Asker { id, reader, .. }: Asker) {
+        if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+            // In a restored process the cause may lie in the state, unless a script has left its chain behind.
+            let work_item = self.shard_log.tables().work_item(attempt.step.work_item);
+            let is_past_chain = work_item.is_some_and(|it| it.actor.is_some() && !it.is_covered());
+            attempt.keeps_inputs = !attempt.is_resumed || is_past_chain;
+        }
+    }
+
+    pub(super) fn note_change(&mut self, Asker { id, reader, .. }: Asker, when: When) {
+        if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+            attempt.changes.note(when, attempt.outputs);
+        }
+    }
+
+    pub(super) fn doubt_step(&mut self, cx: &mut Context, asker: Asker) {
+        let Asker { id, reader, by } = asker;
+        if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.shard_log, step.work_item)) {
+            self.end_process(asker);
+        } else if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
+            replay.doubt(cx, self.shard_log);
+            if replay.attempt.must_end {
+                self.end_process(asker);
+            }
+        }
+    }
+
+    pub(super) fn doubt_actor(&mut self, Asker { id, .. }: Asker) {
+        if let Some(instance) = self.executor.host_on(id.session) {
+            instance.is_unsure = true;
+        }
+    }
+
+    pub(super) fn note_read_afresh(&mut self, Asker { id, reader, .. }: Asker) {
+        if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
+            attempt.has_read_afresh = true;
+        }
+    }
+
+    pub(super) fn diverge(&mut self, cx: &mut Context, asker: Asker, reason: String) {
+        let Asker { id, reader, .. } = asker;
+        if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
+            replay.report(cx, self.shard_log, reason);
+            if replay.attempt.must_end {
+                self.end_process(asker);
+            }
+        } else if let Some(instance) = self.executor.host_on(id.session) {
+            judge_background(cx, self.shard_log, instance, &reason);
+        }
+    }
+
+    pub(super) fn handle_stale_look(&mut self, cx: &mut Context, asker: Asker) {
+        let Asker { by, .. } = asker;
+        if matches!(by, By::Step { step, .. } if cuts::go_further_back(cx, self.shard_log, step.work_item)) {
+            self.end_process(asker);
+        }
+    }
+
+    pub(super) fn keep_recording(&mut self, cx: &mut Context, Asker { reader, by, .. }: Asker, name: String) {
+        if let (By::Step { step, .. }, Some(_)) = (by, reader.task) {
+            let sent = self.executor.instances.get(&step.work_item).and_then(|instance| instance.next);
+            let recording = Recording::of(cx, self.shard_log.tables(), step, sent, name);
+            cx.outbox.outputs.extend(recording.map(|it| Output::Keep(it.into())));
+        }
+    }
+
+    pub(super) fn refuse_repeat(&mut self, cx: &mut Context, asker: Asker, reason: String) {
+        if let Some(mut replay) = self.executor.replay(asker.id.session, asker.reader.task) {
+            replay.refuse_repeat(cx, self.shard_log, reason);
+            if replay.attempt.must_end {
+                self.end_process(asker);
+            }
+        }
+    }
+
+    /// See [`unwinding::fails_trial`]. Whether a submission is new is known only later.
+    pub(super) fn fails_trial(&mut self, cx: &mut Context, asker: Asker, op: &Op) -> bool {
+        let (
+            By::Step { step, .. },
+            Op::Finish(_) | Op::Yield(_) | Op::Append(_) | Op::Inputs { is_provisional: true, .. },
+        ) = (asker.by, op)
+        else {
+            return false;
+        };
+        let is_new = |work_item: &WorkItem| match op {
+            Op::Yield(yielded) => is_news(work_item, step.index, yielded),
+            _ => work_item.is_open(step.index),
+        };
+        self.shard_log
+            .tables()
+            .work_item(step.work_item)
+            .is_some_and(|work_item| work_item.has_call_on_trial() && is_new(work_item))
+            && unwinding::fails_trial(cx, self.shard_log, self.executor, step.work_item)
+    }
+}
