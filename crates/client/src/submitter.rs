@@ -90,9 +90,7 @@ impl Submitter {
             let (Some((memory, connection)), Some(Allocation::Granted { offset })) = (memory, allocation) else {
                 return Ok(Staged { id: blob.id, placed_in: None, bytes: Some(payload.to_bytes()) });
             };
-            // A node may reuse the room before the blob is saved, so only a copy is sure to be there to send again.
-            let must_keep = self.role == Role::RoamingDriver;
-            let bytes = payload.with_pieces(|pieces| place(&memory, offset, pieces, must_keep))?;
+            let bytes = payload.with_pieces(|pieces| place(&memory, offset, pieces, self.role))?;
             Ok::<_, Error>(Staged { id: blob.id, placed_in: Some(connection), bytes })
         })?);
         Ok(Value { body: Body::Blob(blob), refs, is_error })
@@ -161,13 +159,16 @@ impl Submitter {
     }
 }
 
-/// Writes a blob to the shared memory. Returns a copy of its own if it `must_keep` one.
-fn place(memory: &Memory, offset: u64, pieces: &[&[u8]], must_keep: bool) -> io::Result<Option<Bytes>> {
-    let copy = || Bytes::from(pieces.concat());
-    let is_long = must_keep && pieces.iter().map(|piece| piece.len()).sum::<usize>() > LONG_COPY_BYTES;
+/// Writes a blob to the shared memory. Returns a copy, if it may have to be sent again: a node may reuse the room before
+/// the blob is saved.
+fn place(memory: &Memory, offset: u64, pieces: &[&[u8]], role: Role) -> io::Result<Option<Bytes>> {
+    let (copy, must_keep) = (|| Bytes::from(pieces.concat()), role == Role::RoamingDriver);
+    if role == Role::Worker || pieces.iter().map(|piece| piece.len()).sum::<usize>() <= LONG_COPY_BYTES {
+        return memory.write(offset, pieces).map(|()| must_keep.then(copy));
+    }
     thread::scope(|scope| {
-        let helper = is_long.then(|| thread::Builder::new().spawn_scoped(scope, copy).ok()).flatten();
-        memory.write(offset, pieces)?;
+        let helper = must_keep.then(|| thread::Builder::new().spawn_scoped(scope, copy).ok()).flatten();
+        memory.copy_in(offset, pieces)?;
         Ok(must_keep.then(|| helper.and_then(|helper| helper.join().ok()).unwrap_or_else(copy)))
     })
 }

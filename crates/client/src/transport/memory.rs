@@ -2,11 +2,12 @@
 
 use std::collections::hash_map::Entry;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
-use std::{ops::Range, sync::Arc};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use memmap2::{MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 use upwell_link::bequest::Bequest;
 use upwell_protocol::{BlobId, Map, Set};
@@ -23,6 +24,8 @@ const WRITE_BYTES: usize = 512 << 10;
 pub struct Memory {
     file: OwnedFd,
     map: MmapRaw,
+    /// A driver's second mapping, to which no value points.
+    writable: OnceLock<io::Result<MmapRaw>>,
     pins: Mutex<Pins>,
     alarm: Arc<Alarm>,
     birthplace: Birthplace,
@@ -44,7 +47,7 @@ impl Memory {
     pub fn map(file: OwnedFd, socket: Arc<Uninherited>, alarm: Arc<Alarm>) -> io::Result<Arc<Self>> {
         let map = MmapOptions::new().map_raw_read_only(&file)?;
         let birthplace = Birthplace::here();
-        Ok(Arc::new(Memory { file, map, pins: Mutex::default(), alarm, birthplace, socket }))
+        Ok(Arc::new(Memory { file, map, writable: OnceLock::new(), pins: Mutex::default(), alarm, birthplace, socket }))
     }
 
     /// Fills room that the node has allocated. The kernel copies, which spares a page fault for every page.
@@ -57,6 +60,24 @@ impl Memory {
             let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, batch, offset))?;
             offset += written as u64;
             IoSlice::advance_slices(&mut left, written);
+        }
+        Ok(())
+    }
+
+    /// The same, in a quarter of the time once the pages have been used. It is not for a worker, whose snapshots and
+    /// output gate would have to reckon with a writable mapping.
+    pub fn copy_in(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        let map = || MmapOptions::new().map_raw(&self.file).and_then(|it| it.advise(Advice::DontFork).map(|()| it));
+        // There may be a limit on the process's addresses.
+        let Ok(map) = self.writable.get_or_init(map) else { return self.write(offset, pieces) };
+        let (mut at, size_bytes) = (offset as usize, pieces.iter().map(|piece| piece.len()).sum());
+        assert!(at.checked_add(size_bytes).is_some_and(|end| end <= map.len()), "room lies within the memory");
+        // It only spares faults, and kernels before 5.14 lack it.
+        _ = map.advise_range(Advice::PopulateWrite, at, size_bytes);
+        for piece in pieces {
+            // SAFETY: the room lies within the mapping, and the node lends it to nobody until it has been filled.
+            unsafe { map.as_mut_ptr().add(at).copy_from_nonoverlapping(piece.as_ptr(), piece.len()) };
+            at += piece.len();
         }
         Ok(())
     }
