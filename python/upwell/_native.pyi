@@ -662,6 +662,10 @@ class CoveredChanges:
         """Whether the work item has made one that a replay would repeat, but for appends to logs."""
 
     @staticmethod
+    def note_reading_afresh() -> None:
+        """From now on a store to a map waits for a cut, and forbids the task's replay."""
+
+    @staticmethod
     def note_unlogged_read() -> None:
         """A replay would read that file as it is by then, so a cut goes ahead of the work item's next change."""
 

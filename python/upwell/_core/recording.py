@@ -17,7 +17,7 @@ from typing import Any, ParamSpec, TypeVar, cast
 
 from upwell._core import upcalls
 from upwell._core.process import process, thread
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Recorder
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -62,6 +62,8 @@ _UNRECORDED = "it uses unrecorded()"
 def note_unrecorded(step: bytes) -> None:
     global step_with_unrecorded
     step_with_unrecorded = step
+    if process.actor is None:
+        CoveredChanges.note_reading_afresh()
     Nondeterminism.note()
 
 
@@ -120,6 +122,7 @@ class _UsersUnrecorded(_Unrecorded):
             Nondeterminism.watch_for_secrets(False)
         if self._saves is not False:
             Nondeterminism.note()
+            ProtectedMaps.close()  # The next store may rest on what was read.
         # It may come to name a file, or be written to one. But by default a task's next attempt is to read afresh.
         if self._saves or (self._saves is None and process.actor):
             Nondeterminism.take_for_draw()

@@ -33,6 +33,8 @@ static CUT_BY: AtomicU64 = AtomicU64::new(0);
 static RESTORES: AtomicU64 = AtomicU64::new(0);
 static RELEASED: AtomicI32 = AtomicI32::new(-1);
 static WAS_COVERED: AtomicBool = AtomicBool::new(false);
+/// The task has read something under `unrecorded`, or the like.
+pub static READS_AFRESH: AtomicBool = AtomicBool::new(false);
 static HAS_CHANGES: AtomicBool = AtomicBool::new(false);
 /// The inodes of the files with covered changes, but for logs, until they are unlocked or closed.
 static CHANGED: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
@@ -176,6 +178,7 @@ pub fn was_covered() -> bool {
 
 pub fn end_task() {
     HAS_CHANGES.store(false, SeqCst);
+    READS_AFRESH.store(false, SeqCst);
     barrier::end_task();
     super::read_back::watch(Vec::new());
     super::lending::end_task();
@@ -246,6 +249,11 @@ impl CoveredChanges {
     #[staticmethod]
     fn has_any() -> bool {
         has_changes()
+    }
+
+    #[staticmethod]
+    fn note_reading_afresh() {
+        READS_AFRESH.store(true, SeqCst);
     }
 
     #[staticmethod]

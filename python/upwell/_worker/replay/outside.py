@@ -345,14 +345,16 @@ def _is_asked_by_user() -> bool:
     return frame is not None and sites.is_by(frame, Author.USER)
 
 
-def doubt_changes_ahead() -> None:
+def doubt_changes_ahead() -> bool:
     """Those that are logged may hold what a task has now read afresh. It goes on from any cut in reserve.
 
-    If there was none the first time, a later one is this very attempt's."""
+    If there was none the first time, a later one is this very attempt's. Returns whether it has told the node."""
     global _doubted
     if is_in_unrecorded_task() and _doubted != recording.step_with_unrecorded and Recorder.has_changes_ahead():
         _doubted = recording.step_with_unrecorded
         TaskContext(attached().session).report_doubt()
+        return True
+    return False
 
 
 def compare_written(site: int, checksum: int) -> None:

@@ -255,12 +255,14 @@ fn save_and_open(wanted: &Range<usize>) {
     let input_logs = || added.iter().filter_map(|(originals, _)| originals.input_log());
     let began = Instant::now();
     let is_past = !needs_cut && added.iter().all(|it| it.1.is_empty()) && input_logs().all(InputLog::is_replaying);
-    let is_cut = !is_past && (has_cuts || needs_cut) && cutting::is_possible() && {
+    let reads_afresh = held::READS_AFRESH.load(SeqCst) && !cutting::is_unrecorded();
+    let is_cut = !is_past && (has_cuts || needs_cut || reads_afresh) && cutting::is_possible() && {
         input_logs().for_each(|input_log| {
             _ = input_log.as_input_stream(input_log.input_stream.id, || input_log.save_by_next_change())
         });
         // A replay would leave out its stores of the past, and so not notice that they differ.
-        (needs_cut || covered::may_differ() || Nondeterminism::must_read_afresh()).then(held::note_changes);
+        (needs_cut || covered::may_differ() || reads_afresh || Nondeterminism::must_read_afresh())
+            .then(held::note_changes);
         segments::await_makers();
         let lends = loans::would_lend();
         let outcome = cutting::without_interpreter(|| {

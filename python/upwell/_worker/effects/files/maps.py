@@ -24,7 +24,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from upwell._core.process import process, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded, with_excused_methods
 from upwell._native import ChildMaps, Nondeterminism, ProtectedMaps, Recorder, Session, TaskContext, memory_file
 from upwell._worker.effects import clocks
@@ -365,6 +365,8 @@ def _spare_replay() -> None:
 
 def _end_stretch() -> tuple[int, tuple[Any] | None]:
     """Returns the site of the next, and what the maps held as that began, if an earlier attempt came so far."""
+    if _copies_were_passed and outside.doubt_changes_ahead():  # A replay leaves out the stores of such a stretch.
+        attached().session.flush()
     site = site_of("maps", sorted(_mapped()))
     past = recall(site)
     ProtectedMaps.end(is_news=not (past or _copies_were_passed or Recorder.is_replaying()))
