@@ -201,7 +201,7 @@ MEMORY_BUGS = {
         "shard_log.defer(Mark::Replicated, lsn, Deferred::Post(to, count))",
     ),
     "tell-a-driver-that-the-mirrored-is-saved": (
-        "node/src/shard/sessions/requests.rs",
+        "node/src/shard/sessions/requests/mod.rs",
         "lsn, confirmation(Mark::Replicated))",
         "lsn, confirmation(Mark::Saved))",
     ),
@@ -236,7 +236,7 @@ AHEAD_BUGS = {
         "shard, blobs.into_keys().take(0));",
     ),
     "drop-what-a-driver-sends-again": (
-        "node/src/shard/sessions/requests.rs",
+        "node/src/shard/sessions/requests/mod.rs",
         "let is_repeat = driver && is_repeat(self.shard_log.tables(), caller, &request);",
         "let is_repeat = driver && (is_repeat(self.shard_log.tables(), caller, &request)"
         " || caller.epoch != self.shard_log.snapshots.epoch"
@@ -250,7 +250,7 @@ GATE_BUGS = {
     "tell-an-exposed-worker-at-once": ("session/src/lead.rs", "self.lead.withholds_until = self.lead.ahead;", ""),
     "submit-ahead-of-a-cut": ("session/src/lead.rs", " && !self.is_gated()", ""),
     "take-an-older-engine-for-this-one": (
-        "node/src/shard/sessions/requests.rs",
+        "node/src/shard/sessions/requests/checkpoints.rs",
         "self.executor.older_engines.insert(id.session);",
         "",
     ),
