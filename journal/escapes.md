@@ -22,7 +22,7 @@ The bugs that brought cuts (L6, R65, G159, R804, K13) each have an escape. The g
 | A replay that had a preemption, left out a call or went another way | End |
 | No image for 5 s of processor time, and for three times as long as one should take to earn | End |
 | A library's thread, a native pool, a connection, a descriptor on the loop, a thread's own loop, a writable map | Last |
-| A class that names `weakref.ref` or `active_count`; `checkpoint="every_call"`; a machine without the net | Last |
+| A class that names `weakref.ref`, `active_count` or `__wrapped__`; `checkpoint="every_call"`; a machine without the net | Last |
 
 Cuts end after 0.25 s with no escape. That doubles each time, up to a minute, since to begin again takes a new base.
 The first preemption waits 0.1 s, unless threads have lost a third of their time in the queue. Once there are cuts, calls that compute run side by side, since no race is run twice.

@@ -161,8 +161,8 @@ class ActorInstance:
             self._stage.snapshots.cuts.await_escapes()
             if self.saves_every_call:
                 escapes.note("it has asked to be saved with every call", lasts=True)
-            if not process.is_script and identities.watches_lifetimes(self.cls):
-                escapes.note("it has weak references, or counts its threads", lasts=True)
+            if not process.is_script and identities.sees_past_turns(self.cls):
+                escapes.note("it names weakref, active_count or __wrapped__", lasts=True)
         return self.background
 
     def begin_exit(self) -> None:

@@ -21,9 +21,9 @@ def asks_for_any(cls: type) -> bool:
     return _names_any(cls, _NAMES, _ATTRIBUTES)
 
 
-def watches_lifetimes(cls: type) -> bool:
-    """Of threads or objects. Those end at moments that no turn holds."""
-    return _names_any(cls, frozenset({"active_count"}), {"weakref": {"ref", "proxy", "WeakMethod"}})
+def sees_past_turns(cls: type) -> bool:
+    """No turn holds when a thread or an object has ended, nor what the real function behind a stand-in gives."""
+    return _names_any(cls, frozenset({"active_count", "__wrapped__"}), {"weakref": {"ref", "proxy", "WeakMethod"}})
 
 
 def _names_any(cls: type, wanted: frozenset[str], attributes: dict[str, set[str]]) -> bool:
