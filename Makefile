@@ -16,7 +16,7 @@ SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path cra
 EXTENSION := python/upwell/_native*.so
 
 .PHONY: build test test-short test-last test-long test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
-.PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
+.PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba check-arm64
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
 build: .venv/built
@@ -47,7 +47,18 @@ test-last: build .venv/short-tools third-release
 test-long: micromamba
 	$(SIDE_BY_SIDE) test-tools python-tools lint test-rust site test-wheel
 	$(MAKE) --no-print-directory --keep-going --assume-old=python-tools \
-		test-together test-heavy test-deployment test-alone chaos test-pythons
+		test-together test-heavy test-deployment test-alone chaos test-pythons check-arm64
+
+# It only compiles, and runs nothing. It builds the standard library itself, since rustup may be unable to fetch that.
+RUST_SOURCE := build/rust-src/lib/rustlib/src/rust/library
+check-arm64: .venv/build-tools micromamba
+	which aarch64-linux-gnu-gcc || { apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install --yes \
+		--no-install-recommends gcc-aarch64-linux-gnu libc6-dev-arm64-cross; }
+	test -d $(RUST_SOURCE) || micromamba create --quiet --yes --no-deps --prefix $(CURDIR)/build/rust-src \
+		--channel conda-forge rust-src=$$(rustc --version | cut -d' ' -f2)
+	RUSTC_BOOTSTRAP=1 __CARGO_TESTS_ONLY_SRC_ROOT=$(CURDIR)/$(RUST_SOURCE) RUSTFLAGS=-Adead_code \
+		PYO3_CROSS_PYTHON_VERSION=3.11 cargo check --locked --quiet -Zbuild-std \
+		--target aarch64-unknown-linux-gnu --target-dir target/arm64 --package upwell-python
 
 lint: .venv/short-tools lint-imports
 	cargo fmt --all --check

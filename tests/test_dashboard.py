@@ -205,6 +205,26 @@ def test_a_node_that_cannot_save_is_healthy_but_not_ready(tmp_path, home):
         assert fetch(f"{site}/readyz")[0] == 503
 
 
+def test_a_programs_metrics_reach_prometheus_and_the_dashboard(tmp_path, home, browser):
+    from upwell.util.metrics import Counter, Gauge, Histogram
+
+    @upwell.remote
+    def measure(number):
+        Counter("env_steps", "Steps", tag_keys=("task",)).inc(10, tags={"task": 'a"<b>'})
+        Gauge("reward", "The latest").set(number)
+        Histogram("wait_seconds", "Waits", boundaries=[1, 10]).observe(number)
+
+    with lone_node(tmp_path, 1) as (_, site, address), upwell.init(address), dashboard("--address", address) as link:
+        for number in range(3):
+            upwell.get(measure.remote(number))
+        for name, value in ("env_steps_total", 30), ("reward", 2), ("wait_seconds_sum", 3), ("wait_seconds_count", 3):
+            until(lambda: re.search(rf"^ray_{name}{{.*}} {value}$", fetch(f"{site}/metrics")[1], re.MULTILINE))  # noqa: B023
+        subprocess.run(["promtool", "check", "metrics"], input=fetch(f"{site}/metrics")[1], text=True, check=True)
+        browser.get(link)
+        until(lambda: re.search(r"env_steps.*<b>.*counter30", text_of(browser, "#metrics")))
+        assert browser.get_log("browser") == []
+
+
 def test_prometheus_scrapes_a_node(tmp_path, home):
     with socket.socket() as spare:
         spare.bind(("127.0.0.1", 0))

@@ -1,5 +1,6 @@
 //! The files that this worker's work item has made, by Python or by native code: see the `files` crate.
 
+#[cfg(target_arch = "x86_64")]
 mod append_marks;
 mod barrier;
 #[cfg(target_arch = "x86_64")]
@@ -77,6 +78,7 @@ mod read_back {
 }
 #[cfg(not(target_arch = "x86_64"))]
 mod repeats {
+    pub fn warn_running_steps(_: String) {}
     pub static RECOVERED_WITHOUT_CUTS: std::sync::OnceLock<upwell_protocol::CallerId> = std::sync::OnceLock::new();
     pub fn handle_image() {}
     pub fn cover_or_note(_path: &super::Path) {}
