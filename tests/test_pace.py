@@ -37,6 +37,10 @@ def test_twenty_actors_on_one_core_spend_no_more_of_it_than_one_would(clocks):
     assert 0.02 < 20 * DELTA_S / seconds_until_due(clocks, it, running=0.03, queued=0.9) <= 0.027
 
 
+def test_a_crowded_actors_first_image_is_not_put_off(clocks):
+    assert seconds_until_due(clocks, pace.Pace(), running=0.03, queued=0.9) <= 1
+
+
 def test_an_actor_that_mostly_sleeps_has_its_heavy_history_cut_by_the_clock(clocks):
     (it := pace.Pace()).note_cost(DELTA_S)
     assert seconds_until_due(clocks, it, running=0.001, queued=0.001) <= 2

@@ -317,6 +317,9 @@ impl<C: Core> EventLoop<C> {
 
     /// A replay goes ahead of the other workers, and so would wait for nothing else.
     fn rest(&mut self, woke_at: Instant) {
+        if let Some(view) = self.core.view() {
+            self.rests.handle_view(woke_at, view.version, || view.living_nodes().count());
+        }
         let length = self.rests.length(woke_at, || self.sessions.worker_pids(), os::process::time_in_line);
         if !length.is_zero() && !self.has_work_left() && !self.sessions.has_replays() {
             thread::sleep(length.saturating_sub(woke_at.elapsed()));

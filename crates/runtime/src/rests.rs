@@ -16,6 +16,8 @@ const SHORT_QUEUE: f32 = 3.0;
 const REST_FOR_EACH: Duration = Duration::from_micros(600);
 /// Other nodes' saves wait for it too.
 const MAX_REST: Duration = Duration::from_millis(6);
+/// A takeover, and the fetches of those who are given the work, are long chains of round trips through any node.
+const VIGIL: Duration = Duration::from_secs(3);
 
 pub struct Rests {
     cores: f32,
@@ -25,11 +27,29 @@ pub struct Rests {
     next: usize,
     /// How many workers wait for each core.
     queue: f32,
+    /// The version of the last view, and how many nodes lived in it.
+    view: (u64, usize),
+    vigil_until: Instant,
 }
 
 impl Rests {
     pub fn new(now: Instant, cores: f32) -> Self {
-        Rests { cores: cores.max(1.0), looked_at: now, sample: Vec::new(), next: 0, queue: 0.0 }
+        Rests {
+            cores: cores.max(1.0),
+            looked_at: now,
+            sample: Vec::new(),
+            next: 0,
+            queue: 0.0,
+            view: (0, 0),
+            vigil_until: now,
+        }
+    }
+
+    pub fn handle_view(&mut self, now: Instant, version: u64, count_living: impl FnOnce() -> usize) {
+        if version != self.view.0 {
+            let (_, before) = std::mem::replace(&mut self.view, (version, count_living()));
+            self.vigil_until = if self.view.1 < before { now + VIGIL } else { self.vigil_until };
+        }
     }
 
     /// How long after the start of one turn the next may begin.
@@ -42,7 +62,8 @@ impl Rests {
         if now >= self.looked_at + LOOK_GAP {
             self.look(now, &workers(), waited);
         }
-        REST_FOR_EACH.mul_f32((self.queue - SHORT_QUEUE).max(0.0)).min(MAX_REST)
+        let excess = if now < self.vigil_until { 0.0 } else { self.queue - SHORT_QUEUE };
+        REST_FOR_EACH.mul_f32(excess.max(0.0)).min(MAX_REST)
     }
 
     fn look(&mut self, now: Instant, workers: &[u32], waited: impl Fn(u32) -> Option<Duration>) {
@@ -83,6 +104,17 @@ mod tests {
     #[test]
     fn it_rests_only_for_as_long_as_many_workers_are_in_line() {
         assert_eq!(rests_ms(&[(50, 0), (50, 2), (50, 40), (15, 0)]), [0, 0, 6, 0]);
+    }
+
+    #[test]
+    fn it_does_not_rest_for_a_while_after_a_death() {
+        let now = Instant::now();
+        let mut rests = Rests { queue: 20.0, looked_at: now + VIGIL, ..Rests::new(now, 1.0) };
+        let is_rest = [(1, 4, now), (2, 5, now), (3, 4, now), (4, 4, now + VIGIL)].map(|(version, living, now)| {
+            rests.handle_view(now, version, || living);
+            !rests.length(now, Vec::new, |_| None).is_zero()
+        });
+        assert_eq!(is_rest, [true, true, false, true]);
     }
 
     #[test]

@@ -95,8 +95,8 @@ class Pace:
             self._queued_before_s = queued_s
         queued_s -= self._queued_before_s
         idle_s = waited_s / _IDLE_DISCOUNT if has_history or is_pressing else 0
-        if is_pressing:
-            idle_s = max(idle_s, waited_s - _CROWDED_RATIO * queued_s)
+        if is_pressing:  # The first costs as much whenever it is taken, and on a crowded node it is long in the making.
+            idle_s = waited_s if self._interval_s is None else max(idle_s, waited_s - _CROWDED_RATIO * queued_s)
         work_s = max(ran_s + (clocks.slept_s - self._slept_s if has_history else 0), idle_s)
         replay_s = work_s + queued_s  # On a crowded machine a replay would queue for a core as well.
         if self._interval_s is not None:
