@@ -46,7 +46,7 @@ Four clusters of eight one-core nodes ran side by side on a quiet machine, once.
 | Images and reminders by the clock | 51.0 | 62.3 | 331 | 2.1 | 7.6 |
 | All, on 32 nodes, of which four froze | 41.6 | 41.7 | 1,246 | 3.5 | 17.7 |
 
-- **Rests gain 9 to 14 points,** and longer ones no more. They cost the stall about a second, so a node now takes none just after a death. That came after this run.
+- **Rests gain 9 to 14 points,** and longer ones no more. The stall was a second longer with them, so a node now takes none just after a death. That came after this run.
 - **Going by work gained 3 points in the first minute, and nothing that showed after it.** In this run the first image went by work too, which was a mistake. It costs the same whenever it is taken, and takes seconds at a twentieth of a core. So on 32 nodes some simulators had none after 65 s, and replayed 274 steps. It goes by the clock again.
 - The fork server's priority was not timed by itself.
 
