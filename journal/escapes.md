@@ -44,6 +44,8 @@ Trials at `5b4d25da`, on three nodes and eight cores of a busy machine. Millisec
 | Threads run freely under cuts | NumPy on four threads | 25 | 13 |
 | A script has savepoints beside its threads | A script with an idle thread | 15.8 | 2.8 |
 
+`examples/ppo` was run once through the deaths of its inference actor's node and its script's, after that actor's cuts had ended. It learnt each of 180 fragments once and in order, and TensorBoard had each of 60 points once, as printed.
+
 ## Holes that the trials had
 
 | Hole | What closes it |
@@ -55,12 +57,19 @@ Trials at `5b4d25da`, on three nodes and eight cores of a busy machine. Millisec
 | An actor that is never at rest replayed up to 30 s | It has cuts after 5 s. To take its image between two rounds of its loop needs a checkpoint with open calls, which the node lacks |
 | An image's deltas would have gone on from a cutter that cuts had used meanwhile | They begin at the base again |
 | A constructor's connection was made again in a replay, to a server that had gone (`test_reserve.py`) | Any use of the outside is an escape. A narrower rule would spare an actor that writes a log, and was not tried |
+| A first cut waited 10 s for room on full disks in the middle of a call, on top of that call's own wait (S25) | One that is only a precaution does not wait |
+| Calls that run freely under cuts raced in a replay, once a write had put those in reserve (F4304, one run) | They run freely only while the actor has changed nothing outside |
 
 The chain of cuts that have ended stays in the log until the next base, or the next worker. A bare weak reference in a script or a library is not noticed, as in a plain actor.
 
 ## Loggers
 
 TensorBoard's and tensorboardX's threads only move records from a queue to a file. So [their writers have none](../python/upwell/_worker/effects/files/event_files.py), and each record is one write to a file that the work item has begun. A replay may make such a write twice, so it is not logged.
+
+A write still waits for one save, since its event has the time in it. So a step that logs ten scalars waits for ten. To gather them needs a moment at which to write the last, and so a thread again.
+
+Two earlier tries had lost or repeated points. One gathered events for a second, and made each batch one append. It read the clock in the engine's own code, which is not recorded, so a replay would split its batches elsewhere than its log had.
+That is from reading, and was not reproduced. The writer that was kept reads no clock, and has each point once through six kills (`tests/recovery/test_escapes.py`).
 
 **wandb is as it was.** It has threads, a socket and a child process, and each `log` reaches all three.
 

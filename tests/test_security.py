@@ -201,6 +201,7 @@ def test_only_their_owner_can_read_logs_images_and_backups(cluster):
     class Keeper:
         def keep(self):
             self.kept = hashlib.shake_256(SECRET).digest(100_000)
+            return id(self.kept)  # So its reply waits for an output snapshot.
 
     upwell.init(cluster.address)
     get((keeper := Keeper.remote()).keep.remote())
