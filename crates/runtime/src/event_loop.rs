@@ -620,6 +620,7 @@ impl<C: Core> EventLoop<C> {
         if let Some(view) = self.core.view() {
             self.sessions.share_contacts(view, &self.blobs);
             self.appends.handle_view(view);
+            view.cluster_config.boot.inspect(|founder| self.peers.clock.begin_if_own(*founder));
             self.contact_lookup = None;
         }
         self.contact_lookup.iter_mut().for_each(|lookup| lookup.poll(now));

@@ -28,7 +28,8 @@ pub struct SharedClock {
     boot: Boot,
     /// That time at this machine's boot.
     origin_ns: i64,
-    /// Since when it has been counted, here or on a machine that agrees. That begins when a session is told of it.
+    /// Since when it has been counted, here or on a machine that agrees. Away from the founder's machine that
+    /// begins when a session is told of it.
     started_ns: Option<i64>,
     founder: Option<Boot>,
     note_at_ns: i64,
@@ -88,6 +89,13 @@ impl SharedClock {
     /// By how much the cluster's monotonic clock is ahead of this machine's.
     pub fn offset_ns(&self, founder: Boot) -> i64 {
         if self.is_own(founder) { 0 } else { self.origin_ns - founder.wall_ns }
+    }
+
+    /// As soon as the founder is known, so that no peer's guess passes for the time until a session begins here.
+    pub fn begin_if_own(&mut self, founder: Boot) {
+        if self.started_ns.is_none() && self.is_own(founder) {
+            self.set(founder.wall_ns, Some(0));
+        }
     }
 
     /// For a session: when the cluster's clock began, by this machine's monotonic one.
@@ -161,6 +169,14 @@ mod tests {
     #[test]
     fn a_guess_gives_way_to_a_clock_that_has_only_just_been_read() {
         assert_eq!(corrections([(2 * HOUR_NS, 0), (NEVER, HOUR_NS)], 1000), [0, -HOUR_NS]);
+    }
+
+    #[test]
+    fn a_wrong_wall_clock_gives_way_to_the_founders_before_any_session_has_begun() {
+        let mut clocks = [FOUNDER, Boot { id: 1, wall_ns: HOUR_NS }].map(|boot| SharedClock::new(0, boot, None));
+        clocks.iter_mut().for_each(|clock| clock.begin_if_own(FOUNDER));
+        compare(&mut clocks, 0, 1000);
+        assert_eq!(clocks[1].tell(2 * HOUR_NS, FOUNDER).wall_ns, 0);
     }
 
     #[test]
