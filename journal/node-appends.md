@@ -101,6 +101,6 @@ It now keeps the file open for writing until the worker closes it, and writes a 
 - A node that is killed between its mark and its write, while another writer appends the same bytes, takes those for its own. So does a worker for the appends that it makes. Both histories leave the same disk and the same log.
 - After a power cut the last lines of a run come back only with the node. If its disk is used without it, they are missing until it returns.
 - A partial truncation from outside, in the quarter of a second before the node dies, passes for a power cut if the file's mount is another by then, or before Linux 6.8.
-- Behind the gate, a result may be in the log with an append that is not yet written. If the node dies just then, and its successor cannot reach the file, the line comes only when the node is back. If the write fails just then, the result is shown and the line is late, with a warning. To hold the mark for that would stop the whole shard.
+- Behind the gate, a result may be in the log with an append that is not yet written. If the node dies just then, and its successor cannot reach the file, the line comes only when the node is back. If the write fails just then, the whole shard stalls, with a warning ([F4450](bugs/F4450-result-overtakes-a-failed-append.md)). After 30 s the result is shown, and the line is late.
 - Appends to different files are written one batch at a time, in the log's order.
 - All of a node's files share one thread for writes, so one that hangs holds up the others' appends.

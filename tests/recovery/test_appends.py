@@ -18,11 +18,6 @@ from support import here, on_node, until
 WARM_LINES, LINES, SIGNAL_THREADS = 3, 100, 10
 
 
-@pytest.fixture(autouse=True)
-def _workers_run_ahead(monkeypatch):
-    monkeypatch.setenv("UPWELL_WORKERS_WAIT", "0")
-
-
 @functools.cache
 def by_descriptor(path):
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
@@ -156,7 +151,7 @@ def sizes_seen(way, path, is_callee_the_writer):
 
 
 @pytest.fixture(params=["embedded", "cluster"])
-def _connected(request, _workers_run_ahead):
+def _connected(request):
     if request.param == "cluster":
         (cluster := request.getfixturevalue("own_cluster")).up(3, 2)
     with upwell.init(cluster.address) if request.param == "cluster" else upwell.init(num_cpus=2):

@@ -728,7 +728,7 @@ impl Shard {
     }
 
     pub fn is_saving(&self) -> bool {
-        self.shard_log.is_saved(Lsn(0))
+        self.shard_log.is_saved(Lsn(0)) || self.appender.is_stalled()
     }
 
     /// This shard, and when the save began that it is waiting for.

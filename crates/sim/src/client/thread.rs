@@ -204,7 +204,8 @@ impl Thread {
         let (step, _) = session.work().reader(self.context).filter(|(step, _)| !step.finished)?;
         let is_deferred = cx.rng.percent(40);
         let (line, append) = cx.logs.ask(pipe.as_ref()?.incarnation.host, session.caller, step.id, is_deferred);
-        self.awaited = match session.append(Some(step.id), append) {
+        let is_unrecorded = cx.rng.percent(20);
+        self.awaited = match session.append((!is_unrecorded).then_some(step.id), append) {
             Some(ticket) => Some(Awaited::Append(line, ticket)),
             None => cx.rng.percent(50).then(|| Awaited::Passing(line, session.ask_for_save())),
         };

@@ -4,6 +4,7 @@
 //! counts as saved only up to it, so whoever learns of something later finds it in the file.
 //!
 //! One that cannot be written is *late*. Its work item then shows nothing until it is, or until an append has raised.
+//! If that has run ahead, and its calls or its result are in the log already, the shard *stalls* for a while instead.
 //!
 //! A new primary first *settles* the appends that it inherits. It finds out which are in their file, and writes the rest.
 
@@ -25,6 +26,8 @@ use crate::{AppendJob, AppendOutcome, AppendTarget, AppendWork, Output, Unsettle
 const SYNC_GAP: Duration = Duration::from_millis(250);
 const FENCED_PAUSE: Duration = Duration::from_millis(10);
 const FAILED_PAUSE: Duration = Duration::from_secs(1);
+/// A stall must end, since it holds up whatever work could make room.
+const MAX_STALL: Duration = Duration::from_secs(30);
 const UNREACHABLE_PAUSE: Duration = Duration::from_secs(5);
 /// Beyond either, workers make their own appends, and sync them.
 const MAX_FILES: usize = 128;
@@ -70,6 +73,8 @@ struct File {
     has_failed_sync: bool,
     /// Why those that are kept could not be written.
     errno: Option<i32>,
+    /// The log is held at those until then.
+    stall_ends_at: Option<Time>,
     has_warned: bool,
     /// The work items that have been given that error.
     told: Vec<TaskId>,
@@ -178,6 +183,17 @@ impl Appender {
         })
     }
 
+    /// The worker's call, item or result is about to enter the log.
+    pub fn note_output(&mut self, shard_log: &ShardLog, worker: SessionId) {
+        if shard_log.held().is_some() {
+            self.runs.note_output(worker, shard_log.appended());
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.files.values().any(|it| it.stall_ends_at.is_some() && it.holds().is_some())
+    }
+
     /// It is tried again when a file has been.
     pub fn park(&mut self, deferred: Deferred) {
         self.parked.push(deferred);
@@ -232,8 +248,13 @@ impl Appender {
                 file.place(cx, shard_log, &mut self.runs, id, position, size_bytes);
                 file.errno = None;
                 match errno {
-                    Some(errno) => file.fail(cx, shard_log, id, errno),
-                    None => file.told.clear(),
+                    Some(errno) => {
+                        if file.is_overtaken(shard_log, &self.runs, id) {
+                            file.stall_ends_at.get_or_insert(cx.now + MAX_STALL);
+                        }
+                        file.fail(cx, shard_log, id, errno)
+                    }
+                    None => (file.told, file.stall_ends_at) = Default::default(),
                 }
             }
             AppendOutcome::Fenced => file.pause(cx, FENCED_PAUSE),
@@ -252,9 +273,13 @@ impl Appender {
         } else if let Some(errno) = file.errno.filter(|_| !std::mem::replace(&mut file.has_warned, true)) {
             warning = Some(format!(
                 "Appends to {} cannot be written: {}. They are kept, and will be added to it as soon as they can be. \
-                 Until then, the work that made them waits, unless one has raised that error.",
+                 Until then, the work that made them waits, unless one has raised that error.{}",
                 String::from_utf8_lossy(&listed(shard_log, id).path),
                 io::Error::from_raw_os_error(errno),
+                file.stall_ends_at.map_or(String::new(), |_| format!(
+                    " Some of it has gone on already, so all of this node's work waits, for {} s at most.",
+                    MAX_STALL.as_secs()
+                )),
             ));
         }
         self.hold(shard_log);
@@ -294,6 +319,21 @@ impl File {
 
     fn first_holding(&self) -> Option<Lsn> {
         self.unwritten.iter().find(|it| it.holds.is_some()).map(|it| it.lsn)
+    }
+
+    /// Whether something is in the log that came after one of those which hold that.
+    fn is_overtaken(&self, shard_log: &ShardLog, runs: &Runs, id: FileId) -> bool {
+        let is_open = |step: StepId| {
+            let work_item = shard_log.tables().work_item(step.work_item);
+            work_item.is_some_and(|it| it.is_open(step.index) || step == StepId::background(step.work_item))
+        };
+        let mut holding =
+            self.unwritten.iter().zip(&listed(shard_log, id).unplaced).filter(|(it, _)| it.holds.is_some());
+        holding.any(|(it, unplaced)| match (it.asker, &unplaced.duty) {
+            (Some(asker), _) => runs.has_output_since(asker.session, it.lsn),
+            (None, Duty::Defer(step, _) | Duty::Late(step)) => !is_open(*step),
+            (None, _) => false,
+        })
     }
 
     fn commit(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, record: AppendRecord) {
@@ -345,9 +385,10 @@ impl File {
         self.unwritten.drain(..self.unwritten.len() - listed.unplaced.len());
     }
 
-    /// Gives back those that are awaited. The others hold nothing up from now on, since what would make room for them
-    /// may need a save.
+    /// Gives back those that are awaited. Unless the shard stalls, the others hold nothing up from now on, since what
+    /// would make room for them may need a save.
     fn fail(&mut self, cx: &mut Context, shard_log: &mut ShardLog, id: FileId, errno: i32) {
+        let holds = self.holds().filter(|_| self.stall_ends_at.is_some_and(|at| cx.now < at));
         self.commit(cx, shard_log, id, AppendRecord::Fail);
         let kept = listed(shard_log, id).unplaced.len();
         let outcome = if kept > 0 { Appended::Failed(errno) } else { Appended::Refused };
@@ -357,7 +398,7 @@ impl File {
             shard_log.wait_for(Mark::Replicated, self.last_record, reply);
             self.told.extend(asker.work_item.filter(|it| kept > 0 && !self.told.contains(it)));
         }
-        self.keep(kept, None);
+        self.keep(kept, holds);
         if kept > 0 {
             self.errno = Some(errno);
             self.pause(cx, FAILED_PAUSE);

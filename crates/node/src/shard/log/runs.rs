@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use upwell_protocol::appends::{Appended, FileId};
 use upwell_protocol::session::Reply;
-use upwell_protocol::{Map, SessionId};
+use upwell_protocol::{Lsn, Map, SessionId};
 
 use crate::context::Context;
 
@@ -20,6 +20,8 @@ pub(super) struct Runs {
     ending: Vec<FileId>,
     /// Of each worker's last deferred append to each file, with its request. Few ever ask, and a reply would wake them.
     outcomes: Map<SessionId, BTreeMap<FileId, (u64, Appended)>>,
+    /// The end of the log as each worker last made an output, while that was held.
+    outputs: Map<SessionId, Lsn>,
 }
 
 impl Runs {
@@ -47,6 +49,7 @@ impl Runs {
 
     pub fn remove_worker(&mut self, worker: SessionId) {
         self.outcomes.remove(&worker);
+        self.outputs.remove(&worker);
         Vec::from_iter(self.workers.keys().copied()).into_iter().for_each(|file| self.leave(file, worker));
     }
 
@@ -56,6 +59,14 @@ impl Runs {
         let file = self.ending.extract_if(.., |file| is_written(*file)).next()?;
         self.workers.remove(&file);
         Some(file)
+    }
+
+    pub fn note_output(&mut self, worker: SessionId, end: Lsn) {
+        self.outputs.insert(worker, end);
+    }
+
+    pub fn has_output_since(&self, worker: SessionId, lsn: Lsn) -> bool {
+        self.outputs.get(&worker).is_some_and(|end| *end >= lsn)
     }
 
     pub fn note_outcome(&mut self, worker: SessionId, file: FileId, request: u64, outcome: Appended) {

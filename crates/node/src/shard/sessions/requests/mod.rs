@@ -107,6 +107,9 @@ impl RequestHandler<'_> {
             matches!(op, Op::Submit { .. }) && !confirm && asker.reader.visibility == Visibility::Undeclared;
         if !is_repeat {
             self.shard_log.private.note_request(&op);
+            if !driver && matches!(op, Op::Submit { .. } | Op::Yield(_) | Op::Finish(_)) {
+                self.appender.note_output(self.shard_log, session);
+            }
             if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
                 attempt.outputs += u64::from(op.is_output());
             }
