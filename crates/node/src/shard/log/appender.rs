@@ -140,7 +140,8 @@ impl Appender {
             (Some(step), true) => Duty::Defer(step, fallback),
             (Some(step), false) => Duty::GiveBack(step, fallback),
             (None, true) => asker.work_item.map_or(Duty::Keep, |it| Duty::Late(StepId::background(it))),
-            (None, false) => Duty::None,
+            // No work item has that ID, so it is only the answer that gives it back.
+            (None, false) => Duty::GiveBack(StepId::background(asker.caller.background()), fallback),
         };
         let was_in_transaction = cx.copies.set_in_transaction(shard_log.shard, true);
         let first = Lsn(shard_log.appended().0 + 1);
