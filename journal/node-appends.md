@@ -90,7 +90,7 @@ With the wait for the append left out of a step's time, most of the difference w
 - **Holding the mark while a write keeps failing** would stop the very task that could make room.
 - **A descriptor kept open for writing** makes a script that has just been appended to "text file busy". So the node keeps one only for a run.
 
-`cargo run --release -p upwell-sim -- --appends` has steps append through faults. It found that a refusal could reach the worker before it was saved, after which a successor made the append all the same.
+`cargo run --release -p upwell-sim -- --appends` has steps append through faults. It lost an append with no entry in a power cut, since that was marked as given back from the start. It also found that a refusal could reach the worker before it was saved, after which a successor made the append all the same.
 
 A second reading lost deferred lines with no fault, in six programs. The node had closed the file during a pause in the loop, and could not open it again: it had been moved to another folder, made read-only, or had no room for a mark.
 It now keeps the file open for writing until the worker closes it, and writes a deferred append even with no mark (`files/hot_loop_pauses_while_its_file_changes.py`).
