@@ -20,4 +20,6 @@ The urgent job starts only once the room is free. A parked job's task might wait
 **What it costs.** These are single runs on three local nodes of a crowded machine. The nodes together used 0.03 of a core when idle, 0.09 with 10 jobs queued, and 0.10 with 100, and `submit` took 0.7 s of CPU time with either.
 An urgent one-line job had ended after 3.5 s when it had 3 small actors parked, and after 3.8 s with 30. Those were back 1.9 s later in both.
 
+`examples/ppo` was parked once by hand, and printed each of its 40 updates once.
+
 **Not done.** A claim is not packed into nodes, so six free CPUs on three machines admit a job whose actor needs four. There are no quotas, and anyone with the key may give any priority.
