@@ -15,13 +15,8 @@ PINS := tests/requirements.txt
 SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-<<<<<<< HEAD
 .PHONY: build test test-short test-last test-long test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
 .PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba check-arm64
-=======
-.PHONY: build build-guided test test-short test-last test-long test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
-.PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba
->>>>>>> f93f1e13 (Add a build that is guided by a profile)
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
 build: .venv/built
@@ -266,14 +261,6 @@ pins: .venv/dev-tools
 	touch $@.began
 	$(BIN)/maturin develop --release
 	mv $@.began $@
-
-# The same build, guided by a profile. It takes three times as long, and needs the `llvm-profdata` of rustc's LLVM on the path.
-# See journal/a-steps-way.md for what it gains.
-build-guided: .venv/build-tools
-	RUSTFLAGS=-Cprofile-generate $(BIN)/maturin develop --release --target-dir target/instrumented
-	$(BIN)/python deploy/take_profile.py target/upwell.profdata
-	RUSTFLAGS=-Cprofile-use=$(CURDIR)/target/upwell.profdata $(BIN)/maturin develop --release --target-dir target/guided
-	touch .venv/built
 
 .venv/plot-tools: .venv/build-tools
 	$(BIN)/pip install --quiet --constraint $(PINS) matplotlib
