@@ -27,7 +27,7 @@ The first four were timed only together. Their own figures are from profiles on 
 
 ## What is left
 
-The profile is flat, and is mostly cold caches: 45% is the interpreter, with the reward's spin, 34% the kernel, mostly wake-ups, and 17% our Rust. Of the samples that hold the interpreter's lock, the job's spin has 22%, **`os.write` 23%**, submissions 11%, `get` 9%, and the way in and out of a task under 10%.
+The profile is flat, and is mostly cold caches: 45% is the interpreter, with the reward's spin, 34% the kernel, mostly wake-ups, and 17% our Rust. Of the samples that hold the interpreter's lock, the job's spin has 22%, **`os.write` 23%**, submissions 11%, `get` 9%, and the way in and out of a task about 15%, its messages included.
 
 1. **A deferred append runs dozens of Python functions,** and lies between a step's reply and the next call. It needs one native call.
 2. **The rollout belongs on its simulator's core,** which is idle just when the rollout has work. That gains four points, though pinning simulators alone had gained little. The [trial](patches/rollout-on-its-simulators-core.diff) pins both from within the job, so it is a bound and no result. The engine would have to choose cores among the nodes of one machine, and keep a user's threads and children from inheriting them.
@@ -36,8 +36,8 @@ The profile is flat, and is mostly cold caches: 45% is the interpreter, with the
 
 ## What was not built, and wrong guesses
 
-- **One word that says which mechanisms are in use.** Some twenty would each have to set a bit wherever their state changes, and one that forgot would skip its end in silence. The whole way in and out is under a tenth of the samples, so each mechanism is tested where it is called, and a plain step still runs in Python.
+- **One word that says which mechanisms are in use.** Some twenty would each have to set a bit wherever their state changes, and one that forgot would skip its end in silence. Their tests and ends are under a tenth of the samples, so each mechanism is tested where it is called, and a plain step still runs in Python.
 - The first profile was expected to show that way, and showed the check of inheritance. That had been made cheap for each submitter, but not for each task.
 - The first outline compared a long string by an address that nothing kept. It also drew all variables again when one changed, which a pool of watchers does in each episode.
-- A profile cannot well be kept in the repository: it has 4.7 MB, and names private functions by their units of compilation. Workers are killed and write none, so the patch reads their counters from outside. It leaves out what a fork has inherited, which was a third of all counts.
+- A profile cannot well be kept in the repository: it has 4.7 MB, and names private functions by their units of compilation. Workers are killed and write none, so the patch reads their counters from outside. It leaves out what a fork has inherited, which had the largest counts.
 - Tasks were thought to announce each beginning. Only a tracer makes them slow enough for that.
