@@ -60,3 +60,7 @@ A step mostly waits for the other nineteen on its core: 120 ms would be the floo
 A third of all time is in the kernel. Snapshots take 5 to 8% in the first minute and a half, and then under 1%. So each step must cost less, in workers first and then in nodes. And 41% of tasks left their node, though all nodes were equally full.
 
 **The last machines were slower, and had no more work.** The hypervisor took 13 to 43% of their time, against 7% of the median one's. Nothing moves simulators off such a machine ([N970](../docs/known-issues.md#work-can-wait-for-ever-or-for-you)), so the tail from 90% to the last is 15 to 18% of the run.
+
+## The same, with workers that run ahead
+
+**The question.** Running ahead, deferred appends, rests and more slots for tasks took eight crowded nodes on one machine from 22% to over 50%. Does that hold on separate machines, and what is the largest cost then?
