@@ -21,4 +21,7 @@ Eight nodes of one core, on a quiet machine, from the tenth to the twentieth sec
 
 On four nodes of eight cores, which are not crowded, the job kept 38.9, 40.9 and 43.3% useful against 41.3, 41.9 and 43.0, and 99% of its tasks stayed. The host kept the first two of those runs waiting.
 
+The tail, and probably most of the tasks that leave, are of the first seconds: no task of the function has ended yet, and each new worker imports its modules with a twentieth of a core.
+With rests, cheaper images and deferred appends as well, one run of three nodes had a p99 of about 5 s from its third to its ninth second, and of 250 to 390 ms from the fifteenth. Of all its rewards 96% stayed.
+
 **Weighed, and not built.** To take the actors' work off the CPU that a node reports as free would also keep actors and groups away, and change `available_resources`.

@@ -6,7 +6,12 @@
 They all wake every ten seconds, since room on a disk comes with no word. A copy sleeps after eight polls with nothing to do. The write-ahead log keeps the sum of the sleepers' sizes and the oldest address that they need, and wakes one when it is to be rewritten.
 Such shards no longer report a load, nor move to each newcomer to their copyset. Machines that were drained no longer count towards the 200 that raise the copies to four.
 
-After 300 spot nodes had left, 2,000 calls cost the three that remained 5.6 s of processor time, against 5.1 before any came. It had been 4 to 7 times as much.
+After 300 spot nodes had left, a call cost the three that remained 1.1, 1.5 and 1.5 times the processor time that it had before, in three runs on a busy machine. It had been 4 to 7 times.
+
+**What still grows,** by a profile: each save encodes how far every copy goes, twice. Once is for the watermarks, and once for the `Tips` that end each frame of the write-ahead log. That is about ten bytes for each copy.
+A frame could list only the copies that are awake, if recovery looked further back for the rest. That changes what a damaged log proves, so it has not been tried.
+
+A shard's routes to others are polled in the same way: only those that have something to send or are due, and all of them after a new view. A driver's node has a route for each node. That gain has not been measured.
 
 In the simulator every run ends with each node polling no shard but its own.
 

@@ -32,4 +32,7 @@ Where actors have too few cores between them, any node with a core will do. The 
 Nor is one with threads, output snapshots, a GPU, a custom resource, a bundle, an affinity for its node or a checkpoint of over 256 MB, or one that keeps no history. One that has no checkpoint within five seconds stays, and is left alone for five minutes.
 That limit kept every actor on a machine with a tenth of its time, where one image took eight, so there it is a minute.
 
+Each of these is one run, on a busy machine. When 15 spot nodes of 18 were drained and replaced, the actors were on 16 nodes half a minute later, where all had stayed on three.
+With a spot node vanishing every four seconds, the longest episode took 3.6 s, where it had taken 6 to 17.
+
 **Left.** A machine that is merely two or three times slower keeps its share of the actors. Nothing measures that: in a closed loop every node is equally busy.
