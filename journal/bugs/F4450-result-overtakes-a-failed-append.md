@@ -9,6 +9,8 @@
 **Fix.** If a call, an item or a result of that worker's follows the append, the mark stays held while the write is tried again. That stops all of the shard's work, including any that would make room, so it lasts for 30 s at most.
 To hold only that result would not do: other workers may have been shown it, and messages to other shards go in order.
 
-**Left.** After those 30 s the result is shown, and the lines are late, with a warning. If the worker or the node has died meanwhile, only a result counts as having overtaken.
+A second reading found that a failed sync also let go of the mark, for the second until the file was settled. It is now held through that. No program shows this.
+
+**Left.** After those 30 s the result is shown, and the lines are late, with a warning. So are later results until a write succeeds, with no new warning. If the worker or the node has died meanwhile, only a result counts as having overtaken.
 
 **Tests.** `durability/result_overtakes_a_failed_append.py`.

@@ -454,9 +454,11 @@ impl File {
     ) -> Option<AppendWork> {
         self.kept_open_until.take_if(|at| *at <= cx.now);
         if self.has_failed_sync && self.doubt.is_none() && !self.is_busy {
+            // A result may follow those that are unwritten.
+            let holds = self.holds();
             self.fail(cx, shard_log, id, EIO);
             self.unwritten.clear();
-            self.doubt = Some(Doubt { since: cx.now, holds: None });
+            self.doubt = Some(Doubt { since: cx.now, holds });
             self.pause(cx, FAILED_PAUSE);
         }
         if self.paused_until.take_if(|at| *at <= cx.now).is_some() {
