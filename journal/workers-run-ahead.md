@@ -19,6 +19,9 @@ The log's records are unchanged. The node says `MayRunAhead` once, and `Unsaved`
 
 A task that steps an actor on its own node took 0.30 ms a round, against 2.0 to 3.6 with waiting, and 2.7 while it was exposed. Those are medians of 300 rounds, in one run on a crowded machine.
 
+The main job appends a line at each step, so it gains only together with [appends that do not wait](node-appends.md). On a quiet machine the two took it from 41.8% useful (35 to 43) to 54.3% (51.5 to 54.7), in three runs each.
+The trial had reached 64%. Running ahead alone was not timed on it again: in the trial that gained nothing.
+
 ## The holes of the trials, and what closed each
 
 | Hole | Now |
@@ -68,4 +71,4 @@ None of these was built again. The figures are from earlier trials.
   An outside observer of 369 tasks, actors and scripts through nine kinds of fault saw nothing early or lost, on each of three seeds.
 - **A second reading** tried 7 kinds of runner, with threads, event loops, native threads and handlers, on 18 channels. Of the 126, 79 ran ahead and none showed anything early. The same program finds leaks with `--run-ahead`.
 - **The programs of `tests/bugs`,** but for the heavy ones: 8 of 1,370 failed on a crowded machine. None was traced to running ahead. Three failed as well with waiting, and one of those was [a stall](bugs/F4400-cut-waits-for-its-waiter.md).
-  `child_adds_to_a_map_twice` hung once, which four more runs did not repeat.
+  `child_adds_to_a_map_twice` ran out of its 40 s once. It then failed in 2 of 40 more runs, both beside a build, and in none of 22 with waiting. That was not traced. Its task neither submits nor reads, and its recovery lasts 40 times as long as a pause, so load is the likely cause.
