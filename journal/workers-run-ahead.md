@@ -17,6 +17,25 @@ The log's records are unchanged. The node says `MayRunAhead` once, and `Unsaved`
 
 ## What it gains
 
+By itself, on a quiet machine of 32 cores: the median (range) of three runs in turn, per second. None of these shapes writes a file.
+
+```sh
+UPWELL_WORKERS_WAIT=1 python -m benchmarks.shapes --nodes 4 --seconds 1.5 SHAPE...    # and with 0
+```
+
+| Shape | Workers wait | They run ahead |
+|---|---|---|
+| `nested` | 14,206 (13,857 to 14,697) | 210,151 (207,988 to 213,885) |
+| `chain` | 2,365 (2,076 to 2,460) | 13,882 (12,858 to 13,914) |
+| `fibonacci` | 4,529 (4,470 to 5,566) | 9,437 (8,159 to 9,658) |
+| `comb` | 730 (654 to 747) | 1,325 (1,325 to 1,418) |
+| `returned_refs` | 6,278 (5,741 to 6,406) | 8,146 (8,079 to 8,223) |
+| `hot_buffer` | 3,389 (3,295 to 3,678) | 3,675 (3,463 to 3,947) |
+| `stepped_actors` | 1,745 (1,550 to 1,807) | 1,737 (1,695 to 1,805) |
+| `one_at_a_time` | 2,094 (2,070 to 2,102) | 1,774 (1,728 to 2,277) |
+
+The last three gain nothing. The last was slower in two runs of three, which was not traced.
+
 A task that steps an actor on its own node took 0.30 ms a round, against 2.0 to 3.6 with waiting, and 2.7 while it was exposed. Those are medians of 300 rounds, in one run on a crowded machine.
 
 The main job appends a line at each step, so it gains only together with [appends that do not wait](node-appends.md). On a quiet machine the two took it from 41.8% useful (35 to 43) to 54.3% (51.5 to 54.7), in three runs each.
@@ -40,7 +59,7 @@ An exposed worker's session withholds each reply that follows an `Unsaved`, and 
 An exposure ends at `munmap`. An anonymous map, or one of `multiprocessing`'s semaphores, counts only once a child has been started, so tqdm's lock costs nothing.
 A worker that uses a GPU should be exposed by the device's maps. That was not run.
 
-**Left.** A fault's handler that has interrupted the holder of the session's lock passes, and so does glibc's complaint of a damaged heap. Debuggers, core dumps, a process's name and the dashboard can show unsaved things.
+**Left.** The scale simulator's workers still wait. A fault's handler that has interrupted the holder of the session's lock passes, and so does glibc's complaint of a damaged heap. Debuggers, core dumps, a process's name and the dashboard can show unsaved things.
 
 ## What waits as before
 
