@@ -64,3 +64,54 @@ A third of all time is in the kernel. Snapshots take 5 to 8% in the first minute
 ## The same, with workers that run ahead
 
 **The question.** Running ahead, deferred appends, rests and more slots for tasks took eight crowded nodes on one machine from 22% to over 50%. Does that hold on separate machines, and what is the largest cost then?
+
+One run as above, of `5ae2d528`, on other machines, whose network carried 2,900 Mbit/s. Every answer was right, and **47.0% was useful**. The hypervisor took half as much as before, which accounts for a point or two.
+The median machine took 2.8 times the limit, and the last 4.8.
+
+|  | Every simulator has stepped | 10.9 s of work on each core | 21.7 s of work on each core | 43.4 s of work on each core |
+| --- | --- | --- | --- | --- |
+| Limit, s |  | 10.9 | 21.7 | 43.4 |
+| Half; 90%; the last, s | 17.1; 20.8; 23.3 | 49.5; 57.5; 84.7 | 75.4; 84.5; 123.7 | 120.8; 136.8; 207.2 |
+| % of the cores: useful work | 14.3 | 27.8 | 44.0 | 47.4 |
+| % of the cores: workers, beyond that | 46.4 | 31.4 | 27.7 | 26.0 |
+| % of the cores: writing and trying snapshots | 3.5 | 9.6 | 2.2 | 1.0 |
+| % of the cores: nodes | 9.9 | 14.0 | 11.7 | 11.3 |
+| % of the cores: other programs and the kernel's threads | 11.3 | 9.4 | 8.3 | 8.2 |
+| % of the cores: waiting for a disk | 0.1 | 0.1 | 0.1 | 0.1 |
+| % of the cores: waiting for the hypervisor | 4.1 | 6.3 | 4.6 | 4.5 |
+| % of the cores: idle | 10.6 | 1.0 | 1.3 | 1.5 |
+| % of the cores: in the kernel, of all the above | 42.9 | 40.4 | 34.8 | 33.9 |
+| % of the cores: in the network's interrupts, of those | 1.4 | 2.2 | 1.8 | 1.6 |
+| % of the time that a disk is busy | 20.4 | 27.6 | 24.4 | 24.7 |
+| MB/s that a machine sends | 16.3 | 50.0 | 23.9 | 17.5 |
+| MB/s that a machine writes | 36.0 | 74.3 | 39.1 | 29.2 |
+
+|  | The median machine | host-8 | host-13 | host-3 |
+| --- | --- | --- | --- | --- |
+| Finished, s | 120.8 | 136.4 | 137.2 | 207.2 |
+| Simulators that it stepped | 160 | 160 | 160 | 154 |
+| % of the cores: useful work | 36.0 | 31.8 | 31.7 | 21.0 |
+| % of the cores: workers, beyond that | 31.8 | 32.6 | 33.0 | 28.9 |
+| % of the cores: writing and trying snapshots | 4.1 | 4.0 | 4.1 | 3.6 |
+| % of the cores: nodes | 12.7 | 13.5 | 13.3 | 10.6 |
+| % of the cores: other programs and the kernel's threads | 8.9 | 10.3 | 10.8 | 2.6 |
+| % of the cores: waiting for a disk | 0.1 | 0.2 | 0.1 | 0.1 |
+| % of the cores: waiting for the hypervisor | 3.0 | 4.0 | 4.2 | 29.5 |
+| % of the cores: idle | 3.3 | 3.0 | 3.0 | 3.2 |
+| % of the cores: in the kernel, of all the above | 37.1 | 38.8 | 38.7 | 30.1 |
+| % of the cores: in the network's interrupts, of those | 1.9 | 1.8 | 1.8 | 1.5 |
+| % of the time that a disk is busy | 22.3 | 33.5 | 27.9 | 32.2 |
+| MB/s that a machine sends | 32.6 | 26.2 | 28.3 | 13.1 |
+| MB/s that a machine writes | 51.3 | 40.7 | 44.9 | 19.9 |
+
+| Overhead of one call, ms | Typical | The slowest 1% |
+|---|---|---|
+| A step | 168 | 1,280 |
+| A reward | 41 | 411 |
+| An offer, between machines | 176 | 9,005 |
+
+**The answer: it holds, and the machines are still busy.** For each unit of useful work, workers now spend 0.55 more, nodes 0.24, and tunnels and the driver 0.17. So workers are still the largest cost. Only 1% of tasks leave their node.
+
+**Two things got worse.** The slowest offers take over twice as long, and the learner made 19 updates where it had made 27. Neither has been traced. Offers all go to one actor for each section, which shares its core with twenty simulators.
+
+**The tail is one machine,** of which the hypervisor took 30%. It finished 70 s after the 90%, and kept its simulators.
