@@ -5,13 +5,14 @@ This entry lists their runs and what they found. [Testing](../docs/testing.md) s
 
 ## Before 0.3.0
 
-These were run independently of the fixes, with nothing skipped, on 32 cores at a load of 50 to 140. Every such run is listed, and none was repeated. First [the promise check](#the-promise-check), with all its kinds of request and of fault:
+These were run independently of the fixes, with nothing skipped, on 32 cores at a load of 10 to 140. Every such run is listed, and none was repeated. Only `47c5b895` has [workers that run ahead](workers-run-ahead.md), appends that do not wait, and the new scheduling. First [the promise check](#the-promise-check), with all its kinds of request and of fault:
 
 | Commit | Seed | Nodes | Requests | Faults | Held | Broken | Forgiven |
 |---|---|---|---|---|---|---|---|
 | `00daf6f6` | 5801 | 7 | 11,497 | 87 | 62 | **B9** | One request out of retries, and one secret lost with every node |
 | `f267af09` | 5803 | 6 | 13,219 | 82 | 63 | **B9** | Two out of retries, and one such secret |
 | `5884bec0` | 5805 | 5 | 11,972 | 79 | 54 | **B5, B7, B9, D9, D20, D23, E5, E6, E9, E10** | One out of retries |
+| `47c5b895` | 5901 | 5 | 12,095 | 74 | 63 | **B9** | One out of retries |
 
 Each breach of B9 is [S1609](../docs/known-issues.md#work-can-wait-for-ever-or-for-you). Every node was killed, and node 1 stayed down. The others logged that they waited for that voter, and no client got anything done in 42 s.
 The first run had that fault once more, with node 5 down, and went on at once.
@@ -32,6 +33,7 @@ The *observer* records what tasks, actors and scripts show by files, prints and 
 | `00daf6f6` | 5802 | 369 | 3,234 | Held |
 | `f267af09` | 5804 | 369 | 3,246 | Held |
 | `5884bec0` | 5806 | 369 | 3,251 | Held |
+| `47c5b895` | 5902 | 369 | 3,222 | Held, with `--expect-ahead`: 14 subjects ran ahead while their node could not save |
 
 It draws nothing natively. A program that does, and sends the key, was **wrong three times of three** on `00daf6f6`, and in its one run on 0.2.0 ([R3201](bugs/R3201-send-showed-a-lost-draw.md)).
 
@@ -45,7 +47,7 @@ It draws nothing natively. A program that does, and sends the key, was **wrong t
 
 The copy is as strict: given a library that is really unknown, it failed as the first had on 0.2.0, in one run.
 
-**Not shown.** Running ahead and `memory` durability were not run, nor any commit after `f267af09`. Many kinds had only a few requests, and the first run had none for D56. The p99 of the overhead was 190 and 41 ms, so B10 is not met.
+**Not shown.** `--run-ahead` and `memory` durability were not run, nor any commit after `47c5b895`. Many kinds had only a few requests, and the first run had none for D56. The p99 of the overhead was 190 and 41 ms in the first two runs, and 32 ms in the last, so B10 is not met.
 
 ## The runs since `d39d859`
 
