@@ -44,6 +44,21 @@ Trials at `5b4d25da`, on three nodes and eight cores of a busy machine. Millisec
 | Threads run freely under cuts | NumPy on four threads | 25 | 13 |
 | A script has savepoints beside its threads | A script with an idle thread | 15.8 | 2.8 |
 
+**The finished code has not been timed on a quiet machine.** These are from one with 47 to 127 runnable threads on 32 cores, and a busy disk, which slows Upwell's saves and not Ray. They are medians of three turns of 1.2 s with Ray, and all miss their targets.
+
+| Time over Ray's | `5b4d25da`, quiet | Now, crowded (range) | Processor time over Ray's | Target |
+|---|---|---|---|---|
+| Async, one at a time | 3.9 | 1.8 (1.7 to 2.0) | 1.4 | 0.7 |
+| Threaded, one at a time | 5.2 | 2.5 (1.7 to 2.5) | 1.6 | 0.7 |
+| An actor with an idle thread | 4.1 | 2.1 (1.3 to 2.4) | 1.3 | 1 |
+| A script with an idle thread | 12 | **52** (13 to 70) | 22 | 0.5 |
+| Async; threaded, pipelined | | 3.4; 4.9 | 2.0; 2.3 | |
+| NumPy on four threads | | 3.5 (2.9 to 3.8) | 1.8 | |
+
+That script reads `/proc` just before it is timed. That is an escape, so its 1.2 s probably hold a base, cuts and the image that ends them. It was not traced. One that reads no file took 676 µs of processor time for a call, and 508 without its thread (one run).
+An empty call costs an async actor 1,400 µs, a threaded one 1,100 and a plain one 480, with 8, 7 and 2 switches (one run, as crowded). The profile is flat.
+In one turn each, `examples/ppo` made 1,837 samples a second, and Ray 4,969. A script's step took 5.6 ms, 10 with tensorboardX and 104 with TensorBoard, whose write waits for a save (one run).
+
 `examples/ppo` was run once through the deaths of its inference actor's node and its script's, after that actor's cuts had ended. It learnt each of 180 fragments once and in order, and TensorBoard had each of 60 points once, as printed.
 
 ## Holes that the trials had
