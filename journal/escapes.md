@@ -55,9 +55,9 @@ Trials at `5b4d25da`, on three nodes and eight cores of a busy machine. Millisec
 | Async; threaded, pipelined | | 3.4; 4.9 | 2.0; 2.3 | |
 | NumPy on four threads | | 3.5 (2.9 to 3.8) | 1.8 | |
 
-That script reads `/proc` just before it is timed. That is an escape, so its 1.2 s probably hold a base, cuts and the image that ends them. It was not traced. One that reads no file took 676 µs of processor time for a call, and 508 without its thread (one run).
+That script reads `/proc` just before it is timed. That is an escape, as a trace showed, so a short turn has cuts. Over one turn of 12 s the row was 0.11 of Ray's time. One that reads no file took 676 µs of processor time for a call, and 508 without its thread (one run).
 An empty call costs an async actor 1,400 µs, a threaded one 1,100 and a plain one 480, with 8, 7 and 2 switches (one run, as crowded). The profile is flat.
-In one turn each, `examples/ppo` made 1,837 samples a second, and Ray 4,969. A script's step took 5.6 ms, 10 with tensorboardX and 104 with TensorBoard, whose write waits for a save (one run).
+In turns, as the load fell, `examples/ppo` made 1,837 and 4,874 samples a second, and Ray 4,969 and 5,885. A script's step took 5.6 ms, 10 with tensorboardX and 104 with TensorBoard, whose write waits for a save (one run).
 
 `examples/ppo` was run once through the deaths of its inference actor's node and its script's, after that actor's cuts had ended. It learnt each of 180 fragments once and in order, and TensorBoard had each of 60 points once, as printed.
 
