@@ -38,7 +38,7 @@ The calls that a tracer has a child make carry a mark that its filter lets throu
 
 ## What it costs
 
-A cut for each such fork and each such `mmap`, and for each call or result while the child lives. Each cut reads the files through. Work whose children have no writable map pays one look at a flag. A recovery whose file another process has changed, and whose children live on, takes 14 to 42 s more.
+A cut for each such fork and each such `mmap`, and for each call or result while the child lives. Each cut reads the files through. Work whose children have no writable map pays one look at a flag. A recovery whose file another process has changed, and whose children live on, takes 14 to 42 s more, and [longer on a crowded machine](bugs/F6-memory-maps.md#a-recovery-that-outlasts-its-programs-40-s).
 
 ## Wrong guesses
 

@@ -90,4 +90,4 @@ None of these was built again. The figures are from earlier trials.
   An outside observer of 369 tasks, actors and scripts through nine kinds of fault saw nothing early or lost, on each of three seeds.
 - **A second reading** tried 7 kinds of runner, with threads, event loops, native threads and handlers, on 18 channels. Of the 126, 79 ran ahead and none showed anything early. The same program finds leaks with `--run-ahead`.
 - **The programs of `tests/bugs`,** but for the heavy ones: 8 of 1,370 failed on a crowded machine. None was traced to running ahead. Three failed as well with waiting, and one of those was [a stall](bugs/F4400-cut-waits-for-its-waiter.md).
-  `child_adds_to_a_map_twice` ran out of its 40 s once. It then failed in 2 of 40 more runs, both beside a build, and in none of 22 with waiting. That was not traced. Its task neither submits nor reads, and its recovery lasts 40 times as long as a pause, so load is the likely cause.
+  `child_adds_to_a_map_twice` ran out of its 40 s once. It then failed in 2 of 40 more runs, both beside a build, and in none of 22 with waiting. Starved of cores, it [times out alike in both modes](bugs/F6-memory-maps.md#a-recovery-that-outlasts-its-programs-40-s), and then answers rightly.

@@ -153,3 +153,34 @@ No store is a system call, so both leave the same file, cut and log. Both were r
 Only a record of each of the child's stores would tell them apart, and [nothing can hold those](../childrens-stores.md#options).
 
 A second reading found the fixes, the attempts and the proof of the last three sections sound, but for that actor's death, which was mended after it.
+
+## A recovery that outlasts its program's 40 s
+
+`files/child_adds_to_a_map_twice.py` timed out in about one run of 15 on a crowded machine once [workers ran ahead](../workers-run-ahead.md), and in none of 22 with waiting. It looked like a hang that running ahead had caused.
+The same timeout and warning were then had in either mode, and came of the engine's own wait, by [rule 5](../childrens-stores.md#the-rule). The program has no race.
+
+**Cause.** The script sets a flag in the map after the kill, and the child polls for it. The view hides that byte for two periods and 5 s, and two things stretch that on a crowded machine.
+
+- A period is 2 s at the first cut. From the second on it is at least 20 times the last pause, with no limit. So if a second cut comes before the kill, a pause of 0.9 s costs 41 s.
+- Time in which any thread waits for a core or a disk does not count. Half of the wait counted on 4 cores, and 35 to 50% on 2.
+
+A copy of the program, with a longer timeout, ran eight at once on a crowded machine. The engine logged each look of `has_overtaken_lost_attempt`.
+
+| Cores, and the kill | Workers | Runs | Period, s | From the kill to the answer, s |
+|---|---|---|---|---|
+| Any, at once | run ahead | 32 | 2 to 4.9 | 12 to 25 |
+| 4, at once | run ahead | 12 | 2 to 8.0 | 11 to 52 |
+| 4, at once | wait | 12 | 2 to 6.4 | 17 to 30 |
+| 6, after 4 s | run ahead | 4 | 3.9 to 5.7 | 19 to 23 |
+| 6, after 4 s | wait | 4 | 3.4 to 5.6 | 18 to 23 |
+| 2, after 4 s | run ahead | 4 | 5.9 to 12.3 | 52 to 73 |
+| 2, after 4 s | wait | 4 | 5.5 to 17.6 | 50 to 84 |
+
+Each of these answered 1. In the last two rows the time that counted was within a second of two periods and 5 s. One run passed 40 s with the kill at once, as the first failures did: it ran ahead, and had a period of 8 s. Two of twelve had a long period in each mode, which is too few to show a small difference.
+
+**Still open,** at a cost of time only. The program is unchanged, and can still time out on a crowded machine. Two fixes were weighed, and neither was built.
+
+| Option | Why not yet |
+|---|---|
+| Limit the wait | The lost attempt may really have run for that period, so a shorter wait could repeat its stores |
+| Limit the period, or reckon it from a pause's processor time | That is safe, and the likely fix. But a starved tree would spend more of its time in pauses, which has not been measured |
