@@ -42,3 +42,16 @@ All were on 32 cores, at a load of 50 to 100 from other tests.
 
 Every open bug's program that may share the machine was also run on `5b4d25da`, to find what the later fixes had broken. Two pass there and failed every time since. F2700 is fixed.
 [M2800](bugs/M2800-huge-call-waits-for-a-dead-machine.md) stays: it is a wait that names its cause, and undoing it would let a machine's absence fail work that fits.
+
+## The long suite's first run
+
+It was of `5d9658f3`, on a machine with a load of 50 to 110, and was stopped ahead of its last stage, the other Pythons.
+
+| Stage | Outcome |
+|---|---|
+| Together | 3,901 passed. F85's failed, for a fork that blocked its sibling's cut, and is mended |
+| Heavy | 41 passed, and five failed. Three were regressions that the short suite cannot see, and are mended: F355, K291 and F510. Two with a `DataLoader` ran out of time. They are unchanged, and pass on a quieter machine |
+| Deployment, alone, chaos | All passed |
+
+Later all 1,370 programs of `tests/bugs` that are neither heavy nor alone ran with workers ahead of the log, at a load of over 100. Eight failed. F1535's and F4651's were wrong answers, and are mended, as is a stall (F4400).
+One met a full disk, and two ran out of time (L5, F6). One missed the last `SIGCONT` of a Slurm job (O3501), which was not traced. In the last a thread used HDF5 after its exiting actor had closed that, and crashed (F2704).

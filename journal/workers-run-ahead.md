@@ -91,3 +91,16 @@ None of these was built again. The figures are from earlier trials.
 - **A second reading** tried 7 kinds of runner, with threads, event loops, native threads and handlers, on 18 channels. Of the 126, 79 ran ahead and none showed anything early. The same program finds leaks with `--run-ahead`.
 - **The programs of `tests/bugs`,** but for the heavy ones: 8 of 1,370 failed on a crowded machine. None was traced to running ahead. Three failed as well with waiting, and one of those was [a stall](bugs/F4400-cut-waits-for-its-waiter.md).
   `child_adds_to_a_map_twice` ran out of its 40 s once. It then failed in 2 of 40 more runs, both beside a build, and in none of 22 with waiting. Starved of cores, it [times out alike in both modes](bugs/F6-memory-maps.md#a-recovery-that-outlasts-its-programs-40-s), and then answers rightly.
+
+## All of it together, beside 0.2.0
+
+`benchmarks.training --nodes 4 --seconds 15 --seed 1` on 32 cores, three runs of each in turn. It was done twice, since the first machine's cores waited up to 127 s for their host in a run of 32 s. Every answer was right.
+
+| Host | Commit | Useful, % | p99 of tasks, ms | p99 of calls, ms |
+|---|---|---|---|---|
+| Quiet | `5b4d25da` | 46.3; 47.8; 47.9 | 13.4; 11.3; 11.6 | 19.7; 14.5; 14.8 |
+| Quiet | `6430c910` | 59.0; 57.9; 59.6 | 7.3; 7.0; 7.0 | 9.6; 10.8; 9.8 |
+| Crowded | `5b4d25da` | 33.7; 34.4; 37.3 | 22.9; 21.2; 19.6 | 28.1; 24.1; 21.9 |
+| Crowded | `6430c910` | 43.9; 44.5; 52.3 | 15.2; 14.4; 9.2 | 22.3; 21.9; 14.5 |
+
+So 64%, 72% and 5 ms are all missed. What stands in the way is processor time for each step, in [workers](a-steps-way.md) and in [nodes](node-time-for-a-step.md).
