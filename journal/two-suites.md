@@ -54,4 +54,4 @@ It was of `5d9658f3`, on a machine with a load of 50 to 110, and was stopped ahe
 | Deployment, alone, chaos | All passed |
 
 Later all 1,370 programs of `tests/bugs` that are neither heavy nor alone ran with workers ahead of the log, at a load of over 100. Eight failed. F1535's and F4651's were wrong answers, and are mended, as is a stall (F4400).
-One met a full disk, and two ran out of time (L5, F6). One missed the last `SIGCONT` of a Slurm job (O3501), which was not traced. In the last a thread used HDF5 after its exiting actor had closed that, and crashed (F2704).
+One met a full disk, and two ran out of time (L5, F6). One missed the last `SIGCONT` of a Slurm job (O3501), which was not traced. In the last a thread used HDF5 after its exiting actor had closed that, and crashed. That is mended (F2704).

@@ -40,3 +40,15 @@ At first an open file alone counted, and an idle simulator with a log held its c
 It is 25 s at most. A command that is then ended is named on standard error.
 
 **Tests.** In `tests/bugs/extras`: `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py`, `nested_archives_stay_broken.py`, `exiting_concurrent_actors_archive_is_broken.py`, `tasks_global_archive_is_broken.py`, `tasks_archives_end_with_their_workers.py`, `workers_end_spares_a_later_version.py` and `ended_actors_command_is_cut_short.py`.
+
+## A thread that went on
+
+An exiting actor's threads were frozen, but the end of any call thawed them, and one that had been preempted was not waited for. It then used HDF5 beside its exit handler. The worker crashed, and once a file was left unreadable.
+
+| `extras/exiting_concurrent_actors_archive_is_broken.py`, 24 or more at once | Runs with a crash |
+|---|---|
+| Waiting until the others wait | 14 of 48 |
+| And no thaw | 1 of 88 |
+| And waiting for the one that has the turn | 0 of 96 |
+
+That program fails only if a file is broken, which is far rarer than the crash. A thread that stays in native code for 5 s is not waited for.

@@ -59,6 +59,7 @@ _TURN_TIMEOUT_S = 60.0
 _TICK_S = 0.001
 _VIGILANCE_S = 0.02
 # How long a checkpoint waits for the turn that is under way.
+_STOP_TIMEOUT_S = 5
 _FREEZE_TIMEOUT_S = 0.05
 _STEP_ID_BYTES = 24
 
@@ -91,7 +92,7 @@ class Turns:
         """Others have been waiting, so the holder is to hand over when it can, and not to come straight back."""
         self.is_restoring = False
         """Logical threads are being brought back to where a checkpoint found them, which is no part of the script."""
-        self._is_frozen = self._may_differ = False
+        self._is_frozen = self._is_stopped = self._may_differ = False
         self.frozen_by: LogicalThread | None = None
         """The step that is taking a checkpoint as it ends."""
         self._taken, self._taken_at, self._taken_point = 0, 0.0, (0, 0)
@@ -231,6 +232,16 @@ class Turns:
             time.sleep(_POOLED_SLICE_S)
         return False
 
+    def stop_others(self) -> None:
+        """For good. One that has been preempted runs on until it next needs a turn, so that is waited for."""
+        self._is_stopped = True
+        self.freeze()
+        deadline = time.monotonic() + _STOP_TIMEOUT_S
+        while time.monotonic() < deadline:
+            if self.holder in (None, self.frozen_by) and self.are_others_waiting():
+                return
+            time.sleep(_POOLED_SLICE_S)
+
     def are_others_waiting(self) -> bool:
         """For a lock, the time, mail or a turn, and so none for the node."""
         with self.mutex:
@@ -257,7 +268,7 @@ class Turns:
                 unlock_for_real(self._alarm)
 
     def thaw(self) -> None:
-        if self._is_frozen or self.is_restoring:
+        if (self._is_frozen or self.is_restoring) and not self._is_stopped:
             with self.mutex:
                 self._is_frozen = self.is_restoring = False
                 self._wake_next()

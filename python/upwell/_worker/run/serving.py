@@ -170,7 +170,7 @@ class Worker:
         actor = process.actor
         if actor and ((is_abrupt and buffers.is_any_unfinished(None)) or buffers.has_native_files()):
             if actor.background:
-                actor.background.turns.freeze()  # Its threads would find their files closed.
+                actor.background.turns.stop_others()  # Its threads would find their files closed.
                 with unrecorded():  # One may have stopped with a lock that is needed here.
                     timer = threading.Timer(_EXIT_HANDLERS_S, self._session.exit, [reason])
                     timer.name = "upwell-exit"
