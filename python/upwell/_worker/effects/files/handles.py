@@ -713,8 +713,8 @@ class Handle:
         self._is_estimated, self._replayed_line = True, b""
         if owned.is_log(self._flags):
             logs.note_bytes(self.path, self._present_disk(), self.inode, position, bytes(data), is_exact=False)
-        self._logged_bytes = self._total_bytes = self._total_bytes + len(data)
         self._written(len(data), position + len(data))
+        self._logged_bytes = self._total_bytes = self._total_bytes + len(data)
         return True
 
     def _was_given_back_in_vain(self, request: Request, data: Any) -> bool:
