@@ -115,3 +115,7 @@ The median machine took 2.8 times the limit, and the last 4.8.
 **Two things got worse.** The slowest offers take over twice as long, and the learner made 19 updates where it had made 27. Neither has been traced. Offers all go to one actor for each section, which shares its core with twenty simulators.
 
 **The tail is one machine,** of which the hypervisor took 30%. It finished 70 s after the 90%, and kept its simulators.
+
+## Full size
+
+**The question.** Do the shares of 128 nodes hold on 2,000, and what gives way first: the launch, the learner, the coordinators or the slowest machine? Only that size can say, since all four grow with it.
