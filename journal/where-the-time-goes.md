@@ -119,3 +119,60 @@ The median machine took 2.8 times the limit, and the last 4.8.
 ## Full size
 
 **The question.** Do the shares of 128 nodes hold on 2,000, and what gives way first: the launch, the learner, the coordinators or the slowest machine? Only that size can say, since all four grow with it.
+
+One run as above, of `2819dc96`, with 40,000 simulators on 2,000 nodes: 250 virtual machines of eight cores, taken as they came. Every answer was right, no living node was declared dead, and **40.5% was useful**.
+The limit is counted as above. The median machine took 3.6 times the limit, and the last 7.6.
+
+|  | Every simulator has stepped | 9.7 s of work on each core | 19.3 s of work on each core | 38.7 s of work on each core |
+| --- | --- | --- | --- | --- |
+| Limit, s |  | 9.7 | 19.3 | 38.7 |
+| Half; 90%; the last, s | 23.9; 37.8; 72.4 | 56.4; 77.9; 139.1 | 90.7; 118.9; 199.5 | 139.9; 183.2; 293.0 |
+| % of the cores: useful work | 14.5 | 23.9 | 33.9 | 40.3 |
+| % of the cores: workers, beyond that | 34.3 | 23.6 | 22.3 | 22.0 |
+| % of the cores: writing and trying snapshots | 2.9 | 10.3 | 3.6 | 1.6 |
+| % of the cores: nodes | 12.8 | 16.6 | 15.5 | 13.8 |
+| % of the cores: other programs and the kernel's threads | 12.8 | 13.1 | 11.9 | 11.4 |
+| % of the cores: waiting for a disk | 0.1 | 0.2 | 0.2 | 0.2 |
+| % of the cores: waiting for the hypervisor | 10.8 | 10.4 | 10.1 | 8.7 |
+| % of the cores: idle | 12.1 | 1.7 | 1.8 | 1.8 |
+| % of the cores: in the kernel, of all the above | 38.6 | 41.2 | 39.8 | 38.8 |
+| % of the cores: in the network's interrupts, of those | 2.1 | 2.8 | 2.6 | 2.4 |
+| % of the time that a disk is busy | 28.7 | 34.8 | 36.5 | 35.0 |
+| MB/s that a machine sends | 19.0 | 55.6 | 48.5 | 37.6 |
+| MB/s that a machine writes | 32.7 | 81.8 | 66.5 | 50.5 |
+
+|  | The median machine | host-16 | host-233 | host-44 |
+| --- | --- | --- | --- | --- |
+| Finished, s | 139.9 | 283.2 | 289.6 | 293.0 |
+| Simulators that it stepped | 160 | 160 | 160 | 160 |
+| % of the cores: useful work | 27.6 | 13.7 | 13.3 | 13.2 |
+| % of the cores: workers, beyond that | 25.0 | 24.2 | 22.4 | 22.4 |
+| % of the cores: writing and trying snapshots | 4.1 | 6.3 | 4.7 | 4.0 |
+| % of the cores: nodes | 16.4 | 14.6 | 15.2 | 11.6 |
+| % of the cores: other programs and the kernel's threads | 15.1 | 2.0 | 0.7 | -4.6 |
+| % of the cores: waiting for a disk | 0.2 | 0.2 | 0.2 | 0.1 |
+| % of the cores: waiting for the hypervisor | 5.6 | 35.5 | 39.6 | 49.7 |
+| % of the cores: idle | 5.5 | 2.6 | 3.2 | 2.8 |
+| % of the cores: in the kernel, of all the above | 42.7 | 30.1 | 28.3 | 24.1 |
+| % of the cores: in the network's interrupts, of those | 2.8 | 2.1 | 2.0 | 1.7 |
+| % of the time that a disk is busy | 32.6 | 48.1 | 49.7 | 48.4 |
+| MB/s that a machine sends | 55.3 | 31.5 | 34.0 | 20.0 |
+| MB/s that a machine writes | 65.9 | 50.1 | 44.7 | 32.0 |
+
+| Overhead of one call, ms | Typical | The slowest 1% |
+|---|---|---|
+| A step | 182 | 1,603 |
+| A reward | 48 | 550 |
+| An offer, between machines | 230 | 8,282 |
+
+**The answer: the machines are busy here too, and a step's cost in workers has not grown.** They idle for under 2% of the time. For each unit of useful work, workers spend 0.55 more, as on 128 nodes, nodes 0.34 for 0.24,
+and tunnels and the driver 0.28 for 0.17. The hypervisor took twice as much. Each machine sent and wrote about twice as much in the later phases, for a reason that this run did not record.
+
+**The last machines were slower, and had no more work.** The hypervisor took 35 to 50% of their time, and all three kept their 160 simulators. The tail from 90% to the last is 38% of the run.
+
+**What gives way first** is whatever must answer promptly from a crowded core:
+
+- The learner made five updates in the measured minute and the time before it. On 128 nodes it made 19.
+- Over 256 pairs of nodes took their link for broken and went through a third, though no link had been cut. Nodes logged over 1,400 stalls of a shard, and as many evictions of a copy. Only each machine's last 300 warnings were kept.
+- The checkpoints of every kind of actor fell behind.
+- The launch took 54 s, and the last simulator first stepped after 72.
