@@ -162,8 +162,8 @@ pub enum Output {
     Dismiss(SessionId),
     /// The worker's work item is over for good, so what it has started in a process group of its own may outlast it.
     SpareSetApart(SessionId),
-    /// The worker is redoing lost work, and should go ahead of the others on its machine for a moment.
-    Favour(SessionId),
+    /// The worker should go ahead of the others on its machine for a moment.
+    Favour(SessionId, Favour),
     Append(Box<AppendJob>),
     /// No step may defer appends to the file now, so it need not be open for writing.
     EndRun(AppendTarget),
@@ -226,4 +226,13 @@ pub enum MemoryPressure {
     Swapping,
     /// It could not grow as it may have to, in memory or on disk. They are stopped.
     Exhausted,
+}
+
+/// Why a worker goes ahead of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Favour {
+    /// It is redoing lost work.
+    Replay,
+    /// Many wait for it, or one has waited long.
+    Awaited,
 }

@@ -591,7 +591,7 @@ impl<C: Core> EventLoop<C> {
             }
             Output::Append(job) => self.appends.add(job, self.core.view(), self.write_lease.until_us()),
             Output::EndRun(target) => self.appends.end_run(target),
-            Output::Favour(session) => self.sessions.favour(now, session),
+            Output::Favour(session, favour) => self.sessions.favour(now, session, favour),
             Output::SpareSetApart(session) => self.sessions.spare_set_apart(session),
             Output::Dismiss(session) => self.sessions.dismiss(session),
             Output::Keep(recording) => self.debugging.keep(recording, &self.blobs),

@@ -1,22 +1,35 @@
-//! Workers that are catching up go ahead of the others on their machine.
+//! Workers that are catching up, or that others wait for, go ahead of the rest on their machine.
 //!
-//! A replay that shares a core with twenty busy workers takes twenty times as long, and all that it holds up waits.
+//! One that shares a core with twenty busy workers takes twenty times as long, and all that it holds up waits.
 
+use upwell_node::Favour;
 use upwell_protocol::session::Reply;
 use upwell_protocol::{Duration, Map, SessionId, Time};
 
 use crate::os::process::Process;
 
-/// In steps of niceness: this outweighs thirty other workers, and still gives way to the node.
-const FAVOUR: i32 = 15;
-/// How long a favour outlasts the last sign of a replay.
+/// How long a favour outlasts the last sign that it is needed.
 const AFTERGLOW: Duration = Duration::from_secs(1);
 /// A worker gives no such sign while it fetches and loads a checkpoint.
 const LONGEST_RESTORE: Duration = Duration::from_secs(15);
 
-/// Until when each worker is favoured, and how nice it was before.
 #[derive(Default)]
-pub struct Favours(Map<SessionId, (Time, i32)>);
+pub struct Favours(Map<SessionId, Grant>);
+
+struct Grant {
+    favour: Favour,
+    until: Time,
+    /// How nice the worker was before.
+    usual: i32,
+}
+
+/// In steps of niceness. A replay outweighs thirty other workers, and an awaited worker nine. Both give way to the node.
+fn steps(favour: Favour) -> i32 {
+    match favour {
+        Favour::Replay => 15,
+        Favour::Awaited => 10,
+    }
+}
 
 fn is_of_a_replay(reply: &Reply) -> bool {
     match reply {
@@ -29,37 +42,40 @@ fn is_of_a_replay(reply: &Reply) -> bool {
 impl Favours {
     pub fn handle_reply(&mut self, now: Time, id: SessionId, reply: &Reply, worker: &Process) {
         match reply {
-            Reply::Restore { .. } => self.grant_until(now + LONGEST_RESTORE, id, worker),
-            _ if is_of_a_replay(reply) => self.grant(now, id, worker),
-            Reply::Run(_) if let Some((until, _)) = self.0.get_mut(&id) => *until = (now + AFTERGLOW).min(*until),
+            Reply::Restore { .. } => self.grant_until(now + LONGEST_RESTORE, id, worker, Favour::Replay),
+            _ if is_of_a_replay(reply) => self.grant(now, id, worker, Favour::Replay),
+            Reply::Run(_) if let Some(grant) = self.0.get_mut(&id) => grant.until = (now + AFTERGLOW).min(grant.until),
             _ => {}
         }
     }
 
-    pub fn grant(&mut self, now: Time, id: SessionId, worker: &Process) {
-        self.grant_until(now + AFTERGLOW, id, worker);
+    pub fn grant(&mut self, now: Time, id: SessionId, worker: &Process, favour: Favour) {
+        self.grant_until(now + AFTERGLOW, id, worker, favour);
     }
 
     /// Only a privileged node can.
-    fn grant_until(&mut self, end: Time, id: SessionId, worker: &Process) {
-        if let Some((until, _)) = self.0.get_mut(&id) {
-            *until = end;
-        } else if let Some(usual) = worker.niceness() {
-            worker.set_niceness(usual - FAVOUR);
-            self.0.insert(id, (end, usual));
+    fn grant_until(&mut self, until: Time, id: SessionId, worker: &Process, favour: Favour) {
+        match self.0.get_mut(&id) {
+            Some(grant) if grant.favour == favour => grant.until = until,
+            Some(grant) if steps(grant.favour) > steps(favour) => {}
+            earlier => {
+                let Some(usual) = earlier.map(|grant| grant.usual).or_else(|| worker.niceness()) else { return };
+                worker.set_niceness(usual - steps(favour));
+                self.0.insert(id, Grant { favour, until, usual });
+            }
         }
     }
 
     /// The favours that are over, and the niceness to go back to.
     pub fn poll(&mut self, now: Time) -> impl Iterator<Item = (SessionId, i32)> {
-        self.0.extract_if(move |_, (until, _)| *until <= now).map(|(id, (_, usual))| (id, usual))
+        self.0.extract_if(move |_, grant| grant.until <= now).map(|(id, grant)| (id, grant.usual))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn has_replays(&self) -> bool {
+        self.0.values().any(|grant| grant.favour == Favour::Replay)
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.0.values().map(|(until, _)| *until).min()
+        self.0.values().map(|grant| grant.until).min()
     }
 }

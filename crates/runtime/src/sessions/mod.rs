@@ -34,7 +34,7 @@ use rustix::net::Shutdown;
 use session::{Engagement, Role, Session, slice_for};
 use tracing::warn;
 use upwell_link::{leftovers::Spared, unix};
-use upwell_node::Input;
+use upwell_node::{Favour, Input};
 use upwell_protocol::session::{Notice, Op, Reply};
 use upwell_protocol::watch::Remark;
 use upwell_protocol::wire::{ClientFrame, Hello, NodeFrame};
@@ -292,9 +292,9 @@ impl Sessions {
         }
     }
 
-    pub fn favour(&mut self, now: Time, id: SessionId) {
+    pub fn favour(&mut self, now: Time, id: SessionId, favour: Favour) {
         if let Some(worker) = self.lines.get(id.0).and_then(|line| line.state.process.as_ref()) {
-            self.favours.grant(now, id, worker);
+            self.favours.grant(now, id, worker, favour);
         }
     }
 
@@ -443,7 +443,7 @@ impl Sessions {
     }
 
     pub fn has_replays(&self) -> bool {
-        !self.favours.is_empty()
+        self.favours.has_replays()
     }
 
     pub fn is_busy(&self) -> bool {

@@ -281,7 +281,7 @@ impl Runtime {
             Output::StartWorker(_) => self.sessions.fork(now, cx),
             Output::Append(_)
             | Output::EndRun(_)
-            | Output::Favour(_)
+            | Output::Favour(..)
             | Output::SpareSetApart(_)
             | Output::Keep(_)
             | Output::Watermarks(_) => {}

@@ -15,7 +15,7 @@ const MOST_EXTRA_SLOTS_PER_CORE: f32 = 7.0;
 
 #[derive(Default)]
 pub(super) struct Crowd {
-    cores: f32,
+    pub cores: f32,
     began_at: Time,
     work: Duration,
     /// Recent means, for each core.

@@ -172,6 +172,11 @@ impl Local {
         self.load.strain.is_crowded = self.crowd.extra_cpu > 0;
     }
 
+    /// How many cores the node has, if it is crowded.
+    pub fn crowded_cores(&self) -> Option<usize> {
+        self.load.strain.is_crowded.then_some(self.crowd.cores as usize)
+    }
+
     /// Whether these tasks have the extra slots of a crowded node.
     fn joins_crowd(&self, (shape, ..): &Key, queue: &Queue) -> bool {
         self.crowd.extra_cpu > 0

@@ -8,6 +8,7 @@ use upwell_store::tables::{Extent, Progress, Record, StepId, WorkItem};
 
 use super::attempt::Attempt;
 use super::checkpoints::{Cost, Effort, Pacer, Schedule, Urgency, retained_logs};
+use super::favourites::Traffic;
 use super::matcher::Matcher;
 use super::read_ahead::ReadAhead;
 use super::unwinding::Trial;
@@ -95,6 +96,7 @@ pub(crate) struct ActorInstance {
     /// Its worker is running its hooks, and has until then.
     pub farewell_by: Option<Time>,
     pub vitals: Vitals,
+    pub traffic: Traffic,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -170,6 +172,7 @@ impl ActorInstance {
             keeps_no_history: false,
             farewell_by: None,
             vitals: Vitals::default(),
+            traffic: Traffic::default(),
         }
     }
 
@@ -295,6 +298,7 @@ impl ActorInstance {
         let needs = if step.is_cut { Vec::new() } else { step.spec.needs.clone() };
         let visibility = Visibility::of_arguments(work_item.spec(), &step.spec);
         let visibility = visibility.behind_gate(!is_older_engine && lead::suits(cx, work_item));
+        let caller = step.spec.id.caller;
         let values = shard_log.gather(cx, Waiter::WorkItem(self.work_item), &needs, 0, visibility);
         self.stalled = values.is_err();
         if self.stalled {
@@ -305,6 +309,7 @@ impl ActorInstance {
         shard_log.warn_if_unsaved(cx, self.session, lead::of_order(cx, shard_log, id, visibility));
         self.next = Some(index + 1);
         self.in_flight.push_back(id);
+        self.traffic.note_call(cx.now, caller);
         Some((id, values))
     }
 
@@ -428,6 +433,7 @@ impl ActorInstance {
             self.in_flight.remove(position);
         }
         self.schedule.note_step(now, effort);
+        self.traffic.note_finish(now, !self.in_flight.is_empty());
         if checkpoint.is_some() {
             self.vitals.note_checkpoint(now);
             self.covered = self.covered.max(step.index + 1);

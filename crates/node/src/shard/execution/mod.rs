@@ -10,6 +10,7 @@ pub(crate) mod cuts;
 mod dispatch_batch;
 mod divergence;
 mod executor;
+mod favourites;
 mod forgetting;
 mod interruptions;
 mod lateness;

@@ -8,7 +8,6 @@ use upwell_scheduler::{Mobility, RunTime};
 use upwell_store::tables::{Record, StepId, WorkItem};
 
 use super::Executor;
-use crate::Output;
 use crate::context::Context;
 use crate::shard::execution::actor::ActorInstance;
 use crate::shard::execution::attempt::{Attempt, Waking};
@@ -21,6 +20,7 @@ use crate::shard::execution::{
 use crate::shard::log::{ShardLog, Visibility, Waiter};
 use crate::shard::placement::{arrival_of, is_pinned, mobility_of};
 use crate::shard::upkeep::BlobReplicator;
+use crate::{Favour, Output};
 
 /// Asking for this many values takes some milliseconds. All of a long history's would silence the node for seconds.
 const MAX_FETCHED_AHEAD: usize = 16 << 10;
@@ -36,6 +36,7 @@ impl Executor {
         lateness::report(cx, shard_log, self);
         let count_busy = || self.instances.values().filter(|instance| !instance.in_flight.is_empty()).count();
         self.worker_pool.local.poll_crowd(cx.now, count_busy);
+        self.grant_favours(cx);
         while let Some(actor) = self.checkpoints.poll(cx.now) {
             match self.instances.get_mut(&actor).is_some_and(ActorInstance::grant_checkpoint) {
                 true => self.pump(cx, shard_log, blob_replicator, actor),
@@ -50,6 +51,16 @@ impl Executor {
         }
         for variables in self.worker_pool.poll_starts(cx.now) {
             cx.outbox.push(Output::StartWorker(variables));
+        }
+    }
+
+    fn grant_favours(&mut self, cx: &mut Context) {
+        let Some(cores) = self.worker_pool.local.crowded_cores() else { return };
+        let actors = self.instances.values().map(|instance| (instance.session, &instance.traffic));
+        let tasks = self.running.values().filter_map(|task| self.attempts.get(task));
+        let first_tasks = tasks.filter(|it| !it.is_warm && it.blocked == 0).map(|it| (it.started_at, it.session));
+        for worker in self.favourites.poll(cx.now, cores, actors, first_tasks) {
+            cx.outbox.push(Output::Favour(worker, Favour::Awaited));
         }
     }
 
@@ -116,7 +127,7 @@ impl Executor {
         let must_be_cold = self.cold_tasks.contains(&id) || self.evicted.contains_key(&id);
         let Some((session, is_warm)) = self.worker_pool.claim_for_task(id, tenant, must_be_cold) else { return false };
         if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
-            cx.outbox.push(Output::Favour(session));
+            cx.outbox.push(Output::Favour(session, Favour::Replay));
         }
         carriers::tell_of_all(cx, shard_log, session, &left_behind);
         let step = StepId { work_item: id, index: 0 };

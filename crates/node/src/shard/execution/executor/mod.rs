@@ -17,6 +17,7 @@ use super::attempt::{Attempt, Waking};
 use super::blame::Testimony;
 use super::checkpoints::{Pacer, PendingCheckpoints, References};
 use super::divergence::Replay;
+use super::favourites::Favourites;
 use super::forgetting::EarlierChanges;
 use super::lateness::Lateness;
 use super::lines::Lines;
@@ -57,6 +58,7 @@ pub(crate) struct Executor {
     /// For an actor whose worker was aborted, the first call that no worker has been sent.
     never_sent: Map<TaskId, u64>,
     pub lateness: Lateness,
+    favourites: Favourites,
     /// What each worker has said in an [`upwell_protocol::session::Op::Follow`], until its next submission.
     pub followed: Map<SessionId, TaskId>,
     /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
@@ -93,6 +95,7 @@ impl Executor {
             backoffs: Map::default(),
             never_sent: Map::default(),
             lateness: Lateness::default(),
+            favourites: Favourites::default(),
             followed: Map::default(),
             redone: Map::default(),
             alarms: BTreeSet::new(),
