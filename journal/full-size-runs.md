@@ -61,3 +61,11 @@ The sections above are older than the first right run on 2,000 nodes. [The manua
 - **The rate of ordinary tasks has fallen,** from the 200 a second for each node above to under 30. A producer's thread calls `len` before its first `get`, so it does not count as [one that only waits](no-output-without-a-cut.md), and each submission takes a cut.
   To allow `len` would probably restore the figure. We did not, since it would move more programs under the open bug R804 for the sake of our own benchmark.
 - In one profile of 5 s on one machine of sixteen, as the job began, page faults took 18% of all time, of which 12 were in workers and 4 in the writers of images. The tunnel took 6%.
+
+## Questions for the next runs on 128 nodes
+
+One machine has no network, and shares its disk and its kernel. So these need sixteen.
+
+1. Does a section's herald keep up with 860 rollouts, now that it [goes first](favourites.md)? See the offers' p99, and the learner's updates.
+2. Where does a stall's time go after each fault: to the verdict, the takeover, the placing or the restore? See `timeline`. Do slow heartbeats lengthen the verdict, as they cannot on one machine?
+3. Do 750 logged tasks a second for each node hold, when each packet costs a tunnel's time too? Do tasks stay where they were made when the load is even, and is any node over twice the median when it is skewed? See `done`.

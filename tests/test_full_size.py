@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks.climb.host import RACKS
+from benchmarks.full_size import timeline
 from benchmarks.full_size.faults import Victims
 
 ROOT = Path(__file__).parent.parent
@@ -43,6 +44,17 @@ def test_the_hosts_take_their_steps_together_and_every_ordinary_task_is_counted(
         take("down")
     up, rate, _ = map(json.loads, (tmp_path / "steps.jsonl").read_text().splitlines())
     assert (up["whole"], rate["fleet"]["right"], rate["share_logged"]) == (True, True, 1)
+    assert rate["done"]["tasks_started"]["median"] >= 20 * 2
+
+
+def test_the_logs_lines_are_summed_up_from_each_fault(tmp_path):
+    def restored(second: int, took_ms: int) -> str:
+        return f"1970-01-01T00:00:{second:02}.500000Z  INFO an actor is restored id=a replayed=3 took_ms={took_ms}\n"
+
+    (tmp_path / "log").write_text(restored(5, 1) + restored(11, 900) + "other\n" + restored(13, 100) + restored(31, 7))
+    first, second = timeline.sum_up(timeline.read([tmp_path / "log"], since_s=10), [10, 30])
+    assert first == {"an actor is restored": {"lines": 2, "after_s": [1.5, 2.5, 3.5], "took_ms": [100, 500, 900]}}
+    assert second["an actor is restored"]["lines"] == 1
 
 
 def test_a_run_on_2000_nodes_is_on_record_with_every_answer_right():

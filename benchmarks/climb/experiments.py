@@ -70,10 +70,18 @@ def leaders(host: Host) -> list[tuple[int, int]]:
     return [(addresses.index(address), int(port) - FIRST_PORT) for address, port in endpoints]
 
 
-def tasks_started(host: Host) -> int:
-    """By this host's living nodes. A child that ran in its parent's process is not among them."""
-    counts = [node["counts"] for node in _status(host.own_nodes).get("nodes", []) if node["counts"]]
-    return sum(each["tasks_started_where_made"] + each["tasks_started_for_others"] for each in counts)
+def node_counts(host: Host) -> dict[str, dict[str, int]]:
+    """What each of this host's living nodes has done so far."""
+    return {
+        node["id"]: {
+            "tasks_started": counts["tasks_started_where_made"] + counts["tasks_started_for_others"],
+            "tasks_started_for_others": counts["tasks_started_for_others"],
+            "requests_for_room_heard": counts["overflows_heard"],
+            "messages": counts["traffic"]["messages_sent"] + counts["traffic"]["messages_received"],
+        }
+        for node in _status(host.own_nodes).get("nodes", [])
+        if (counts := node["counts"])
+    }
 
 
 def _status(address: str) -> dict:

@@ -27,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--warm-up-s", type=float, default=35, help="from the end of the launch to measuring (default: 35)")
     add("--pace", type=float, default=1, help="multiplies the times between faults (default: 1)")
     add("--rate-s", type=int, default=60, help="of each rate, and of calm (default: 60)")
-    add("--logged-rate", type=float, default=300, help="ordinary tasks a second for each node (default: 300)")
+    add("--logged-rate", type=float, default=750, help="ordinary tasks a second for each node (default: 750)")
     add("--patience-s", type=float, default=90, help="for the cluster to be whole (default: 90)")
     add("--seed", type=int, default=0, help="chooses the victims (default: 0)")
     args = parser.parse_args()

@@ -17,7 +17,7 @@ from ..fleet.run import WARM_UP_S
 from ..machines.barrier import Barrier
 from ..training.collector import LAST_FETCH_TIMEOUT_S
 from ..training.section import PATIENCE_S
-from . import faults, network, vitals
+from . import faults, network, timeline, vitals
 from .faults import Timetable, Victims
 
 LAUNCH_S = 8
@@ -105,9 +105,10 @@ class Script:
     def _calm(self) -> dict:
         settings = self._settings
         training = self._launch("training", settings.rate_s, "--json", f"--share={settings.simulators_each}")
-        report = {"training": training(time.time() + settings.warm_up_s)()}
+        began_s = time.time()
+        report = {"training": training(began_s + settings.warm_up_s)()}
         self._barrier.gather()
-        return report
+        return report | {"timeline": self._timeline([began_s])}
 
     def _main_job(self, *flags: str) -> dict:
         """Each node first makes a deep chain, which a survivor reads once its node has died."""
@@ -136,15 +137,35 @@ class Script:
         self._note("checkpoints", checkpoints)
         report = {"fleet": chains_report(), "training": training_report(), "checkpoints": checkpoints}
         witnesses = [each for each in self._barrier.gather(testimony) if each]
+        report["timeline"] = self._timeline([start_s + seconds for seconds in (0, *stages, timetable.end)])
         return report | {"victims": vars(self._victims), "witnesses": witnesses}
 
     def _rate(self, *flags: str) -> dict:
-        seconds, before = self._settings.rate_s, experiments.tasks_started(self._host)
+        seconds, before = self._settings.rate_s, experiments.node_counts(self._host)
         fleet = self._launch("fleet", seconds, *flags)(time.time() + 2 * LAUNCH_S)()
         self._barrier.gather()
-        logged = sum(self._barrier.gather(experiments.tasks_started(self._host) - before))
+        done = self._done_since(before)
         made = fleet and fleet["offered_per_s"] * (seconds + WARM_UP_S)
-        return {"fleet": fleet, "share_logged": fleet and round(min(1, logged / made), 4)}
+        return {
+            "fleet": fleet,
+            "share_logged": fleet and round(min(1, done["tasks_started"]["all"] / made), 4),
+            "done": done,
+        }
+
+    def _done_since(self, before: dict[str, dict[str, int]]) -> dict[str, dict[str, float]]:
+        """By all nodes, by the median one and by the busiest."""
+        now = experiments.node_counts(self._host)
+        own = [{name: n - before[node][name] for name, n in now[node].items()} for node in now.keys() & before.keys()]
+        nodes = [node for each_host in self._barrier.gather(own) for node in each_host]
+        columns = {name: [node[name] for node in nodes] for name in nodes[0]}
+        return {
+            name: {"all": sum(it), "median": statistics.median(it), "most": max(it)} for name, it in columns.items()
+        }
+
+    def _timeline(self, stages_s: list[float]) -> list[dict]:
+        own = timeline.read(self._host.dir.glob("node-*.log"), stages_s[0])
+        entries = self._barrier.gather(own, only_for_first=True)
+        return timeline.sum_up((entry for each_host in entries for entry in each_host), stages_s)
 
     def _launch(self, program: str, seconds: int, *flags: str) -> Callable[[float], Report]:
         """Starts a driver if this is the first host, and waits until it is ready. What it returns sets its start."""

@@ -22,12 +22,13 @@ class Barrier:
             sockets[0].sendall(greetings[index])
         self._links = [link.makefile("rw") for link in sockets]
 
-    def gather(self, value=None) -> list:
-        """Waits for every host, and returns the value of each."""
+    def gather(self, value=None, *, only_for_first: bool = False) -> list:
+        """Waits for every host, and returns the value of each. Large ones may be kept from all hosts but the first."""
         if not self._is_first:
             self._send(value)
             return self._receive()[0]
-        self._send(values := [value, *self._receive()])
+        values = [value, *self._receive()]
+        self._send([] if only_for_first else values)
         return values
 
     def _send(self, value) -> None:
