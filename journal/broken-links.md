@@ -48,6 +48,12 @@ for 1.2 s, because it still followed that leader. It now takes them as a resigna
 Now none of seeds 0..5000 fails: `cargo run --release -p upwell-sim -- --broken-links --seeds 0..5000`.
 `tests/deployment/test_broken_link.py` cuts one link between real processes.
 
+## Links that only seemed broken
+
+On 2,000 crowded nodes, over 256 pairs warned of a link that was sound. By the code, a slow answer starts a search at both ends, and a relay's echo may come after the direct one has ended it. If the peer's relayed probe had just begun another search,
+that echo made a bypass, and ended the search before it had tried the link. The bypass then lay unused, and so unchecked, and its age passed for three seconds of failure.
+An echo now counts only for a search that has asked a relay, and a warning takes four rounds of probes. That this was the cause is inferred: the logs have no probes.
+
 ## What is left
 
 - Raft is not bypassed, but [a recovery](bugs/U6-broken-link-and-restart.md) and [the leader's checks](bugs/A7-link-to-the-leader.md) now are.

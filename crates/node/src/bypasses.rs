@@ -15,8 +15,9 @@ const CHECK_GAP: Duration = Duration::from_secs(1);
 const SEARCH_ROUNDS: u32 = 8;
 /// After this many rounds without an echo, relays are asked to look for relays of their own.
 const ONE_RELAY_ROUNDS: u32 = 8;
-/// A link that is relayed for less than this is not worth a warning.
-const WARN_AFTER: Duration = Duration::from_secs(3);
+/// A link is worth a warning once so many rounds have had an echo through a relay, and none directly. Time alone would
+/// show nothing, since a link that is not in use is not probed.
+const WARN_AFTER_ROUNDS: u32 = 4;
 /// A node that has lost one link has often lost many. So it warns once, and again only after this long a calm.
 const CALM: Duration = Duration::from_secs(60);
 
@@ -29,8 +30,8 @@ pub(crate) struct Bypasses {
 
 #[derive(Default)]
 struct Link {
-    /// The third node that last brought an echo, and when the first did.
-    relay_route: Option<(Peer, Time)>,
+    /// The third node that last brought an echo, and in how many rounds one has.
+    relay_route: Option<(Peer, u32)>,
     /// Rounds of probes since the last echo.
     silent_rounds: u32,
     /// None are left while nobody has a use for the link, so that an idle cluster stays idle.
@@ -73,11 +74,12 @@ impl Bypasses {
 
     /// Returns whether it is time to warn of this link.
     pub fn handle_relayed_echo(&mut self, now: Time, peer: Peer, via: Peer) -> bool {
-        let Some(link) = self.doubted.get_mut(&peer) else { return false };
-        let since = link.relay_route.map_or(now, |(_, since)| since);
-        (link.relay_route, link.silent_rounds, link.rounds_left) = (Some((via, since)), 0, 0);
+        // One that was asked for in an earlier search has been overtaken by a direct echo.
+        let Some(link) = self.doubted.get_mut(&peer).filter(|link| link.relays_tried > 0) else { return false };
+        let rounds = link.relay_route.map_or(0, |(_, rounds)| rounds).saturating_add(link.silent_rounds.min(1));
+        (link.relay_route, link.silent_rounds, link.rounds_left) = (Some((via, rounds)), 0, 0);
         link.probe_at = now + CHECK_GAP;
-        now - since >= WARN_AFTER && self.alarmed_at.replace(now).is_none_or(|at| now - at >= CALM)
+        rounds >= WARN_AFTER_ROUNDS && self.alarmed_at.replace(now).is_none_or(|at| now - at >= CALM)
     }
 
     pub fn handle_view(&mut self, view: &View) {
@@ -116,9 +118,44 @@ impl Link {
         let others = view.members.keys().copied();
         let relays =
             likely.chain(others).filter(|node| ![me, peer].contains(node)).filter_map(|node| view.living(node));
-        let relays: Vec<_> = relays.collect();
+        // A first search seldom gets beyond the likely ones, so the members are listed only as far as is needed.
+        let relays: Vec<_> = relays.take(self.relays_tried + 1).collect();
         let relay = relays[self.relays_tried.checked_rem(relays.len())?];
         self.relays_tried += 1;
         Some(relay.peer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::Incarnation;
+
+    use super::*;
+
+    fn peer(node: u32) -> Peer {
+        Peer { node: NodeId(node), incarnation: Incarnation(1), address: ([127, 0, 0, 1], node as u16).into() }
+    }
+
+    #[test]
+    fn a_relays_late_echo_does_not_break_a_link_that_has_answered() {
+        let (mut bypasses, far, relay) = (Bypasses::default(), peer(2), peer(3));
+        bypasses.doubt(far);
+        bypasses.handle_direct_echo(far);
+        bypasses.doubt(far);
+        bypasses.handle_relayed_echo(Time(0), far, relay);
+        assert_eq!((bypasses.via(far), bypasses.is_broken(far)), (None, false));
+    }
+
+    #[test]
+    fn a_warning_takes_four_rounds_however_far_apart_they_are() {
+        let (mut bypasses, far, relay) = (Bypasses::default(), peer(2), peer(3));
+        let warnings = [0, 100, 200, 300].map(|at_s| {
+            let link = bypasses.doubted.entry(far).or_default();
+            (link.relays_tried, link.silent_rounds) = (1, 1);
+            [0, 1]
+                .map(|_| bypasses.handle_relayed_echo(Time(0) + Duration::from_secs(at_s), far, relay))
+                .contains(&true)
+        });
+        assert_eq!(warnings, [false, false, false, true]);
     }
 }
