@@ -64,6 +64,15 @@ seconds, looks just like one that is cut off, and is treated so.
 
 `crates/coordinator/tests/cluster/congestion.rs` fills every link at once, with round trips of up to 11 s, and nobody dies.
 
+## A large cluster always has slow nodes
+
+**The problem.** Eight slow nodes earned every node their grace. By the logs of a calm run on 2,000 nodes, the eighth slowest round trip was 280 to 1,360 ms throughout, so a verdict would have taken 2.7 to 9 s. The five hundredth was under 140.
+
+**The usual 1.6 s would be wrong there too.** Living nodes were silent for a second or more in about fifteen incidents, and for 2.5 s at the longest. Five of those machines had shown no slowness before: their disks hung, or the hypervisor paused them.
+
+**What we do.** Eight slow nodes still lengthen a verdict or an election, but by one failure timeout at most. It takes a quarter of all nodes to show congestion, which earns the whole grace. A node's own slowness counts in full, as before,
+and so does anyone's before an eviction, which no recovery waits for. So on such machines a verdict should take 2.7 to 3.2 s, and **a stall of 4 s is out of reach without burying the living.**
+
 ## A neighbour is not a suspect
 
 **The problem.** On 60 machines of eight nodes, at full load, nine living nodes were declared dead within three seconds of twelve real deaths, and seven

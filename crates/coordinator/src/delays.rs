@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use upwell_protocol::{Duration, NodeId, Peak, Time};
+use upwell_protocol::{Duration, NodeId, Peak, Time, Timeouts};
 
 /// A quicker round trip is no sign of congestion.
 pub(crate) const NOTABLE: Duration = Duration::from_millis(100);
@@ -14,6 +14,9 @@ pub(crate) const NOTABLE: Duration = Duration::from_millis(100);
 const MARGIN: u32 = 6;
 /// Once so many nodes are slow, any other may be next. Fewer may have been slow by their own fault.
 const WITNESSES: usize = 8;
+/// A large cluster always has that many. They show that machines pause, but it takes one node in this many to show that
+/// the network is full.
+const CONGESTED_ONE_IN: usize = 4;
 /// Thousands of nodes may be slow, which is too many to rank for each message.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -29,6 +32,8 @@ pub(crate) struct Delays {
     witnesses: BTreeMap<NodeId, Peak>,
     /// The round trip that [`WITNESSES`] nodes reach, as of the last poll.
     common: Duration,
+    /// The same for as many as it takes to show congestion.
+    widespread: Duration,
     next_poll: Time,
 }
 
@@ -46,7 +51,7 @@ impl Delays {
         }
     }
 
-    pub fn poll(&mut self, now: Time) {
+    pub fn poll(&mut self, now: Time, members: usize) {
         if now < self.next_poll {
             return;
         }
@@ -54,14 +59,24 @@ impl Delays {
         self.slow.retain(|_, peak| peak.get(now) > NOTABLE);
         self.witnesses.retain(|_, peak| peak.get(now) > NOTABLE);
         let mut times: Vec<_> = self.witnesses.values().map(|peak| peak.get(now)).collect();
-        let rank = times.len().checked_sub(WITNESSES);
-        self.common = rank.map_or(Duration::ZERO, |rank| *times.select_nth_unstable(rank).1);
+        [self.common, self.widespread] = [WITNESSES, WITNESSES.max(members / CONGESTED_ONE_IN)].map(|witnesses| {
+            times.len().checked_sub(witnesses).map_or(Duration::ZERO, |rank| *times.select_nth_unstable(rank).1)
+        });
     }
 
     /// How much longer than usual to wait for an exchange among these nodes.
     pub fn grace(&self, now: Time, nodes: impl IntoIterator<Item = NodeId>) -> Duration {
+        self.own_grace(now, nodes).max(grace(self.common))
+    }
+
+    /// The same where a recovery may be waiting: a few strangers that are slow at most double the time to a verdict.
+    pub fn urgent_grace(&self, now: Time, nodes: impl IntoIterator<Item = NodeId>, timeouts: Timeouts) -> Duration {
+        self.own_grace(now, nodes).max(grace(self.common).min(timeouts.failure))
+    }
+
+    fn own_grace(&self, now: Time, nodes: impl IntoIterator<Item = NodeId>) -> Duration {
         let own = nodes.into_iter().filter_map(|node| Some(self.slow.get(&node)?.get(now)));
-        grace(own.fold(self.common, Duration::max))
+        grace(own.fold(self.widespread, Duration::max))
     }
 }
 
@@ -77,11 +92,11 @@ mod tests {
             now = now + POLL_INTERVAL;
             assert_eq!(delays.grace(now, stranger), Duration::ZERO);
             (0..20).for_each(|_| delays.note(now, node, took));
-            delays.poll(now);
+            delays.poll(now, WITNESSES);
             assert_eq!(delays.grace(now, [node]), grace(took));
         }
         assert_eq!(delays.grace(now, stranger), grace(took));
-        delays.poll(now + Peak::MEMORY);
+        delays.poll(now + Peak::MEMORY, WITNESSES);
         assert_eq!(delays.grace(now + Peak::MEMORY, [NodeId(0)]), Duration::ZERO);
     }
 }

@@ -164,7 +164,7 @@ impl FailureProbe {
         self.closed.retain(|_, opened| now - *opened < self.timeouts.longest);
         let (timeouts, raft_group) = (self.timeouts, &state.raft_group);
         let max_wait_with = |peer: &Peer, control_time: Duration| {
-            let grace = delays.grace(now, [me.node, peer.node]).max(delays::grace(control_time));
+            let grace = delays.urgent_grace(now, [me.node, peer.node], timeouts).max(delays::grace(control_time));
             timeouts.with_grace(timeouts.verdict(), grace)
         };
         let unreported_limit = timeouts.failure * UNREPORTED_TIMEOUTS;

@@ -195,7 +195,7 @@ impl Role {
         random: &mut Random,
     ) -> bool {
         let Some(voter_slot) = &mut self.voter_slot else { return false };
-        self.delays.poll(now);
+        self.delays.poll(now, cluster_state.state().map_or(0, |state| state.roll.len()));
         voter_slot.poll(now, &self.delays, cluster_state, outbox);
         let Some(state) = cluster_state.state().filter(|state| state.raft_group.id == voter_slot.raft_group()) else {
             return false;

@@ -183,7 +183,7 @@ impl VoterSlot {
     /// Fires timers, sends what Raft has to say, and gives the cluster state what has been accepted or committed.
     pub fn poll(&mut self, now: Time, delays: &Delays, cluster_state: &mut ClusterState, outbox: &mut Outbox) {
         let concerned = [self.me].into_iter().chain(self.leader()).map(|peer| peer.node);
-        self.grace = self.timeouts.with_grace(Duration::ZERO, delays.grace(now, concerned));
+        self.grace = self.timeouts.with_grace(Duration::ZERO, delays.urgent_grace(now, concerned, self.timeouts));
         self.is_slow = cluster_state.state().is_some_and(|state| state.view.slowness(self.me.node).is_some());
         if let Some(leader) = self.leader_must_answer_by.take_if(|by| now >= *by).and(self.leader()) {
             self.depose(now, leader);

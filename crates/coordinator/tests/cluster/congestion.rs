@@ -62,6 +62,20 @@ fn a_death_is_still_found_on_a_full_network_and_as_quickly_as_ever_once_it_has_c
 }
 
 #[test]
+fn a_few_very_slow_nodes_among_many_live_and_at_most_double_the_time_to_anothers_verdict() {
+    let mut cluster = Cluster::of(128, 1);
+    let slow = Vec::from_iter(100..108);
+    congest_gradually(&mut cluster, &slow);
+    let mut took = Vec::from_iter((50..55).map(|victim| {
+        cluster.isolate(victim);
+        cluster.run_until(|cluster| !cluster.is_listed(victim))
+    }));
+    took.sort();
+    assert!((ms(2800)..ms(3500)).contains(&took[2]), "{took:?}");
+    assert!(slow.iter().all(|node| cluster.is_listed(*node) && cluster.nodes[*node].expulsions == 0));
+}
+
+#[test]
 fn a_copy_behind_a_full_link_is_evicted_only_if_its_primary_goes_on_asking() {
     let mut cluster = Cluster::of(7, 3);
     let (shard, copy, version) = (ShardId(1), cluster.shard(1).backups[0], cluster.shard(1).version);
