@@ -316,7 +316,10 @@ impl Session {
             let get = |part: &[ObjectId], timeout| self.fetch(host, part, Some(timeout));
             return get_in_parts(objects, self.budget(timeout), |it: &Delivery| it.is_error, get);
         }
-        let state = self.submitter.exchange.open()?;
+        let mut state = self.submitter.exchange.open()?;
+        if let ([object], Role::Worker) = (objects, self.submitter.role) {
+            state.place(|affinity, map| affinity.handle_get(map, *object));
+        }
         Ok(
             match self.submitter.exchange.drive(
                 host,

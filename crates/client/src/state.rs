@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use upwell_link::Spinner;
+use upwell_link::{Spinner, core_map::CoreMap};
 use upwell_protocol::session::{Op, Reply, Request};
 use upwell_protocol::wire::ClientFrame;
 use upwell_protocol::{BlobId, Map, NodeId, Time};
@@ -22,6 +22,7 @@ use crate::transport::burst::Burst;
 use crate::transport::connection::{Connection, Heard, Welcome, breach};
 use crate::transport::memory::Memory;
 use crate::values::lease::Lease;
+use crate::worker::affinity::Affinity;
 use crate::worker::footprint::Footprint;
 use crate::worker::lead;
 use crate::worker::pool::Pool;
@@ -166,6 +167,14 @@ impl State {
 
     pub fn memory(&self) -> Option<Arc<Memory>> {
         self.connection.as_ref()?.memory.clone()
+    }
+
+    /// Lets a worker's thread move to the core that suits what it is about to wait for.
+    pub fn place(&mut self, choose: impl FnOnce(&mut Affinity, &CoreMap) -> Option<Duration>) {
+        let memory = self.connection.as_ref().and_then(|it| it.memory.as_deref());
+        if let Some(map) = memory.and_then(Memory::core_map).filter(|_| !self.pool.is_suspended) {
+            choose(&mut self.pool.affinity, map).inspect(|delay| self.alarm.ring_within(*delay));
+        }
     }
 
     /// Asks for room in the node's shared memory, if this process has it. Also returns the connection's number.

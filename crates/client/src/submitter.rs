@@ -135,7 +135,11 @@ impl Submitter {
             Purpose::Shown if session.is_gated() && context::is_checkpointing() => Purpose::Argument,
             purpose => purpose,
         };
+        let call = if let Op::Submit { spec, .. } = &op { Some(spec.id).zip(spec.callee()) } else { None };
         let proposal = session.propose(context, purpose, op, blobs);
+        if let Some((id, actor)) = call.filter(|_| self.role == Role::Worker) {
+            state.pool.affinity.handle_call(id, actor);
+        }
         proposal.known().map_or_else(|| self.exchange.drive(host, state, proposal), Ok)
     }
 

@@ -14,6 +14,7 @@ pub(crate) static OUTPUT_GATE: OnceLock<fn(&Syscall, Output)> = OnceLock::new();
 pub(crate) static LEAD_GATE: OnceLock<fn(Showing)> = OnceLock::new();
 pub(crate) static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
 pub(crate) static BEFORE_NEW_TRAP_ACTION: OnceLock<fn()> = OnceLock::new();
+pub(crate) static BEFORE_AFFINITY_SHOWS: OnceLock<fn()> = OnceLock::new();
 pub(crate) static LEASE: OnceLock<fn() -> bool> = OnceLock::new();
 pub(crate) static CHILDREN: OnceLock<&dyn Children> = OnceLock::new();
 pub(crate) static REWRITER: OnceLock<Rewriter> = OnceLock::new();
@@ -75,6 +76,11 @@ pub fn set_lead_gate(hold: fn(Showing)) {
 /// It is called in a handler, before the program sets its own action for SIGTRAP.
 pub fn before_new_trap_action(listener: fn()) {
     BEFORE_NEW_TRAP_ACTION.get_or_init(|| listener);
+}
+
+/// It is called ahead of each call that reads or sets a thread's cores, or passes them on.
+pub fn before_affinity_shows(listener: fn()) {
+    BEFORE_AFFINITY_SHOWS.get_or_init(|| listener);
 }
 
 /// No change to the outside is made while this is false, whether or not it is claimed. It is called from any handler.

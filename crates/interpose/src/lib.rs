@@ -21,16 +21,16 @@ mod report;
 use std::ffi::c_long;
 
 pub use self::hooks::{
-    Children, ClockRecorder, Interpreter, Observer, Reading, Rewriter, Verdict, before_new_trap_action, set_children,
-    set_clock_recorder, set_interpreter, set_lead_gate, set_lease, set_memory_watcher, set_observer, set_output_gate,
-    set_rewriter,
+    Children, ClockRecorder, Interpreter, Observer, Reading, Rewriter, Verdict, before_affinity_shows,
+    before_new_trap_action, set_children, set_clock_recorder, set_interpreter, set_lead_gate, set_lease,
+    set_memory_watcher, set_observer, set_output_gate, set_rewriter,
 };
 pub use self::identity::set_identifier;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub use self::platform::is_in_installation;
 pub use self::platform::{
     POSTPONED_SIGNAL, admit_postponed_signals, adopt_thread, arm, call_if, disarm, exempt, has_postponed_signals,
-    hold_handlers, is_accounted_for, is_claimed, is_exempt, is_exposed, is_in_handler, is_installed,
+    hold_handlers, is_accounted_for, is_caught, is_claimed, is_exempt, is_exposed, is_in_handler, is_installed,
     is_recorded_caller, is_rewritten, is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded,
     mark_as_sink, may_use_engine, note_secret, obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client,
     set_claimed, set_excuse, shares_data, start, suspend_watch, take_look, take_secret, watch_for_secrets,

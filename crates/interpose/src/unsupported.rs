@@ -28,6 +28,10 @@ pub fn is_up() -> bool {
     false
 }
 
+pub fn is_caught() -> bool {
+    false
+}
+
 pub fn start() {}
 
 pub fn exempt<T>(work: impl FnOnce() -> T) -> T {

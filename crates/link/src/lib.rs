@@ -4,6 +4,7 @@
 pub mod bequest;
 pub mod blob;
 pub mod boot;
+pub mod core_map;
 pub mod cores;
 pub mod frame;
 pub mod leftovers;

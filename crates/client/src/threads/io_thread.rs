@@ -100,7 +100,7 @@ impl IoThread {
             let timeout = if was_busy { Some(IO_THREAD_TICK) } else { is_watching.then_some(WATCH_TICK) };
             let due_in = state.io_thread_due.map(|at| at - now);
             let State { session, pool, .. } = &mut *state;
-            let look_in = pool.long_steps.poll(now, session.work());
+            let look_in = pool.long_steps.poll(now, session.work()).into_iter().chain(pool.affinity.poll());
             let timeout =
                 timeout.into_iter().chain(due_in).chain(look_in).chain(is_nudged.then_some(ATTENTION_TICK)).min();
             let signs_of_life = state.connection.as_ref().filter(|_| is_watching).map(|it| it.signs_of_life);

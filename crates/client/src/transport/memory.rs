@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
-use upwell_link::bequest::Bequest;
+use upwell_link::{bequest::Bequest, core_map::CoreMap};
 use upwell_protocol::{BlobId, Map, Set};
 
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
@@ -125,6 +125,10 @@ impl Memory {
     pub fn unpin(&self) {
         self.pins.lock().pinned.clear();
         self.alarm.ring_within(CHORE_DELAY);
+    }
+
+    pub fn core_map(&self) -> Option<&CoreMap> {
+        CoreMap::of(&self.map)
     }
 
     /// Those of the socket and of the memory.

@@ -170,6 +170,7 @@ impl Capturer<'_> {
     fn stop_io_thread(self) -> Result<(), Error> {
         let exchange = &self.0.submitter.exchange;
         exchange.open()?.pool.is_suspended = true;
+        super::affinity::unpin();
         exchange.alarm.ring_within(Default::default());
         let io_thread = self.0.io_thread.lock().take();
         io_thread.into_iter().for_each(|io_thread| _ = io_thread.join());

@@ -1,5 +1,6 @@
 //! What only a worker does: take orders, and answer them.
 
+pub mod affinity;
 pub mod capturer;
 pub mod effort;
 pub mod footprint;
@@ -22,6 +23,7 @@ use upwell_protocol::session::{ExitRecord, Finish, Op, Spool};
 use upwell_protocol::{Digest, Failure, INLINE_LIMIT_BYTES, Kind, Spec, TaskId, Value, Variables, codec};
 use upwell_session::Context;
 
+use self::affinity::Affinity;
 use crate::state::State;
 use crate::threads::waiters::Want;
 use crate::transport::dial;
@@ -99,7 +101,7 @@ impl Worker<'_> {
     /// `None` if the order was a step that has been withdrawn.
     fn take_order(self, host: &impl Host) -> Result<Option<Order>, Error> {
         let submitter = &self.0.submitter;
-        drop(submitter.exchange.open()?);
+        submitter.exchange.open()?.place(Affinity::handle_idle);
         let mut state = submitter.exchange.wait(host, Want::Order, None)?;
         let State { session, pool, .. } = &mut *state;
         let order = session.work().next_order().expect("it was waited for");

@@ -2,9 +2,10 @@
 
 use std::time::Instant;
 
-use upwell_protocol::TaskId;
+use upwell_protocol::{Spec, TaskId};
 use upwell_session::{Order, Work};
 
+use super::affinity::Affinity;
 use super::effort::EffortMeter;
 use super::footprint::Footprint;
 use super::long_steps::LongSteps;
@@ -21,6 +22,7 @@ pub struct Pool {
     /// The IO thread is to end, since an image is about to be taken or restored.
     pub is_suspended: bool,
     pub vigil: Vigil,
+    pub affinity: Affinity,
     effort: EffortMeter,
 }
 
@@ -36,6 +38,7 @@ impl Pool {
     pub fn handle_order(&mut self, order: &Order) {
         if !order.is_task() {
             self.vigil.handle_order(order);
+            order.spec().and_then(Spec::callee).inspect(|actor| self.affinity.become_actor(*actor));
         }
         if matches!(order, Order::Checkpoint(_)) {
             self.checkpoint_began = Some(Instant::now());

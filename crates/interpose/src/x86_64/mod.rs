@@ -106,6 +106,11 @@ pub fn is_up() -> bool {
     IS_UP.load(SeqCst)
 }
 
+/// Whether the calling thread is under the net.
+pub fn is_caught() -> bool {
+    is_up() && Thread::current().is_caught.get()
+}
+
 /// For each thread of a restored process, and for one whose restore has failed. It takes no lock.
 pub fn arm() {
     if is_up() && Thread::current().is_caught.get() && !stubs::dispatch_on() {

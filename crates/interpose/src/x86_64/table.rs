@@ -98,6 +98,21 @@ pub fn keeps_descriptors(call: &Syscall) -> bool {
     [SYS_read, SYS_write, SYS_pread64, SYS_pwrite64, SYS_lseek, SYS_fstat, SYS_newfstatat].contains(&call.number)
 }
 
+/// Whether it reads or sets the cores on which a thread may run, or passes them on.
+pub fn shows_affinity(call: &Syscall) -> bool {
+    matches!(
+        call.number,
+        SYS_sched_getaffinity
+            | SYS_sched_setaffinity
+            | SYS_clone
+            | SYS_clone3
+            | SYS_fork
+            | SYS_vfork
+            | SYS_execve
+            | SYS_execveat
+    )
+}
+
 /// Whether its thread may stand still in it, or end.
 pub fn may_rest(call: &Syscall) -> bool {
     match call.number {

@@ -13,7 +13,7 @@ use super::{
     children, deadlines, descriptors, interruptions, lead, lease, outputs, sharing, side_stack, signals, table,
     transfers,
 };
-use crate::hooks::{BEFORE_NEW_TRAP_ACTION, OBSERVER, REWRITER, memory_watcher};
+use crate::hooks::{BEFORE_AFFINITY_SHOWS, BEFORE_NEW_TRAP_ACTION, OBSERVER, REWRITER, memory_watcher};
 use crate::{Effect, Excuse, Syscall, Verdict, report};
 
 /// In a signal's details.
@@ -81,6 +81,9 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
     super::servers::look_at(call);
     if signals::sets_programs_trap_action(call) {
         BEFORE_NEW_TRAP_ACTION.get().and_then(|listener| side_stack::run(context, listener));
+    }
+    if table::shows_affinity(call) {
+        BEFORE_AFFINITY_SHOWS.get().and_then(|listener| side_stack::run(context, listener));
     }
     if let Some(result) = memory_watcher().and_then(|watch| side_stack::run(context, || watch(call))?) {
         return Outcome::Done(result);

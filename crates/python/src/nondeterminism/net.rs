@@ -57,7 +57,9 @@ pub fn start() {
     upwell_interpose::set_lead_gate(super::output_gate::hold_for_lead);
     upwell_interpose::set_lease(upwell_client::write_lease::is_held);
     upwell_client::lead::IS_EXPOSED.get_or_init(|| upwell_interpose::is_exposed);
+    upwell_interpose::before_affinity_shows(upwell_client::affinity::unpin);
     upwell_interpose::start();
+    upwell_client::affinity::IS_HIDDEN.get_or_init(|| upwell_interpose::is_caught);
 }
 
 /// A library's handlers wait until they could pass the output gate. Python's handler of `signal` must

@@ -8,7 +8,7 @@ use std::{io, slice, thread, time::Duration};
 use memmap2::{MmapOptions, MmapRaw};
 use offset_allocator::{Allocation, Allocator, ext::min_allocator_size};
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create};
-use upwell_link::{bequest::is_bequeathed, boot::TRAILER_BYTES};
+use upwell_link::{bequest::is_bequeathed, core_map::CoreMap};
 use upwell_protocol::INLINE_LIMIT_BYTES;
 
 use super::pages::{Pages, STRETCH_BYTES};
@@ -36,7 +36,7 @@ impl Arena {
     pub fn new(size_bytes: u64) -> io::Result<Arc<Self>> {
         let units = (size_bytes / UNIT_BYTES).clamp(1, UNITS_LIMIT);
         let memory = memfd_create("upwell-store", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        ftruncate(&memory, units * UNIT_BYTES + TRAILER_BYTES)?;
+        ftruncate(&memory, units * UNIT_BYTES + CoreMap::TRAILER_BYTES)?;
         fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         let map = MmapOptions::new().map_raw(&memory)?;
         let blobs = (2 * (size_bytes / INLINE_LIMIT_BYTES as u64)).clamp(BLOBS_FLOOR, BLOBS_LIMIT);
@@ -61,6 +61,10 @@ impl Arena {
     pub fn last_words(&self) -> &[AtomicU64; 2] {
         // SAFETY: the mapping ends with them, and its length is a multiple of a word.
         unsafe { &*self.map.as_ptr().add(self.map.len()).cast::<[AtomicU64; 2]>().sub(1) }
+    }
+
+    pub fn core_map(&self) -> &CoreMap {
+        CoreMap::of(&self.map).expect("the memory has room for it")
     }
 
     pub fn resident_bytes(&self) -> u64 {
@@ -113,7 +117,7 @@ impl Arena {
     /// Rounded up to one of the allocator's classes, or else a blob's hole would not be offered to the next blob of
     /// the same size.
     fn units(&self, size_bytes: u64) -> Option<u32> {
-        let capacity = (self.map.len() as u64 - TRAILER_BYTES) / UNIT_BYTES;
+        let capacity = (self.map.len() as u64 - CoreMap::TRAILER_BYTES) / UNIT_BYTES;
         let exact = Some(size_bytes.div_ceil(UNIT_BYTES).max(1)).filter(|units| *units <= capacity)?;
         Some(min_allocator_size(exact as u32)).filter(|units| u64::from(*units) <= capacity)
     }

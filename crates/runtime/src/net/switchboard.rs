@@ -94,6 +94,10 @@ impl<T> Switchboard<T> {
         Some(line)
     }
 
+    pub fn state(&self, number: u64) -> Option<&T> {
+        self.lines.get(&number).map(|line| &line.state)
+    }
+
     /// The oldest first.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, &Line<T>)> {
         self.lines.iter().map(|(number, line)| (*number, line))

@@ -34,6 +34,14 @@ impl Process {
         getpriority_process(Some(self.1)).ok()
     }
 
+    /// The one on which its main thread has last run.
+    pub fn core(&self) -> Option<usize> {
+        const FIELD_AFTER_NAME: usize = 36;
+        let status = fs::read(format!("/proc/{}/stat", self.pid())).ok()?;
+        let fields = str::from_utf8(status.rsplit(|byte| *byte == b')').next()?).ok()?;
+        fields.split_whitespace().nth(FIELD_AFTER_NAME)?.parse().ok()
+    }
+
     /// Of every thread, as far as this user may.
     pub fn set_niceness(&self, niceness: i32) {
         let threads = fs::read_dir(format!("/proc/{}/task", self.1.as_raw_nonzero())).into_iter().flatten().flatten();

@@ -3,6 +3,7 @@
 mod acceptor;
 mod consoles;
 mod contacts;
+mod core_claims;
 pub mod crowding;
 mod deaths;
 mod descriptors;
@@ -22,6 +23,7 @@ use std::{io, mem, sync::Arc};
 
 pub use acceptor::Acceptor;
 use consoles::Consoles;
+use core_claims::CoreClaims;
 use deaths::{Death, Deaths};
 use exit_records::OpenExitRecord;
 use favours::Favours;
@@ -67,6 +69,7 @@ pub struct Sessions {
     deaths: Deaths,
     kills: KillCounter,
     favours: Favours,
+    core_claims: CoreClaims,
     contacts: contacts::Contacts,
     pub fork_server: ForkServer,
     pub consoles: Consoles,
@@ -96,6 +99,7 @@ impl Sessions {
             deaths,
             kills: KillCounter::start()?,
             favours,
+            core_claims: CoreClaims::new(),
             contacts,
             fork_server,
             consoles: Consoles::new(node, registry)?,
@@ -188,6 +192,8 @@ impl Sessions {
                         Op::Notify { notice: Notice::Job(note), .. } => note.at_ms = unix_ms(),
                         Op::Notify { notice: Notice::Measured(measures), .. } => measures.at_ms = unix_ms(),
                         Op::Remark(remark) if matches!(**remark, Remark::OfJob) => self.consoles.note_job(session.pid),
+                        Op::Finish(finish) => self.core_claims.handle_end(id, Some(finish)),
+                        Op::Withdraw => self.core_claims.handle_end(id, None),
                         _ => {}
                     }
                     if let (Op::ExitRecord(exit_record), Role::Worker) = (&request.op, session.role) {
@@ -267,6 +273,7 @@ impl Sessions {
         }
         if let Some(worker) = line.state.process.as_ref().filter(|_| line.state.role == Role::Worker) {
             self.favours.handle_reply(now, id, &reply, worker);
+            self.core_claims.handle_reply(id, &reply);
             self.consoles.handle_reply(worker.pid(), &reply);
         }
         if let (Reply::Cancel(_) | Reply::Unwind(..), Some(process)) = (&reply, &line.state.process) {
@@ -401,6 +408,8 @@ impl Sessions {
                 worker.set_niceness(worker.niceness().map_or(niceness, |present| present.max(niceness)));
             }
         }
+        let process_of = |id: SessionId| self.lines.state(id.0)?.process.as_ref();
+        self.core_claims.poll(now, blobs.store.arena.core_map(), process_of);
         self.deaths.poll(now, blobs, inbox);
         self.kills.poll(now);
         self.fork_server.poll(now);
@@ -455,6 +464,7 @@ impl Sessions {
             self.fork_server.deadline(),
             self.deaths.deadline(),
             self.favours.deadline(),
+            self.core_claims.deadline(),
             self.stranded.values().min().copied(),
         ])
     }
