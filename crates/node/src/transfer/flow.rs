@@ -59,6 +59,8 @@ struct Link {
     /// The most that any had paid when its turn came.
     par: u64,
     awaited_pieces: u32,
+    /// The number of the flight that landed last, and when the one behind it is overdue at the earliest.
+    last_landing: (u64, Time),
 }
 
 impl Link {
@@ -178,7 +180,9 @@ impl<T> FlowControl<T> {
         let history = self.histories.entry(path).or_insert(History { quickest, ..History::default() });
         (history.quickest, history.landed_at) = (history.quickest.min(took), now);
         let (base, was_limited) = (history.quickest, flight.was_limited && held <= took);
-        self.link_mut(path).window.adapt(now, Sample { bytes, purpose, took, base, was_limited });
+        let link = self.link_mut(path);
+        link.window.adapt(now, Sample { bytes, purpose, took, base, was_limited });
+        link.last_landing = (number, now + MIN_OVERDUE);
         self.moved_bytes[purpose as usize] += bytes;
         Some(flight)
     }
@@ -215,6 +219,13 @@ impl<T> FlowControl<T> {
         while let Some(&(_, number)) = self.timely.first().filter(|(at, _)| *at <= now) {
             self.timely.pop_first();
             let Flight { lane, bytes, .. } = self.flights[&number];
+            // While earlier pieces keep landing it may only be in line behind them, and another would join that line.
+            let (landed, until) = self.link(lane.path).last_landing;
+            if landed < number && now < until {
+                self.flights.entry(number).and_modify(|flight| flight.overdue_at = until);
+                self.timely.insert((until, number));
+                continue;
+            }
             self.release(now, lane, bytes);
             self.loads.entry(lane).or_default().overdue_pieces += 1;
         }
