@@ -11,7 +11,7 @@ After 300 spot nodes had left, a call cost the three that remained 1.1, 1.5 and 
 **What still grows,** by a profile: each save encodes how far every copy goes, twice. Once is for the watermarks, and once for the `Tips` that end each frame of the write-ahead log. That is about ten bytes for each copy.
 A frame could list only the copies that are awake, if recovery looked further back for the rest. That changes what a damaged log proves, so it has not been tried.
 
-A driver's node also has a route with a timer for each node that it talks to, and each turn polls them all. [A patch](patches/poll-only-stirred-routes.diff) polls only those that have something to send or are due. It passes the simulator, but its gain has not been measured.
+A driver's node also has a route with a timer for each node that it talks to. Only those that have something to send, or are due, are polled.
 
 In the simulator every run ends with each node polling no shard but its own.
 

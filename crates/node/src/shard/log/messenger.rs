@@ -25,8 +25,10 @@ const MAX_EARLY_MESSAGE_BATCHES: usize = 256;
 #[derive(Default)]
 pub(crate) struct Messenger {
     routes: Map<ShardId, Route>,
-    /// The routes that have something to send or a timer running.
-    busy: BTreeSet<ShardId>,
+    /// The routes that may have something to send. A driver's node may have thousands of others, with timers running.
+    stirred: BTreeSet<ShardId>,
+    timers: BTreeSet<(Time, ShardId)>,
+    view_version: u64,
     /// A message batch that overtook the view under which it was sent. A view takes a few hops to reach every node.
     early: Vec<MessageBatch>,
 }
@@ -49,6 +51,8 @@ struct Route {
     /// How many of the other shard's shard messages are saved here.
     received: u64,
     acknowledge_at: Option<Time>,
+    /// Its place among the timers.
+    due_at: Option<Time>,
 }
 
 impl Messenger {
@@ -62,7 +66,7 @@ impl Messenger {
     }
 
     fn route(&mut self, other: ShardId) -> &mut Route {
-        self.busy.insert(other);
+        self.stirred.insert(other);
         self.routes.entry(other).or_default()
     }
 
@@ -129,19 +133,28 @@ impl Messenger {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shard_log: &ShardLog) {
-        self.busy.retain(|other| {
-            let route = self.routes.get_mut(other).expect("a busy route exists");
+        // Any reader may have changed.
+        let has_new_view = std::mem::replace(&mut self.view_version, cx.view.version) != cx.view.version;
+        let due = self.timers.iter().take_while(|(at, _)| has_new_view || *at <= cx.now);
+        self.stirred.extend(due.map(|(_, other)| *other));
+        while let Some(other) = self.stirred.pop_first() {
+            let route = self.routes.get_mut(&other).expect("a stirred route exists");
             // The channel to a lost shard is gone.
-            let Some(channel) = shard_log.tables().shard_outbox().channel(*other) else { return false };
-            route.poll(cx, shard_log.shard, *other, channel);
-            route.retry_at.is_some() || route.acknowledge_at.is_some()
-        });
+            let due_at = shard_log.tables().shard_outbox().channel(other).and_then(|channel| {
+                route.poll(cx, shard_log.shard, other, channel);
+                earliest([route.retry_at, route.acknowledge_at])
+            });
+            if route.due_at != due_at {
+                std::mem::replace(&mut route.due_at, due_at).inspect(|at| _ = self.timers.remove(&(*at, other)));
+                self.timers.extend(due_at.map(|at| (at, other)));
+            }
+        }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest(
-            self.busy.iter().map(|other| &self.routes[other]).flat_map(|route| [route.retry_at, route.acknowledge_at]),
-        )
+        let stirred = self.stirred.iter().map(|other| &self.routes[other]);
+        let fresh = stirred.flat_map(|route| [route.retry_at, route.acknowledge_at]);
+        earliest(fresh.chain([self.timers.first().map(|(at, _)| *at)]))
     }
 }
 
