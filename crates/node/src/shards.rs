@@ -77,7 +77,7 @@ impl Shards {
 
     /// Does nothing unless this node is the shard's primary.
     pub fn with(&mut self, now: Time, commons: &mut Commons, id: ShardId, act: impl FnOnce(&mut Shard, &mut Context)) {
-        self.on_behalf_of(None, now, commons, id, act);
+        self.on_behalf_of(None, now, commons, id, |shard, cx| shard.act(cx, act));
     }
 
     fn on_behalf_of(
@@ -90,7 +90,7 @@ impl Shards {
     ) {
         let (Some(shard), Some(mut cx)) = (self.led.get_mut(&id), commons.lend(now)) else { return };
         self.sleepers.wake(id);
-        if let Err(message) = panics::catch(|| shard.act(&mut cx, act)) {
+        if let Err(message) = panics::catch(|| act(shard, &mut cx)) {
             self.stop(&mut cx, id, session, &message);
         }
     }
@@ -101,10 +101,14 @@ impl Shards {
     }
 
     pub fn each_awake(&mut self, now: Time, commons: &mut Commons, act: impl Fn(&mut Shard, &mut Context)) {
+        self.visit_awake(now, commons, |shard, cx| shard.act(cx, &act));
+    }
+
+    fn visit_awake(&mut self, now: Time, commons: &mut Commons, visit: impl Fn(&mut Shard, &mut Context)) {
         let Some(mut cx) = commons.lend(now) else { return };
         let outcomes = self.sleepers.awake.iter().map(|id| {
             let shard = self.led.get_mut(id).expect("only a shard that is here wakes");
-            (*id, panics::catch(|| shard.act(&mut cx, &act)))
+            (*id, panics::catch(|| visit(shard, &mut cx)))
         });
         let panicked: Vec<_> = outcomes.filter_map(|(id, outcome)| Some((id, outcome.err()?))).collect();
         panicked.into_iter().for_each(|(id, message)| self.stop(&mut cx, id, None, &message));
@@ -115,8 +119,11 @@ impl Shards {
             self.each(now, commons, |shard, _| _ = shard.deadline());
         }
         self.sleepers.wake_due(now);
-        self.each_awake(now, commons, Shard::poll);
+        self.visit_awake(now, commons, Shard::poll);
         let home = commons.outbox.me.node.shard();
+        if self.sleepers.awake.iter().all(|id| *id == home) {
+            return;
+        }
         self.sleepers.let_sleep(now, |id| {
             let shard = (id != home).then(|| &self.led[&id])?;
             panics::catch(|| shard.is_at_rest().then(|| shard.deadline())).ok().flatten()
@@ -297,9 +304,7 @@ impl Shards {
         if let Some(attachment) = self.sessions.get_mut(&session) {
             attachment.has_asked = true;
             let id = attachment.shard;
-            let serve =
-                |shard: &mut Shard, cx: &mut Context| shard.session_router().handle_request(cx, session, request);
-            self.on_behalf_of(Some(session), now, commons, id, serve);
+            self.on_behalf_of(Some(session), now, commons, id, |shard, cx| shard.handle_request(cx, session, request));
         }
     }
 
@@ -333,7 +338,7 @@ impl Shards {
             let take = |shard: &mut Shard, cx: &mut Context| {
                 counts = shard.session_router().take_last_result(cx, worker, last)
             };
-            self.on_behalf_of(Some(worker), now, commons, id, take);
+            self.on_behalf_of(Some(worker), now, commons, id, |shard, cx| shard.act(cx, take));
         }
         counts
     }

@@ -9,12 +9,13 @@ mod inspection;
 pub(crate) mod job_queries;
 mod log;
 mod placement;
+mod rounds;
 mod sessions;
 mod upkeep;
 
 use bytes::Bytes;
 use upwell_protocol::replication::Position;
-use upwell_protocol::session::{Notice, Reply};
+use upwell_protocol::session::{Notice, Reply, Request};
 use upwell_protocol::watch::{Account, Query};
 use upwell_protocol::{
     BlobId, CallerId, Counts, Displaced, Duration, Duty, Epoch, Failure, Forwarded, GroupId, Lsn, MessageBatch, Need,
@@ -33,6 +34,7 @@ use self::log::{
 pub(crate) use self::placement::Ticket;
 use self::placement::suspension::{self, Suspension};
 use self::placement::{BundleSlots, Drain, Intake, Placer, Planner, Rebalancer, Surveys, bundle_slots};
+use self::rounds::{Extent, Rounds};
 use self::sessions::{
     Burst, Callers, FlushPredictor, Lingering, QuotaTimer, Reads, RequestHandler, SessionRouter, TerminationCheck,
     Throttle,
@@ -68,6 +70,7 @@ pub(crate) struct Shard {
     quota_timer: QuotaTimer,
     burst: Burst,
     reads: Reads,
+    rounds: Rounds,
     bundle_slots: BundleSlots,
     surveys: Surveys,
     suspension: Suspension,
@@ -130,6 +133,7 @@ impl Shard {
             quota_timer: QuotaTimer::default(),
             burst: Burst::default(),
             reads: Reads::default(),
+            rounds: Rounds::default(),
             bundle_slots: BundleSlots::default(),
             surveys: Surveys::default(),
             suspension: Suspension::default(),
@@ -141,9 +145,23 @@ impl Shard {
 
     /// Does something, and then all that follows from it.
     pub fn act(&mut self, cx: &mut Context, act: impl FnOnce(&mut Shard, &mut Context)) {
+        self.rounds.stir();
+        self.act_unstirred(cx, act);
+    }
+
+    fn act_unstirred(&mut self, cx: &mut Context, act: impl FnOnce(&mut Shard, &mut Context)) {
         self.name_timer.end_leases(cx, &mut self.shard_log);
         act(self, cx);
         self.follow_up(cx);
+    }
+
+    pub fn handle_request(&mut self, cx: &mut Context, session: SessionId, request: Request) {
+        if rounds::is_routine(&request.op) {
+            self.rounds.note_routine()
+        } else {
+            self.rounds.stir()
+        }
+        self.act_unstirred(cx, |shard, cx| shard.session_router().handle_request(cx, session, request));
     }
 
     pub fn session_router(&mut self) -> SessionRouter<'_> {
@@ -228,6 +246,9 @@ impl Shard {
     }
 
     fn handle_effect(&mut self, cx: &mut Context, effect: Effect) {
+        if !matches!(effect, Effect::Sealed(_) | Effect::Ready(_) | Effect::Called(_)) {
+            self.rounds.stir();
+        }
         let Shard { shard_log, executor, blob_replicator, .. } = self;
         match effect {
             Effect::Sealed(object) => {
@@ -380,6 +401,34 @@ impl Shard {
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
+        let is_done = match self.rounds.poll(cx.now) {
+            Extent::None => true,
+            Extent::Routine => self.poll_routine(cx),
+            Extent::All => false,
+        };
+        if !is_done {
+            self.act_unstirred(cx, Shard::poll_all);
+            self.rounds.note_round(cx.now, self.deadline_of_all());
+        }
+    }
+
+    /// Returns false if some other part is concerned after all.
+    fn poll_routine(&mut self, cx: &mut Context) -> bool {
+        if !self.interruptions.is_idle() || !self.intake.is_empty() || self.drain.is_some() {
+            return false;
+        }
+        self.reads.poll(cx, &mut self.shard_log, &mut self.executor);
+        self.executor.poll(cx, &mut self.shard_log, &mut self.blob_replicator);
+        let is_settled = self.executor.worker_pool.is_settled() && !self.executor.pooling.is_on();
+        if self.follow_up(cx) || !is_settled || !self.placer.is_idle() {
+            return false;
+        }
+        self.shard_log.poll(cx);
+        self.rounds.note_deadline(earliest([self.shard_log.deadline(), self.executor.next_alarm()]));
+        true
+    }
+
+    fn poll_all(&mut self, cx: &mut Context) {
         self.name_timer.poll(cx, &mut self.shard_log);
         self.collect(cx);
         self.poll_suspension(cx);
@@ -533,6 +582,10 @@ impl Shard {
     }
 
     pub fn deadline(&self) -> Option<Time> {
+        self.rounds.deadline().or_else(|| self.deadline_of_all())
+    }
+
+    fn deadline_of_all(&self) -> Option<Time> {
         earliest([
             self.shard_log.deadline(),
             self.appender.deadline(),

@@ -184,6 +184,10 @@ impl Local {
         })
     }
 
+    pub fn has_claims(&self) -> bool {
+        !self.claims.is_empty()
+    }
+
     pub(super) fn saving_ends_at(&self) -> Option<Time> {
         self.claims.values().filter_map(|claim| claim.saves_until).min()
     }

@@ -315,6 +315,10 @@ impl Interruptions {
         doomed.or(self.silenced.first().copied()).or_else(retired).or_else(overdue)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.cancelled.is_empty() && self.retiring.is_empty() && self.silenced.is_empty() && self.departing.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.departing.values().copied().chain(self.look_at).min()
     }

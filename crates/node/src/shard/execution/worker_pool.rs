@@ -62,6 +62,11 @@ impl WorkerPool {
         self.unstaffed.is_empty() && self.local.load().queued == 0
     }
 
+    /// Whether nothing waits for resources or for a worker, and no worker waits to be ended.
+    pub fn is_settled(&self) -> bool {
+        self.has_no_queue() && self.spent.is_empty() && !self.local.has_claims()
+    }
+
     /// Whether the work item has been given its resources.
     pub fn has_started(&self, work_item: TaskId) -> bool {
         self.local.has_started(work_item)

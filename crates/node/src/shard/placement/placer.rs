@@ -427,6 +427,11 @@ impl Placer {
         shard_log.commit(cx, Record::Group(group, Decision::Tell(to, Displacement::SentBy(shard_log.shard))));
     }
 
+    /// Whether no work item is waiting to go to another node.
+    pub fn is_idle(&self) -> bool {
+        self.outbound.is_empty()
+    }
+
     pub fn report_all(&mut self) {
         self.reporter.report_all();
     }

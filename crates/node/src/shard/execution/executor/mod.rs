@@ -219,12 +219,12 @@ impl Executor {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        earliest([
-            self.alarms.first().map(|(at, _)| *at),
-            self.checkpoints.deadline(),
-            self.lateness.deadline(),
-            self.worker_pool.deadline(),
-        ])
+        earliest([self.next_alarm(), self.lateness.deadline(), self.worker_pool.deadline()])
+    }
+
+    /// When an actor is next to be looked at.
+    pub fn next_alarm(&self) -> Option<Time> {
+        earliest([self.alarms.first().map(|(at, _)| *at), self.checkpoints.deadline()])
     }
 
     /// The task's worker is about to be ended, and it is not to be queued until [`Executor::retry`].
