@@ -27,6 +27,10 @@ impl Lines {
         earlier.is_none()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.shown.is_empty()
+    }
+
     pub fn begin_again(self) -> Self {
         Lines { repeated: 0, ..self }
     }

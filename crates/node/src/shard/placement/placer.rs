@@ -507,6 +507,7 @@ impl Placer {
                 if was_queued && id.owner() == shard_log.shard {
                     executor.worker_pool.local.note_credit_spent(cx.now, id, to, taker.resources.cpu, want);
                 }
+                executor.handle_spilled(id);
                 shard_log.commit(cx, Record::Move { work_item: id, to: to.shard(), reason: MoveReason::Spillback });
             }
             None => {}

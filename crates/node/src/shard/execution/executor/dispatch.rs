@@ -213,7 +213,11 @@ impl Executor {
         }
         if let Some(task) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_none()) {
             // Only this node knows what an evicted task has printed.
-            let at_most = if self.evicted.contains_key(&id) { Mobility::Settled } else { Mobility::Free };
+            let at_most = match self.evicted.get(&id) {
+                Some(lines) if lines.is_empty() => Mobility::Reluctant,
+                Some(_) => Mobility::Settled,
+                None => Mobility::Free,
+            };
             let blobs = task.spec().needs.iter().filter_map(|id| shard_log.tables().objects().value(*id)?.0.blob());
             let fetched_bytes = blobs.map(|blob| blob.size_bytes).fold(0, u64::saturating_add);
             self.enqueue_fetched(cx.now, task, mobility_of(task, shard_log.shard).min(at_most), fetched_bytes);

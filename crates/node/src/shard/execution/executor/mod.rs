@@ -233,6 +233,11 @@ impl Executor {
         self.evicted.insert(task, std::mem::take(&mut attempt.lines).begin_again());
     }
 
+    /// The queued work item has gone to another node.
+    pub fn handle_spilled(&mut self, work_item: TaskId) {
+        self.evicted.remove(&work_item);
+    }
+
     /// Whether the task has been evicted, and has yet to get back to where it was.
     pub fn is_returning(&self, task: TaskId) -> bool {
         self.evicted.contains_key(&task) || self.attempts.get(&task).is_some_and(|it| it.waking == Waking::Woken)
