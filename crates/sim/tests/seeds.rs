@@ -92,7 +92,7 @@ fn all_work_finishes_while_many_links_drop_packets_or_refuse_connections() {
 #[test]
 fn after_a_power_cut_all_work_finishes_though_a_machine_never_returns_or_a_disk_is_old() {
     let mut runs_with_forks = 0;
-    for seed in 0..150 {
+    for seed in 0..200 {
         let Report { verdict, simulation, .. } = run_outage(seed, Detail::Faults);
         verdict.unwrap_or_else(|violation| panic!("seed {seed}:\n{}{violation}", simulation.trace().story()));
         runs_with_forks += usize::from(simulation.trace().story().contains("sets its data aside"));
