@@ -35,4 +35,15 @@ That limit kept every actor on a machine with a tenth of its time, where one ima
 Each of these is one run, on a busy machine. When 15 spot nodes of 18 were drained and replaced, the actors were on 16 nodes half a minute later, where all had stayed on three.
 With a spot node vanishing every four seconds, the longest episode took 3.6 s, where it had taken 6 to 17.
 
-**Left.** A machine that is merely two or three times slower keeps its share of the actors. Nothing measures that: in a closed loop every node is equally busy.
+## A machine whose hypervisor takes its time
+
+On 2,000 nodes the last three machines lost 35 to 50% of their time to the hypervisor, kept all their simulators, and made a tail of 38% of the run. The median machine lost 6%, and one in ten over 19%.
+
+A node now reads *steal* from `/proc/stat` every ten seconds. Once that has been a quarter of the busy time twice in a row, it counts each of its actors for that much more in its reports, so it is given fewer. If it is crowded it also asks for vacancies,
+two at a time, and the rule above stops it when it is level with the rest. In the simulator a node that is told of 50% keeps six to eight of its twelve actors, and one that is told of 20% keeps all. **No real machine has run this,** since steal cannot be made at will.
+
+It shortens the tail, and adds no useful work: in a closed loop every core is busy anyway. Each move pauses its actor for an image and a restore.
+
+**Weighed, and not built.** An actor's time in a call, over its processor time, would also show a slower processor. But it shows an actor that sleeps too, and moving those would never end.
+
+**Left.** A machine that is two or three times slower for any other reason keeps its share of the actors.

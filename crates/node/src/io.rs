@@ -52,6 +52,10 @@ pub enum Input {
     DiskSpace(DiskSpace),
     /// Whenever it changes.
     MemoryPressure(MemoryPressure),
+    /// Now and then: how much of its busy cores' time the machine's hypervisor has lately given to others.
+    Steal {
+        percent: u8,
+    },
     /// Some file of the log no longer has what was written to it.
     LogDamaged,
 

@@ -123,6 +123,9 @@ impl Node {
                 disks.handle_measured(now, outbox.me, space, copies);
             }
             Input::MemoryPressure(pressure) => self.commons.memory_pressure = pressure,
+            Input::Steal { percent } => {
+                self.with_shard(now, self.commons.outbox.me.node.shard(), |shard, _| shard.handle_steal(percent))
+            }
             Input::LogDamaged => self.commons.copies.handle_log_damaged(now),
             Input::Replayed(replayed) => self.shards.handle_replayed(now, &mut self.commons, replayed),
 

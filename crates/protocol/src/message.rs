@@ -280,6 +280,7 @@ pub struct Load {
     /// What would be free if every task there ended: all that actors do not hold.
     pub capacity: Resources,
     pub queued: u32,
+    /// Where a hypervisor takes much of the cores' time, each counts for that much more.
     pub actors: u32,
     /// Its queue is short only because it keeps passing tasks on.
     pub is_overflowing: bool,

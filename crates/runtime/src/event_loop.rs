@@ -36,6 +36,7 @@ use crate::os::{self, clock, clock::Alarm, signals};
 use crate::rests::Rests;
 use crate::sessions::write_lease::WriteLease;
 use crate::sessions::{Acceptor, ForkServer, Sessions, crowding};
+use crate::steal::StealMeter;
 use crate::timekeeper::{self, Timekeeper};
 use crate::{Error, tokens};
 
@@ -143,6 +144,7 @@ pub struct EventLoop<C> {
     event_log: EventLog,
     spinner: Spinner,
     rests: Rests,
+    steal: StealMeter,
     mailbox: Mailbox,
     mail: Receiver<Event>,
     inbox: Inbox,
@@ -242,6 +244,7 @@ impl<C: Core> EventLoop<C> {
             event_log: EventLog::default(),
             spinner: Spinner::new(SPIN_WINDOW),
             rests: Rests::new(Instant::now(), options.resources.cpu as f32 / upwell_protocol::UNIT as f32),
+            steal: StealMeter::default(),
             blobs,
             volumes,
             _scrubber,
@@ -410,6 +413,7 @@ impl<C: Core> EventLoop<C> {
             .poll(now, &self.blobs)
             .into_iter()
             .for_each(|pressure| self.inbox.push(Input::MemoryPressure(pressure)));
+        self.steal.poll(now).into_iter().for_each(|percent| self.inbox.push(Input::Steal { percent }));
         self.peers.receive(now, &mut self.inbox);
         self.sessions.receive(now, &self.blobs, &mut self.inbox);
         Ok(())

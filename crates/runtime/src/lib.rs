@@ -21,6 +21,7 @@ mod options;
 mod os;
 mod rests;
 mod sessions;
+mod steal;
 #[cfg(test)]
 mod tests;
 mod timekeeper;

@@ -45,6 +45,8 @@ pub enum Fault {
     SizeDisk(HostId, u64),
     /// The node is told that its memory is short.
     PressMemory(HostId, MemoryPressure, Duration),
+    /// The node is told that so many per cent of its cores' time are stolen. Nothing gets slower.
+    MeasureSteal(HostId, u8),
     StallDisk(HostId, Duration),
     /// The same, for so long that the runtime has the node fall silent until it is over.
     HangDisk(HostId, Duration),

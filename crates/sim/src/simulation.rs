@@ -318,6 +318,7 @@ impl Simulation {
                 }
             }
             Fault::PressMemory(host, pressure, span) => self.hosts[host].press_memory(pressure, lasting(span), cx),
+            Fault::MeasureSteal(host, percent) => self.hosts[host].measure_steal(percent, cx),
             Fault::HangDisk(host, span) => self.hosts[host].hang_disk(lasting(span), cx),
             Fault::RotBlobs(host) => self.hosts[host].rot_blobs(cx),
             Fault::BackUpDisks => self.hosts.iter_mut().for_each(Host::back_up_disk),

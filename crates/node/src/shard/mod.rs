@@ -672,6 +672,10 @@ impl Shard {
         self.placer.handle_credit(cx, &mut self.shard_log, &mut self.executor, number, grants);
     }
 
+    pub fn handle_steal(&mut self, percent: u8) {
+        self.executor.worker_pool.local.set_steal(percent);
+    }
+
     pub fn handle_vacancies(&mut self, cx: &mut Context, shape: &Shape, grants: Vec<(NodeId, u32)>) {
         self.rebalancer.handle_vacancies(cx, &self.shard_log, &mut self.executor, shape, grants);
     }

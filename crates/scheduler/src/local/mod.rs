@@ -45,6 +45,9 @@ const RELUCTANCE: Duration = Duration::from_secs(1);
 /// A crowded node has many slots for brief tasks, and no processor time to spare for moving them. So they leave only
 /// once they have waited this long.
 const CROWDED_WAIT: Duration = Duration::from_millis(500);
+/// Less steal than this is not worth moving an actor for. More than that is not believed.
+const NOTABLE_STEAL_PERCENT: u32 = 25;
+const MOST_STEAL_PERCENT: u32 = 90;
 /// A report lists what tasks hold once they have run for this long.
 pub(crate) const LASTING: Duration = Duration::from_millis(50);
 /// How many queues a report names. They are the longest.
@@ -100,6 +103,9 @@ pub struct Local {
     blocked: Blocked,
     pace: Pace,
     crowd: Crowd,
+    actors: u32,
+    /// Zero unless it is notable.
+    stolen_percent: u32,
     unstaffed: usize,
     next_starved_turn: Time,
     costs: Costs,
@@ -134,6 +140,8 @@ impl Local {
             blocked,
             pace,
             crowd: Crowd::new(cores),
+            actors: 0,
+            stolen_percent: 0,
             unstaffed: 0,
             next_starved_turn,
             costs,
@@ -170,6 +178,22 @@ impl Local {
     pub fn poll_crowd(&mut self, now: Time, count_busy: impl FnOnce() -> usize) {
         self.crowd.poll(now, count_busy);
         self.load.strain.is_crowded = self.crowd.extra_cpu > 0;
+    }
+
+    /// Tells how much of the cores' time goes to other virtual machines.
+    pub fn set_steal(&mut self, percent: u8) {
+        let least = if self.is_robbed() { NOTABLE_STEAL_PERCENT / 2 } else { NOTABLE_STEAL_PERCENT };
+        self.stolen_percent = Some(percent.into()).filter(|it| *it >= least).unwrap_or(0).min(MOST_STEAL_PERCENT);
+        self.count_actors(self.actors);
+    }
+
+    /// Whether much of it does.
+    pub fn is_robbed(&self) -> bool {
+        self.stolen_percent > 0
+    }
+
+    fn count_actors(&mut self, actors: u32) {
+        (self.actors, self.load.actors) = (actors, actors * 100 / (100 - self.stolen_percent));
     }
 
     /// How many cores the node has, if it is crowded.
@@ -303,7 +327,7 @@ impl Local {
         self.gpus.take(work_item, taken.constraints.bundle_slot, taken.gpus());
         if taken.class != Class::Task {
             self.load.capacity.subtract(&taken.resources);
-            self.load.actors += 1;
+            self.count_actors(self.actors + 1);
         }
         self.shares.insert(work_item, Grant { taken, program, since: now, is_lent: false, backfills_until });
         Some(work_item)
@@ -354,7 +378,7 @@ impl Local {
         self.load.note_change(&taken.resources);
         if taken.class != Class::Task {
             self.load.capacity.add(&taken.resources);
-            self.load.actors -= 1;
+            self.count_actors(self.actors - 1);
             self.settle_debts(work_item);
         }
         if taken.constraints.bundle_slot.is_some() {

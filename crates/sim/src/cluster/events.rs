@@ -21,6 +21,7 @@ pub enum HostEvent {
     Terminate,
     Measured(DiskSpace),
     MemoryPressure(upwell_node::MemoryPressure),
+    Steal(u8),
     Synced(Volume, u64),
     Replay(Box<Replay>),
     BlobReplicated(BlobId, u64),

@@ -237,6 +237,12 @@ impl Host {
         }
     }
 
+    pub fn measure_steal(&mut self, percent: u8, cx: &mut Context) {
+        if let Some(process) = &self.process {
+            self.handle(process.incarnation, HostEvent::Steal(percent), cx);
+        }
+    }
+
     pub fn press_memory(&mut self, pressure: MemoryPressure, until: Time, cx: &mut Context) {
         if let Some(process) = &self.process {
             cx.agenda.add(until, Event::Host(process.incarnation, HostEvent::MemoryPressure(MemoryPressure::None)));

@@ -202,6 +202,7 @@ impl Process {
             HostEvent::Command(command) => self.input(Input::Command(command), cx),
             HostEvent::Terminate => self.input(Input::Terminate, cx),
             HostEvent::MemoryPressure(pressure) => self.input(Input::MemoryPressure(pressure), cx),
+            HostEvent::Steal(percent) => self.input(Input::Steal { percent }, cx),
             HostEvent::Measured(space) => self.input(Input::DiskSpace(space), cx),
             HostEvent::RotFound(blob) => self.handle_rot(blob, disk, cx),
             HostEvent::Dialled(driver, resume) => {

@@ -2,12 +2,13 @@
 
 use upwell_protocol::{Duration, NodeId, Placement};
 use upwell_sim::workload::scenes::Scene;
-use upwell_sim::workload::{Function, Instruction::*, Library};
+use upwell_sim::workload::{Function, FunctionId, Instruction::*, Library};
 use upwell_sim::{Detail, Fault, Promise, Setup, Simulation, audit, finish_work};
 
-use crate::{GO_AWAY, HOME, MACHINES, Outcome, TIMEOUT, TIMINGS, destroy, stage};
+use crate::{AWAY, GO_AWAY, HOME, MACHINES, Outcome, TIMEOUT, TIMINGS, destroy, stage};
 
 const TASKS: usize = 100;
+const ROUNDS: usize = 100;
 
 fn play(setup: impl Fn(u64) -> Setup, library: &Library, play: impl Fn(&mut Simulation) -> Outcome) {
     for seed in 0..TIMINGS {
@@ -43,19 +44,49 @@ fn the_shards_of_machines_that_have_left_are_not_polled() {
     );
 }
 
-#[test]
-fn displaced_actors_spread_out_again_whatever_dies_as_they_move() {
-    const ACTORS: usize = 24;
-    const ROUNDS: usize = 100;
+/// A script that steps a crowd of actors in rounds, and their step.
+fn crowd(actors: usize) -> (Library, FunctionId, FunctionId) {
     let mut library = Library::default();
     let simulator = library.add(Function::default());
     let step = library.add(Function::of([Compute(Duration::from_millis(400))]));
     let round = |number: usize| {
-        let calls = (0..ACTORS).map(|actor| Call(actor, step.with(&[], &[])));
-        [BeginBatch].into_iter().chain(calls).chain([EndBatch, Get((ACTORS * number..ACTORS * (number + 1)).collect())])
+        let calls = (0..actors).map(|actor| Call(actor, step.with(&[], &[])));
+        [BeginBatch].into_iter().chain(calls).chain([EndBatch, Get((actors * number..actors * (number + 1)).collect())])
     };
-    let actors = std::iter::repeat_n(Actor(simulator.with(&[], &[]), Placement::Anywhere, None), ACTORS);
-    let script = library.add(Function::of(actors.chain((1..=ROUNDS).flat_map(round))));
+    let making = std::iter::repeat_n(Actor(simulator.with(&[], &[]), Placement::Anywhere, None), actors);
+    let script = library.add(Function::of(making.chain((1..=ROUNDS).flat_map(round))));
+    (library, script, step)
+}
+
+#[test]
+fn a_crowded_machine_gives_up_the_share_of_its_actors_that_it_loses_of_its_time() {
+    const ACTORS: usize = 48;
+    let (library, script, step) = crowd(ACTORS);
+    for percent in [20, 50] {
+        play(
+            |seed| Setup::plain(seed, 4),
+            &library,
+            |sim| {
+                sim.start_driver(script, HOME);
+                sim.run_for(Duration::from_secs(2))?;
+                sim.strike(Fault::MeasureSteal(AWAY, percent));
+                finish_work(sim)?;
+                let starts = sim.oracle().starts_of(step);
+                let [had, left] = [&starts[..ACTORS], &starts[starts.len() - ACTORS..]]
+                    .map(|round| round.iter().filter(|host| **host == AWAY).count());
+                let kept = if percent < 25 { had..=had } else { 6..=8 };
+                assert!(had > 10 && kept.contains(&left), "{left} of {had} are left with {percent}% stolen");
+                assert_eq!(sim.oracle().acknowledged_calls(), ACTORS * ROUNDS);
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn displaced_actors_spread_out_again_whatever_dies_as_they_move() {
+    const ACTORS: usize = 24;
+    let (library, script, step) = crowd(ACTORS);
     for has_death in [false, true] {
         play(
             |seed| Setup { latecomers: 3, ..Setup::plain(seed, 8) },

@@ -64,13 +64,14 @@ pub(super) struct Favourites {
 
 impl Favourites {
     /// The workers whose favours are to be granted or renewed now. `first_tasks` are those of workers that have run
-    /// nothing else, each with when it was sent.
+    /// nothing else, each with when it was sent. The actors that are `moving` take no calls until they have an image.
     pub fn poll<'a>(
         &mut self,
         now: Time,
         cores: usize,
         actors: impl Iterator<Item = (SessionId, &'a Traffic)> + Clone,
         first_tasks: impl Iterator<Item = (Time, SessionId)>,
+        moving: impl Iterator<Item = SessionId>,
     ) -> Vec<SessionId> {
         if now < self.review_at {
             return Vec::new();
@@ -84,7 +85,7 @@ impl Favourites {
         let slow = actors.filter_map(|(worker, it)| Some((it.straggles_since(now)?, worker))).chain(first_tasks);
         let mut stragglers = Vec::from_iter(slow.filter(|(since, _)| STRAGGLING.contains(&(now - *since))));
         stragglers.sort_unstable();
-        chosen.extend(stragglers.into_iter().take(most).map(|(_, worker)| worker));
+        chosen.extend(stragglers.into_iter().take(most).map(|(_, worker)| worker).chain(moving));
         chosen
     }
 }
@@ -115,7 +116,7 @@ mod tests {
     /// On one core. The actors' workers are numbered from 0, and the tasks' from 100.
     fn chosen(actors: &[Traffic], tasks_since_ms: &[u64]) -> Vec<u64> {
         let tasks = tasks_since_ms.iter().map(|ms| ago(*ms)).zip((100..).map(SessionId));
-        let workers = Favourites::default().poll(NOW, 1, (0..).map(SessionId).zip(actors), tasks);
+        let workers = Favourites::default().poll(NOW, 1, (0..).map(SessionId).zip(actors), tasks, std::iter::empty());
         workers.into_iter().map(|worker| worker.0).collect()
     }
 

@@ -1,4 +1,5 @@
-//! Spreads displaced actors out again once there is room, and takes actors off a machine that stays very slow.
+//! Spreads displaced actors out again once there is room, and takes actors off a machine that stays very slow. A
+//! crowded one whose hypervisor takes much of its time gives up that share of them.
 //!
 //! An actor moves as in a drain: it finishes its calls, takes a checkpoint and is restored elsewhere. That may cost it
 //! what a failure would. So one that has met no failure stays on a sound machine, and so does any whose recovery is more
@@ -25,6 +26,8 @@ const SLOW_PACKING_TIMEOUT: Duration = Duration::from_secs(60);
 /// It is then left alone for this long.
 const RETRY_GAP: Duration = Duration::from_secs(300);
 const MAX_MOVING: usize = 4;
+/// Of those that have met no failure, from a machine that still works. Each pauses for as long as all their images take.
+const MAX_SHED: usize = 2;
 /// Since it last lost its machine.
 const MAX_MOVES: u8 = 4;
 const MAX_CHECKPOINT_BYTES: u64 = 256 << 20;
@@ -57,6 +60,11 @@ fn can_move(shard_log: &ShardLog, work_item: &WorkItem) -> bool {
         && work_item.moves <= MAX_MOVES
         && checkpoint.is_none_or(|blob| blob.size_bytes <= MAX_CHECKPOINT_BYTES)
         && mobility_of(work_item, shard_log.shard) > Mobility::Settled
+}
+
+fn is_shedding(executor: &Executor) -> bool {
+    let local = &executor.worker_pool.local;
+    local.is_robbed() && local.load().strain.is_crowded
 }
 
 impl Rebalancer {
@@ -119,6 +127,7 @@ impl Rebalancer {
         let (count, actors) = match shape.resources.cpu {
             _ if self.has_been_slow(cx.now) => (count, None),
             cpu if cpu > 0 && lacking_cpu > 0 => (count.min(((lacking_cpu + cpu - 1) / cpu) as usize), None),
+            _ if is_shedding(executor) => (count.min(MAX_SHED), Some(load.actors)),
             _ => (count, Some(load.actors)),
         };
         let want = Want { shape, count: count.min(MAX_MOVING) as u32, may_queue: false, spill_batch: None };
@@ -139,11 +148,12 @@ impl Rebalancer {
         let is_wanted = (has_been_slow || is_overfull) && !executor.is_draining;
         let movable = executor.instances.iter().filter(|_| is_wanted).filter_map(|(actor, instance)| {
             let work_item = shard_log.tables().work_item(*actor)?;
-            let may_move = (has_been_slow || local.taken_by(*actor)?.class == Class::DisplacedActor)
-                && !self.staying.contains_key(actor)
-                && !instance.is_leaving()
-                && !instance.is_restoring()
-                && !instance.is_catching_up(work_item);
+            let may_move =
+                (has_been_slow || is_shedding(executor) || local.taken_by(*actor)?.class == Class::DisplacedActor)
+                    && !self.staying.contains_key(actor)
+                    && !instance.is_leaving()
+                    && !instance.is_restoring()
+                    && !instance.is_catching_up(work_item);
             (may_move && can_move(shard_log, work_item)).then(|| (*actor, shape_of(work_item)))
         });
         movable.collect()
