@@ -1317,13 +1317,12 @@ class Recorder:
         path: bytes,
         data: bytes,
         will_sync: bool,
-        is_deferred: bool,
     ) -> tuple[int, int, bytes] | int | None:
         """Saves the `entry`, and has the node make the append. Returns its position, its size and a receipt.
 
         The entry is a site, what to record there, what the node logs if it gives the append back, and whether the step
-        has a marker. If it is given back, this is False or an `errno`. It is True if the append `is_deferred` or the
-        process has gone on from a cut meanwhile, and None if nothing was recorded or asked."""
+        has a marker. If it is given back, this is False or an `errno`. It is True if the process has gone on from a
+        cut meanwhile, and None if nothing was recorded or asked."""
 
     @staticmethod
     def may_append_unrecorded() -> bool:
@@ -1433,10 +1432,46 @@ class Sites:
 
 @final
 class Shim:
-    """Calls the function, once past the guard. It is not bound to instances, and is pickled by its `__qualname__`."""
+    """Calls the function, once past the guard. It is not bound to instances, and is pickled by its `__qualname__`.
 
-    def __new__(cls, function: Callable[..., Any], guard: GeneratorGuard | None = None) -> Shim: ...
+    If it `is_write`, it makes by itself each append that an `AppendRun` has a permit for."""
+
+    def __new__(
+        cls, function: Callable[..., Any], guard: GeneratorGuard | None = None, *, is_write: bool = False
+    ) -> Shim: ...
     def __call__(self, *args: Any, **keywords: Any) -> Any: ...
+
+@final
+class AppendRun:
+    """Defers the appends of one descriptor. See `node_appends.begin_run`."""
+
+    def __new__(
+        cls, descriptor: int, paths: tuple[str, str], sites: tuple[int, int], file: tuple[bytes, int, bool], end: int
+    ) -> AppendRun: ...
+    def may_defer(self, size_bytes: int) -> bool: ...
+    def defer(self, data: bytes, has_marker: bool | None) -> bool:
+        """With None it has no entry. False if it is to be waited for after all."""
+
+    def permit(self, is_first: bool | None) -> None:
+        """The last one needed nothing else, so those like it may do without Python. With None it had no entry."""
+
+    @staticmethod
+    def revoke_permits() -> None: ...
+    def end(self) -> None: ...
+    def take_news(self) -> tuple[int, int, tuple[InputStream, int] | None]:
+        """The bytes deferred since, with entries and without. Then who made the last with an entry, and its end."""
+
+    @staticmethod
+    def take_lines() -> list[tuple[str, bytes, int, int, bytes]]:
+        """What the work item has deferred to logs since: the path, the pickled disk, the inode, a position, bytes."""
+
+    @staticmethod
+    def take_files(input_stream: InputStream) -> list[str]:
+        """Those to which its step has appended without Python. From now on that step's first to any file needs it."""
+
+    @staticmethod
+    def count_without_python() -> int:
+        """Of the thread's step."""
 
 @final
 class Caller:
@@ -2052,7 +2087,6 @@ def read_without_yielding(path: str) -> bytes:
 
 def birth_ns(fd: int) -> int | None: ...
 def inode_of(descriptor: int) -> int | None: ...
-def free_bytes(descriptor: int) -> int: ...
 def image_index(image: Buffer) -> Written: ...
 def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ()) -> list[str]:
     """Names each thing that this machine would need in order to restore the image, and has not."""

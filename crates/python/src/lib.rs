@@ -61,9 +61,7 @@ mod _native {
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
         files::{
-            ChildChanges, ChildMaps, CoveredChanges, FileEntry, OwnFiles,
-            descriptors::{free_bytes, inode_of},
-            loans::Borrowing,
+            ChildChanges, ChildMaps, CoveredChanges, FileEntry, OwnFiles, descriptors::inode_of, loans::Borrowing,
             mapped::ProtectedMaps,
         },
         frames::current_frames,
@@ -77,7 +75,8 @@ mod _native {
         },
         inputs::{
             ClockReader, GeneratorGuard, InputLog, LastingIds, LockOrder, Recorder, Shim, Sites, StepInputStream,
-            Variables, continue_cpu_clocks, hash_none_by_constant, number_plain_objects, watch_cache_fills,
+            Variables, append_runs::AppendRun, continue_cpu_clocks, hash_none_by_constant, number_plain_objects,
+            watch_cache_fills,
         },
         jobs::JobNotes,
         leftovers::Leftovers,

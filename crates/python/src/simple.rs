@@ -8,7 +8,7 @@ use pyo3::types::{PyBool, PyBytes, PyFloat, PyInt, PyList, PyString, PyTuple};
 use pyo3::{IntoPyObjectExt, ffi, prelude::*};
 use upwell_client::pickle_opcodes as op;
 
-const HEADER: [u8; 2] = [op::PROTO, 5];
+pub const HEADER: [u8; 2] = [op::PROTO, 5];
 /// The opcode that makes a tuple of each length.
 const TUPLES: [u8; 4] = [op::EMPTY_TUPLE, op::TUPLE1, op::TUPLE2, op::TUPLE3];
 
@@ -51,7 +51,7 @@ fn write_scalar(value: &Bound<PyAny>, stream: &mut Vec<u8>) -> Option<()> {
     Some(())
 }
 
-fn write_int(number: i128, stream: &mut Vec<u8>) {
+pub fn write_int(number: i128, stream: &mut Vec<u8>) {
     let (opcode, size_bytes) = match number {
         0..=0xff => (op::BININT1, 1),
         0x100..=0xffff => (op::BININT2, 2),

@@ -83,6 +83,14 @@ impl Arguments {
         self.count_and_flag & !ffi::PY_VECTORCALL_ARGUMENTS_OFFSET == 0 && self.names.is_null()
     }
 
+    /// If there are just so many, and all are given by position.
+    #[inline]
+    pub fn exactly<'a, 'py, const N: usize>(&'a self, py: Python<'py>) -> Option<[Borrowed<'a, 'py, PyAny>; N]> {
+        let fits = self.count_and_flag & !ffi::PY_VECTORCALL_ARGUMENTS_OFFSET == N && self.names.is_null();
+        // SAFETY: the caller keeps that many alive.
+        fits.then(|| std::array::from_fn(|at| unsafe { Borrowed::from_ptr(py, *self.values.add(at)) }))
+    }
+
     /// To the function that the slot was made [around](Slot::around).
     #[inline]
     pub fn forward<'py>(self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {

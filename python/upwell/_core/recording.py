@@ -17,7 +17,7 @@ from typing import Any, ParamSpec, TypeVar, cast
 
 from upwell._core import upcalls
 from upwell._core.process import process, thread
-from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Recorder
+from upwell._native import AppendRun, CoveredChanges, Nondeterminism, ProtectedMaps, Recorder
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -62,6 +62,7 @@ _UNRECORDED = "it uses unrecorded()"
 def note_unrecorded(step: bytes) -> None:
     global step_with_unrecorded
     step_with_unrecorded = step
+    AppendRun.revoke_permits()
     if process.actor is None:
         CoveredChanges.note_reading_afresh()
     Nondeterminism.note()

@@ -12,7 +12,7 @@ use rustix::fs::{OFlags, SeekFrom};
 use rustix::process::{Resource, getrlimit};
 use upwell_protocol::TaskId;
 use upwell_protocol::appends::{Append, Appended, FileId, MAX_APPEND_BYTES, Receipt};
-use upwell_protocol::session::Op;
+use upwell_protocol::session::{InputStream, Op};
 use upwell_session::{Answer, Context, Want};
 
 use super::{OwnInputLog, Recorder, Site, StepInputs, unsynced};
@@ -35,7 +35,8 @@ pub struct Handover<'a> {
     /// Unless it is a thread's that belongs to no step.
     pub entry: Option<Entry<'a>>,
     pub will_sync: bool,
-    pub is_deferred: bool,
+    /// If it is deferred, the inode of the file that the node has open for that.
+    pub deferred_to: Option<u64>,
 }
 
 /// What says in the input log that an append has been made.
@@ -46,6 +47,8 @@ pub struct Entry<'a> {
     /// If the append is given back this follows the entry in the log, or replaces it if the append is deferred.
     pub fallback: &'a [u8],
     pub has_marker: bool,
+    /// Where to record that the step uses the outside, if this is its first use and nobody else has seen to that.
+    pub first_use: Option<Site>,
 }
 
 pub enum Handed {
@@ -88,7 +91,7 @@ fn is_stray(state: &State, context: Context) -> bool {
 fn log_entry(
     state: &mut Locked,
     context: Context,
-    Entry { site, bytes, fallback, has_marker }: Entry,
+    Entry { site, bytes, fallback, has_marker, first_use }: Entry,
     is_deferred: bool,
 ) -> Option<(Option<TaskId>, Bytes, Bytes)> {
     let (step, input_stream) = state.session.work().reader(context).filter(|(step, _)| !step.finished)?;
@@ -102,6 +105,10 @@ fn log_entry(
     }
     let (input_log, key) = (&mut state.session.inputs.open(step.id).input_log, (input_stream.id, site));
     input_log.has_marker = has_marker;
+    if let Some(first_use) = first_use {
+        input_log.change_sites.extend([site, first_use]);
+        input_log.record((input_stream.id, first_use), |track| track.record_flag(true));
+    }
     input_log.note_save();
     let in_its_place = is_deferred.then(|| input_log.sequel(key, fallback));
     input_log.record(key, |track| track.record_bytes(bytes));
@@ -112,9 +119,11 @@ fn log_entry(
 impl Recorder<'_> {
     /// Returns once the append is saved and in its file, or has been given back.
     pub fn append(self, host: &impl Host, handover: Handover) -> Result<Handed, Error> {
-        let Handover { descriptor, path, bytes, entry, will_sync, is_deferred } = handover;
+        let Handover { descriptor, path, bytes, entry, will_sync, deferred_to } = handover;
         let is_apt = (1..=MAX_APPEND_BYTES).contains(&bytes.len()) && !OwnInputLog::is_mounted();
-        let (Some(session), Some(file)) = (self.0, is_apt.then(|| identify(descriptor)).flatten()) else {
+        let file = is_apt.then(|| identify(descriptor)).flatten();
+        let file = file.filter(|file| deferred_to.is_none_or(|inode| inode == file.inode));
+        let (Some(session), Some(file), is_deferred) = (self.0, file, deferred_to.is_some()) else {
             return Ok(Handed::Not);
         };
         let (exchange, context) = (&session.submitter.exchange, session.submitter.contexts.get());
@@ -142,6 +151,18 @@ impl Recorder<'_> {
             Some(Answer::Appended(Some(outcome))) => Handed::Answered(outcome),
             _ => Handed::Unanswered,
         })
+    }
+
+    /// The step that the thread has taken, if it is recorded and has nothing of an earlier attempt's left to look at.
+    pub fn step_with_no_past(self) -> Option<TaskId> {
+        let session = self.0.filter(|_| !OwnInputLog::is_mounted() && !Self::is_paused())?;
+        let (state, context) = (session.submitter.exchange.lock().ok()?, session.submitter.contexts.get());
+        let (step, input_stream) = state.session.work().reader(context)?;
+        let has_past = |it: &StepInputs| {
+            it.is_behind() || it.sees_marker || it.input_log.may_be_unsaved || it.input_log.has_unread()
+        };
+        let is_fresh = !step.finished && !state.session.inputs.steps.get(&step.id).is_some_and(has_past);
+        context.step.filter(|_| is_fresh && input_stream == InputStream::MAIN)
     }
 
     /// The worker has made one by itself, and is about to record it.

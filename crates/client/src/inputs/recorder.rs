@@ -194,6 +194,10 @@ impl<'a> Recorder<'a> {
         context.input_stream
     }
 
+    pub(super) fn is_paused() -> bool {
+        IS_PAUSED.get()
+    }
+
     /// Returns whether the thread's recording was paused before.
     pub fn set_paused(is_paused: bool) -> bool {
         stint::end();

@@ -15,7 +15,6 @@ pub fn inode_of(descriptor: RawFd) -> Option<u64> {
 }
 
 /// On the file's disk.
-#[pyfunction]
 pub fn free_bytes(descriptor: RawFd) -> io::Result<u64> {
     let status = exempt(|| rustix::fs::fstatvfs(borrow(descriptor)))?;
     Ok(status.f_bavail.saturating_mul(status.f_frsize))

@@ -295,6 +295,7 @@ impl OwnFiles {
     #[staticmethod]
     fn end_task() {
         children::end_task();
+        crate::inputs::append_runs::end_task();
         notes::take();
         native::end_task();
         cutting::end_task();

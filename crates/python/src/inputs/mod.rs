@@ -1,5 +1,6 @@
 //! The recorder of a worker's inputs, and what stands in for Python's hottest sources of them.
 
+pub mod append_runs;
 mod cache_fills;
 mod clock;
 mod cpu_clocks;
@@ -259,7 +260,6 @@ impl Recorder {
         path: &[u8],
         bytes: &[u8],
         will_sync: bool,
-        is_deferred: bool,
     ) -> PyResult<Bound<'py, PyAny>> {
         let host = Interpreter::new(py);
         if entry.is_some() {
@@ -271,10 +271,10 @@ impl Recorder {
             bytes: bytes.as_bytes(),
             fallback: fallback.as_bytes(),
             has_marker: *has_marker,
+            first_use: None,
         });
-        let handover = Handover { descriptor, path, bytes, entry, will_sync, is_deferred };
-        let append = || recorder().map_or(Ok(Handed::Not), |it| it.append(&host, handover));
-        match if is_deferred { upwell_interpose::exempt(append) } else { append() }.or_raise()? {
+        let handover = Handover { descriptor, path, bytes, entry, will_sync, deferred_to: None };
+        match recorder().map_or(Ok(Handed::Not), |it| it.append(&host, handover)).or_raise()? {
             Handed::Not => Ok(py.None().into_bound(py)),
             Handed::Unanswered | Handed::Deferred => true.into_bound_py_any(py),
             Handed::Answered(Appended::Refused) => false.into_bound_py_any(py),

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pyo3::types::{PyDict, PyTuple};
-use pyo3::{intern, prelude::*};
+use pyo3::{IntoPyObjectExt, intern, prelude::*};
 use upwell_client::{stint, tally};
 use upwell_interpose::Excuse;
 
@@ -71,6 +71,7 @@ impl GeneratorGuard {
 pub struct Shim {
     function: Py<PyAny>,
     guard: Option<Py<GeneratorGuard>>,
+    is_write: bool,
     slot: Slot,
 }
 
@@ -95,6 +96,11 @@ impl Callee for Shim {
 
     #[inline]
     fn call<'py>(&self, py: Python<'py>, arguments: Arguments) -> PyResult<Bound<'py, PyAny>> {
+        if self.is_write
+            && let Some(count) = super::append_runs::write(py, arguments)?
+        {
+            return count.into_bound_py_any(py);
+        }
         self.around(|| arguments.forward(self.function.bind(py)))
     }
 }
@@ -102,10 +108,10 @@ impl Callee for Shim {
 #[pymethods]
 impl Shim {
     #[new]
-    #[pyo3(signature = (function, guard=None))]
-    fn new(function: Bound<'_, PyAny>, guard: Option<Py<GeneratorGuard>>) -> PyResult<Bound<'_, Self>> {
+    #[pyo3(signature = (function, guard=None, *, is_write=false))]
+    fn new(function: Bound<'_, PyAny>, guard: Option<Py<GeneratorGuard>>, is_write: bool) -> PyResult<Bound<'_, Self>> {
         let (py, slot) = (function.py(), Slot::around::<Self>(&function));
-        Shim { function: function.unbind(), guard, slot }.into_object(py)
+        Shim { function: function.unbind(), guard, is_write, slot }.into_object(py)
     }
 
     #[pyo3(signature = (*args, **keywords))]

@@ -199,7 +199,7 @@ impl Nondeterminism {
     }
 
     #[staticmethod]
-    fn look_at_threads(py: Python) -> PyResult<()> {
+    pub fn look_at_threads(py: Python) -> PyResult<()> {
         look_at_code();
         let listener = BEFORE_OUTPUT.lock().take();
         listener.map_or(Ok(()), |listener| listener.call0(py).map(drop))?;

@@ -25,7 +25,7 @@ from typing import NamedTuple
 
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
-from upwell._native import ObjectRef, OwnFiles, adopt
+from upwell._native import AppendRun, ObjectRef, OwnFiles, adopt
 from upwell._worker.replay import contents, disks, owned, rebuilding
 
 _ATTRIBUTE = "user.upwell.lines."
@@ -104,13 +104,20 @@ class _Log:
 _logs: dict[str, _Log] = {}
 
 
+def _all() -> dict[str, _Log]:
+    """With the appends that have been deferred since."""
+    for path, disk, inode, position, data in AppendRun.take_lines():
+        note_bytes(path, pickle.loads(disk), inode, position, data, is_exact=False)
+    return _logs
+
+
 def _log_at(path: str) -> _Log:
     owned.note_use()
-    return _logs.get(path) or _logs.setdefault(path, _Log())
+    return _all().get(path) or _logs.setdefault(path, _Log())
 
 
 def is_empty() -> bool:
-    return not _logs
+    return not _all()
 
 
 def end_task() -> None:
@@ -148,7 +155,7 @@ def _log_in(path: str, inode: int) -> _Log:
 
 
 def note_removal(path: str) -> None:
-    if log := _logs.get(os.path.normpath(path)):
+    if log := _all().get(os.path.normpath(path)):
         log.forget()
 
 
@@ -236,7 +243,7 @@ def _found_bytes(file: io.FileIO, piece: Piece) -> int:
 
 
 def note_reading(path: str) -> None:
-    if _logs and (log := _logs.get(path := os.path.normpath(path))) and not log.is_read:
+    if _all() and (log := _logs.get(path := os.path.normpath(path))) and not log.is_read:
         log.is_read = True
         _displace_if_private(path, log)
 
@@ -257,12 +264,12 @@ def _displace_if_private(path: str, log: _Log) -> None:
 
 
 def is_apart(path: str) -> bool:
-    return bool(_logs) and (log := _logs.get(os.path.normpath(path))) is not None and log.is_apart
+    return bool(_all()) and (log := _logs.get(os.path.normpath(path))) is not None and log.is_apart
 
 
 def view(path: str) -> str:
     """Brings up to date the hidden file of a log from which the work item is apart, and returns its path."""
-    log, hidden = _logs[os.path.normpath(path)], owned.hidden_name(path, owned.work_item_name())
+    log, hidden = _all()[os.path.normpath(path)], owned.hidden_name(path, owned.work_item_name())
     with unrecorded(), contextlib.suppress(FileNotFoundError), io.FileIO(path) as file:
         if os.fstat(file.fileno()).st_ino == log.inode:
             with open(hidden, "wb" if log.shown_bytes is None else "ab") as shown:
@@ -278,7 +285,7 @@ def view(path: str) -> str:
 
 def save(is_at_risk: Callable[[str], bool]) -> dict[str, Saved]:
     """For a checkpoint, which carries the work item's own logs as it does any of its files."""
-    for path, log in list(_logs.items()):
+    for path, log in list(_all().items()):
         log.disk = disks.disk_of(path)
         try:
             status = os.stat(path)
@@ -306,7 +313,7 @@ def refs() -> list[ObjectRef[bytes]]:
 
 
 def load(saved: dict[str, Saved]) -> None:
-    _logs.clear()
+    _all().clear()
     for path, it in saved.items():
         batches = [(adopt(name), size_bytes) for name, size_bytes in it.batches]
         _logs[path] = _Log(it.total_bytes, it.inode, it.disk, it.is_apart, it.is_read, batches, it.pieces)
@@ -326,7 +333,7 @@ def go_on() -> None:
             _log_at(os.path.normpath(path)).inode = os.stat(path).st_ino
             with contextlib.suppress(OSError):
                 os.setxattr(path, _ATTRIBUTE, b"")
-    for path, log in _logs.items():
+    for path, log in _all().items():
         log.shown_bytes = None
         if (log.batches or log.pieces) and log.disk and disks.is_lost(path, log.disk):
             log.inode = 0

@@ -19,7 +19,7 @@ from typing import Any
 
 from upwell._core.process import process, thread
 from upwell._core.recording import excused, recall, record, site_of
-from upwell._native import InputStream, Recorder
+from upwell._native import AppendRun, InputStream, Recorder
 from upwell._worker.replay import children, notices
 
 _MARKER, _LASTING = site_of("marker"), site_of("a lasting change after a marker")
@@ -122,6 +122,10 @@ def _step() -> _Step | None:
         if not (process.actor and process.actor.overlap):
             _steps.clear()
         step = _steps[input_stream.step] = _Step(input_stream)
+        for path in AppendRun.take_files(input_stream):  # It has appended to these already.
+            step.has_lasting = True
+            note_request(path, 0, is_logged=False, asks=False, changes=True, appends=True)
+            note_change(None if AppendRun.count_without_python() > 1 else path, is_done=True)
     step.catch_up()
     return step
 

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 from upwell._core.process import process, thread
 from upwell._core.recording import replayed_aside, site_of
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import AppendRun, Nondeterminism, Recorder
 
 _noticed_in: bytes | None = None
 _compared_in: bytes | None = None
@@ -16,7 +16,7 @@ _is_race_new = False
 """No write has been compared since."""
 _step: bytes | None = None
 _writes = 0
-"""Of that step."""
+"""Of that step, as far as Python has seen them."""
 
 
 def _work_item() -> bytes:
@@ -27,6 +27,11 @@ def note_threads() -> None:
     """Some have run, and the work item has cuts for their sake."""
     global _noticed_in, _is_race_new
     _noticed_in, _is_race_new = _work_item(), True
+    AppendRun.revoke_permits()
+
+
+def may_compare() -> bool:
+    return _work_item() in (_noticed_in, _compared_in)
 
 
 def have_threads_run() -> bool:
@@ -57,6 +62,7 @@ def note_write() -> bool:
     _step, _writes = run.id, _writes + 1 if run.id == _step else 0
     if not ((is_behind := Recorder.has_changes_ahead()) or have_threads_run()):
         return False
-    if is_compared := replayed_aside(site_of("native race", _writes), not is_behind):
+    number = _writes + AppendRun.count_without_python()
+    if is_compared := replayed_aside(site_of("native race", number), not is_behind):
         _compared_in = _work_item()
     return is_compared

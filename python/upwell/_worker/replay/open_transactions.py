@@ -7,7 +7,7 @@ Its rows may then be others, while files and servers keep what they were given t
 from __future__ import annotations
 
 from upwell._core.recording import replayed_aside, site_of
-from upwell._native import OwnFiles, Recorder
+from upwell._native import AppendRun, OwnFiles, Recorder
 from upwell._worker.replay import notices
 
 _CHANGE, _DEED = site_of("a change in a transaction"), site_of("a deed in a transaction")
@@ -22,10 +22,12 @@ _changes: set[int] = set()
 def begin(connection: int) -> None:
     by_connection.setdefault(connection, None)
     OwnFiles.set_in_transaction(True)
+    AppendRun.revoke_permits()
 
 
 def begin_afresh(connection: int, path: str) -> None:
     by_connection[connection] = path
+    AppendRun.revoke_permits()
     _afresh_in[connection] = input_stream.step if (input_stream := Recorder.input_stream()) else None
 
 

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple, TypeVar
 from upwell._core import recording, upcalls
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, replayed_aside, site_of, unrecorded
-from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
+from upwell._native import AppendRun, CoveredChanges, Nondeterminism, ProtectedMaps, Races, Recorder, TaskContext
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
 from upwell._worker.replay import children, disks, escapes, markers, native_races, notices, open_transactions, pids
@@ -54,7 +54,7 @@ _MAX_GAP_S = 0.5
 """In a longer one this machine may have been frozen and given up."""
 _MAX_CAUSES = 8
 """A chain of errors may be a cycle."""
-_TOUCHED = site_of("outside")
+TOUCHED = site_of("outside")
 _CHANGES = site_of("changes in their order")
 
 _logged: tuple[bytes | None, int] = None, 0
@@ -157,11 +157,12 @@ class Request:
         may_be_deferred: bool = False,
     ) -> None:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
+        AppendRun.revoke_permits()  # The next append may end a marker.
         touch(is_for_append=may_be_deferred)
         self._site, self._path = site, path
         if (changes or appends) and not asks:
             Recorder.note_change_site(site)
-            Recorder.note_change_site(_TOUCHED)
+            Recorder.note_change_site(TOUCHED)
         if (changes or appends) and open_transactions.by_connection:
             open_transactions.compare_change(site)
         if markers.is_shown(path):
@@ -390,6 +391,11 @@ def may_write_otherwise() -> bool:
     return has_race or bool(open_transactions.by_connection) or _has_drawn()
 
 
+def takes_writes_as_they_are() -> bool:
+    """Whether there is no such cause just now. Whoever brings one must revoke the permits of runs of appends."""
+    return not (native_races.may_compare() or open_transactions.by_connection or _has_drawn() or Races.has_any())
+
+
 def has_raced() -> bool:
     """Whether the work item's changes may rest on an order that no log has."""
     if children.is_child or not process.is_worker or not Recorder.is_recording():
@@ -501,7 +507,7 @@ def touch(read_bytes: int = 0, *, is_for_append: bool = False) -> None:
     if process.actor and process.actor.background and len(_askers) < 2:
         _askers.add(input_stream.step if (input_stream := Recorder.input_stream()) else None)
     Recorder.confirm_past(is_for_append=is_for_append)
-    Recorder.decide(_TOUCHED, True)  # So that the call's end is looked at.
+    Recorder.decide(TOUCHED, True)  # So that the call's end is looked at.
 
 
 def touch_unrecorded() -> None:

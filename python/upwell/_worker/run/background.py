@@ -7,6 +7,7 @@ import time
 from typing import TYPE_CHECKING, Any
 
 from upwell._core import ref_futures
+from upwell._native import AppendRun
 from upwell._worker.checkpoint.pickle.pickling import first_reducers
 from upwell._worker.checkpoint.pickle.resting import Rest, reduce_threads
 from upwell._worker.concurrency.frames import NotAtRestError
@@ -26,6 +27,7 @@ _SLOW_REPLAY_BYTES = 32 << 20
 
 class Background:
     def __init__(self, session: Session, driver: str, actor: str, past: list[PastTurns], *, is_recorded: bool) -> None:
+        AppendRun.revoke_permits()
         self.turns = Turns(session, driver, actor, past, is_recorded=is_recorded)
         self._saved_at_cpu_s = time.process_time()
         self._has_frames = False

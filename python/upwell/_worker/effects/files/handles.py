@@ -27,7 +27,17 @@ from typing import Any, NamedTuple
 
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
-from upwell._native import CoveredChanges, Nondeterminism, ProtectedMaps, Recorder, birth_ns, inode_of, memory_file
+from upwell._native import (
+    AppendRun,
+    CoveredChanges,
+    InputStream,
+    Nondeterminism,
+    ProtectedMaps,
+    Recorder,
+    birth_ns,
+    inode_of,
+    memory_file,
+)
 from upwell._worker.effects.files import (
     append_marks,
     duplicates,
@@ -131,7 +141,7 @@ def placed_writers() -> list[Handle]:
 
 def appended_bytes(path: str) -> int:
     """By the handles that are still open, with what they are writing just now."""
-    return sum(it._total_bytes + it._unfinished_bytes for it in list(by_descriptor.values()) if it._name == path)
+    return sum(it.count_bytes() + it._unfinished_bytes for it in list(by_descriptor.values()) if it._name == path)
 
 
 def sync_appends(path: str) -> None:
@@ -177,6 +187,7 @@ def note_move(source: str, target: str | None) -> None:
     source = os.path.normpath(source)
     for handle in list(by_descriptor.values()):
         if handle.path and (handle.path + os.sep).startswith(source + os.sep):
+            handle.end_run()
             handle.path = target and os.path.normpath(target) + handle.path[len(source) :]
 
 
@@ -208,7 +219,7 @@ class Handle:
         self._cuts_tried = 0
         self._receipt: bytes | None = None
         """The node's, for the latest append, unless that has been synced."""
-        self._run: node_appends.Run | None = None
+        self._run: AppendRun | None = None
         self._has_appended = False
         self._is_estimated = False
         """Its last append was deferred, so its position leaves out what others have appended."""
@@ -241,6 +252,7 @@ class Handle:
         self._unsure: list[tuple[int, bytes | None]] = []
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
         self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
+        self._unrecorded_bytes = 0
         self._checksums, self._shows_pid = checksums.Checksums(token), False
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
@@ -273,7 +285,7 @@ class Handle:
     def serve(self, raw: io.FileIO) -> None:
         """Puts itself between this object and its file."""
         reference, self.has_object, self.is_trace = weakref.ref(raw), True, False
-        self._run = None
+        self.end_run()
 
         def close_object() -> None:
             if (itself := reference()) is None:  # It is garbage in a cycle, and may be closed more than once.
@@ -299,6 +311,7 @@ class Handle:
     def save(self) -> Any:
         """For a checkpoint, which will open the real file again."""
         self._go_live(may_create=True)
+        self._count_deferred(self._run)
         return self._name, self._flags, self._token, self._total_bytes
 
     @staticmethod
@@ -315,7 +328,8 @@ class Handle:
         self.inode, self._is_real = fstat(self.descriptor).st_ino, self._is_real and not is_gone
         self.path = self.path and owned.find(self.path)
         self.is_lost = self._is_writable and self.path is not None and owned.is_rebuilt(self.path)
-        self._may_have_tail, self._disk, self._run = not self.is_lost, None, None
+        self.end_run()
+        self._may_have_tail, self._disk = not self.is_lost, None
         self._keep_inode()
 
     def spare_later_version(self) -> None:
@@ -476,6 +490,7 @@ class Handle:
 
     def write(self, data: Any) -> int:
         data, self._is_changed = _bytes_of(data), True
+        self._count_deferred(self._run)
         self._unfinished_bytes += len(data)
         try:
             self._shows_pid = self._shows_pid or pids.is_shown_in(data)
@@ -502,6 +517,8 @@ class Handle:
             self._go_live(may_create=True)
             if self._flags & os.O_APPEND and outside.is_stray():
                 return self._note_appended(appends.append(self.descriptor, self._name, data))
+            if self._defer_unrecorded(data):
+                return len(data)
             return self._note_appended(self._append_unrecorded(data) or write(self.descriptor, data))
         if outside.may_write_otherwise():
             self._checksum = zlib.crc32(own_addresses.as_at_first(data), self._checksum)
@@ -514,13 +531,26 @@ class Handle:
         lseek(self.descriptor, len(data), os.SEEK_CUR)
         return len(data)
 
+    def _defer_unrecorded(self, data: Any) -> bool:
+        """For a task's thread that has no input log. Its own write would wait for a save."""
+        run = self._run if owned.is_log(self._flags) else None
+        if not (run and run.may_defer(len(data)) and run.defer(bytes(data), None)):
+            return False
+        self._is_estimated = True
+        self._count_deferred(run)
+        if self._needs_only_deferring():
+            run.permit(None)
+        return True
+
+    def _needs_only_deferring(self) -> bool:
+        """Whoever makes this false must revoke the runs' permits."""
+        is_watched = pids.is_told_to_package or mapped_copies.has_any() or (process.actor and process.actor.background)
+        return self.is_trace and owned.is_log(self._flags) and not (is_watched or self._may_have_tail)
+
     def _append_unrecorded(self, data: Any) -> int:
-        """For a task's thread that has no input log. Its own write would wait for a save. Returns 0 if it must."""
+        """Has the node make one that could not be deferred. Returns 0 if it will not."""
         if not (owned.is_log(self._flags) and self.path and Recorder.may_append_unrecorded()):
             return 0
-        if (run := self._run) and run.may_defer(data) and run.defer(None, self.path, data) is not None:
-            self._is_estimated = True
-            return len(data)
         had_appended, self._has_appended = self._has_appended, True
         disk = self._present_disk() if had_appended else ()
         if not disk or not (made := node_appends.hand_over_unrecorded(self.descriptor, self.path, data)):
@@ -531,7 +561,28 @@ class Handle:
     def _begin_run(self, made: tuple[int, int, bytes]) -> None:
         position, count, self._receipt = made
         end = lseek(self.descriptor, position + count, os.SEEK_SET)
-        self._run = node_appends.Run(self.descriptor, self._present_disk(), self.inode, end)
+        self.end_run()
+        if self.path:
+            file = self._present_disk(), self.inode, owned.is_log(self._flags)
+            self._run = node_appends.begin_run(self.descriptor, (self.path, self._name), self._writes, file, end)
+
+    def end_run(self) -> None:
+        run, self._run = self._run, None
+        if run:
+            run.end()
+            self._count_deferred(run)
+
+    def _count_deferred(self, run: AppendRun | None) -> None:
+        logged_bytes, unrecorded_bytes, last = run.take_news() if run else (0, 0, None)
+        self._unrecorded_bytes += unrecorded_bytes
+        if last:
+            self._written(logged_bytes, last[1], by=last[0])
+            self._logged_bytes = self._total_bytes = self._total_bytes + logged_bytes
+
+    def count_bytes(self) -> int:
+        """Those that are not in `owned.appended` until it is closed."""
+        self._count_deferred(self._run)
+        return self._total_bytes + self._unrecorded_bytes
 
     def _note_appended(self, size_bytes: int) -> int:
         if self._name in owned.appended:
@@ -616,7 +667,7 @@ class Handle:
 
     def _write_once(self, data: Any) -> int:
         """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
-        run = self._run if self._run and self._run.may_defer(data) else None
+        run = self._run if self._run and self._run.may_defer(len(data)) else None
         if run and self._is_in_run() and not (self._may_have_tail or escapes.would_bring_cuts()):
             markers.note_lasting(self._writes, is_logged=False)
             if self._defer(run, data, None):
@@ -630,7 +681,8 @@ class Handle:
             if not request.is_logged:
                 break
             past: _Written = request.outcome()
-            self._is_estimated, self._doubted_from, self._run = type(past) is tuple, None, None
+            self.end_run()
+            self._is_estimated, self._doubted_from = type(past) is tuple, None
             if self._is_estimated:
                 past = self._written(past[0], self.tell() + past[0])._replace(disk=past[1], inode=past[2])  # type: ignore[arg-type]
             # Threads' writes overlap and end in any order, so their totals say nothing. Their bytes have been compared.
@@ -704,17 +756,16 @@ class Handle:
         """Whether an earlier attempt may have made the next append, though the log lacks that."""
         return self._doubted_from is not None or (self._may_have_tail and self._is_in_run())
 
-    def _defer(self, run: node_appends.Run, data: Any, name: str | None) -> bool:
+    def _defer(self, run: AppendRun, data: Any, name: str | None) -> bool:
         """A step may have a marker by the file's `name`."""
         has_marker = outside.prepare_save(name, is_done=True, waits=False)
-        if not self.path or (position := run.defer(self._writes, self.path, data, has_marker=has_marker)) is None:
-            self._run = None
+        if not run.defer(bytes(data), has_marker):
+            self.end_run()
             return False
         self._is_estimated, self._replayed_line = True, b""
-        if owned.is_log(self._flags):
-            logs.note_bytes(self.path, self._present_disk(), self.inode, position, bytes(data), is_exact=False)
-        self._written(len(data), position + len(data))
-        self._logged_bytes = self._total_bytes = self._total_bytes + len(data)
+        self._count_deferred(run)
+        if self._needs_only_deferring() and outside.takes_writes_as_they_are():
+            run.permit(name is not None)
         return True
 
     def _was_given_back_in_vain(self, request: Request, data: Any) -> bool:
@@ -734,7 +785,8 @@ class Handle:
             return 0
         # A reader's position would be only an estimate.
         syncs = not (self._is_in_run() or (self._has_appended and owned.is_log(self._flags)))
-        self._run, self._has_appended = None, True
+        self.end_run()
+        self._has_appended = True
         intent = fstat(self.descriptor).st_size, len(data), disk, self.inode
         name = None if self._is_in_run() else self._name
         made = node_appends.hand_over(request, intent, self.descriptor, self.path, data, name, syncs=syncs)
@@ -779,11 +831,12 @@ class Handle:
     def sync(self) -> bool:
         """Returns whether the log had appends that it can now let go of."""
         self._find_position()
-        receipt, self._receipt, self._run = self._receipt, None, None
+        self.end_run()
+        receipt, self._receipt = self._receipt, None
         disks.sync(self.descriptor)
         if receipt:
             for other in [it for it in list(by_descriptor.values()) if it.inode == self.inode]:
-                other._run = None  # The node may close the file now.
+                other.end_run()  # The node may close the file now.
             Recorder.note_synced(receipt)
         return bool(receipt)
 
@@ -825,9 +878,9 @@ class Handle:
         if self.path and owned.is_log(self._flags) and self._present_disk():
             logs.note(self.path, inode, max(self.tell() - size_bytes, 0), size_bytes)
 
-    def _is_in_run(self) -> bool:
+    def _is_in_run(self, by: InputStream | None = None) -> bool:
         """A step's first append is not. It is synced at once, and so is the file's name."""
-        return bool(self.is_trace and self._last and self._last[0] == _writer())
+        return bool(self.is_trace and self._last and self._last[0] == _writer(by))
 
     def _is_in_tail(self, data: Any) -> bool:
         """Whether an earlier attempt made this append, which the log lacks. A power cut may spare only the mark."""
@@ -888,11 +941,12 @@ class Handle:
             if is_append:
                 append_marks.unmark(self.descriptor, writer)
 
-    def _written(self, count: int, end: int | None = None) -> _Written:
+    def _written(self, count: int, end: int | None = None, *, by: InputStream | None = None) -> _Written:
         """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
-        token, total_bytes = self._last[1][:2] if self._last and self._is_in_run() else (self._token, self._total_bytes)
+        last = self._last if self._is_in_run(by) else None
+        token, total_bytes = last[1][:2] if last else (self._token, self._total_bytes)
         written = _Written(token, total_bytes + count, count, end or self.tell(), self._present_disk(), self.inode)
-        self._last = _writer(), written
+        self._last = _writer(by), written
         return written
 
     def _was_appended(self, data: Any, size_bytes: int) -> bool:
@@ -1032,7 +1086,8 @@ class Handle:
         if by_descriptor.get(self.descriptor) is self:
             del by_descriptor[self.descriptor]
         self.descriptor, *self._heirs = heirs
-        self.has_object, self.is_trace, self._run = False, False, None
+        self.end_run()
+        self.has_object = self.is_trace = False
         by_descriptor[self.descriptor] = self
         _inherited.add(self)
         maps.call_after_waits(catch_up)
@@ -1053,8 +1108,9 @@ class Handle:
     def _forget(self) -> None:
         for noted in _inherited, _lagging, _vouched_for:
             noted.discard(self)
+        self.end_run()
         if by_descriptor.get(self.descriptor) is self:
-            self._note_appended(self._total_bytes)
+            self._note_appended(self.count_bytes())
             del by_descriptor[self.descriptor]
 
     def status(self) -> os.stat_result:
@@ -1219,8 +1275,8 @@ def _mark_name(token: int) -> str:
     return f"user.upwell.{token:x}"
 
 
-def _writer() -> int:
-    return _writer_of((input_stream := Recorder.input_stream()) and (input_stream.step, input_stream.id))
+def _writer(by: InputStream | None = None) -> int:
+    return _writer_of((input_stream := by or Recorder.input_stream()) and (input_stream.step, input_stream.id))
 
 
 _writer_of = functools.lru_cache(64)(site_of)

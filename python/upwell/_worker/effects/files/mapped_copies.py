@@ -11,7 +11,7 @@ from typing import Any
 
 from upwell._core.process import thread
 from upwell._core.recording import unrecorded
-from upwell._native import ProtectedMaps, Recorder, birth_ns, open_descriptors
+from upwell._native import AppendRun, ProtectedMaps, Recorder, birth_ns, open_descriptors
 from upwell._worker.effects.files import maps
 
 _copies: dict[int, tuple[str, int]] = {}
@@ -20,6 +20,7 @@ _copies: dict[int, tuple[str, int]] = {}
 
 def note(inode: int, path: str, born_ns: int) -> None:
     _copies[inode] = path, born_ns
+    AppendRun.revoke_permits()
 
 
 def has_any() -> bool:

@@ -18,7 +18,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from upwell._core.recording import excused, replayed, site_of, unrecorded
-from upwell._native import Nondeterminism, Recorder, birth_ns
+from upwell._native import Nondeterminism, Recorder, Shim, birth_ns
 from upwell._worker.effects.files import (
     buffers,
     changes,
@@ -85,7 +85,7 @@ def install() -> None:
     raw_files.replace_init(_open_raw)
     os.supports_dir_fd.add(sites.replace(os, "open", _open_bare))
     for name, use in _USES.items():
-        sites.replace(os, name, _by_handle(getattr(os, name), use))
+        sites.replace(os, name, Shim(_by_handle(getattr(os, name), use), is_write=name == "write"))
     real_close = os.close
     sites.replace(os, "close", _by_handle(real_close, lambda it: it.close(lambda: real_close(it.descriptor))))
     sites.replace(os, "fstat", _status)
@@ -258,7 +258,8 @@ def past_contents(frame: FrameType, author: Author, path: str) -> bytes | None:
 
 
 def _fresh(descriptor: int) -> int:
-    handles.by_descriptor.pop(descriptor, None)
+    if stale := handles.by_descriptor.pop(descriptor, None):
+        stale.end_run()
     return descriptor
 
 

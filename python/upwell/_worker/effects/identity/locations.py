@@ -11,7 +11,7 @@ from typing import Any
 
 from upwell._core import recording
 from upwell._core.recording import locate, told
-from upwell._native import ChildChanges, Nondeterminism, Recorder
+from upwell._native import AppendRun, ChildChanges, Nondeterminism, Recorder
 from upwell._worker.effects.identity import thread_ids
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
@@ -111,6 +111,7 @@ def _record(name: str, module: Any) -> None:
         may_show &= frame.f_code.co_filename not in pids.file_namers
         if may_show and Recorder.is_recording() and not sites.is_importing(frame):
             pids.is_told_to_package = True
+            AppendRun.revoke_permits()
             Nondeterminism.note()
         return pids.for_library()
 
