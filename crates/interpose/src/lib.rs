@@ -33,7 +33,7 @@ pub use self::platform::{
     hold_handlers, is_accounted_for, is_caught, is_claimed, is_exempt, is_exposed, is_in_handler, is_installed,
     is_recorded_caller, is_rewritten, is_unknown, is_up, mark_as_closed, mark_as_output, mark_as_recorded,
     mark_as_sink, may_use_engine, note_secret, obstacle, prepare, prompt, read_memory, resume_wait, sends_to_client,
-    set_claimed, set_excuse, shares_data, start, suspend_watch, take_look, take_secret, watch_for_secrets,
+    set_claimed, set_excuse, shares_data, start, suspend_watch, synchronise, take_look, take_secret, watch_for_secrets,
 };
 pub use self::report::{
     Cause, cause, count, note, set_listener, take, take_descriptor_change, take_draw, take_threads,

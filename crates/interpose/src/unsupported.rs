@@ -34,6 +34,10 @@ pub fn is_caught() -> bool {
 
 pub fn start() {}
 
+pub fn synchronise<T>(_has_deadline: bool, work: impl FnOnce() -> T) -> T {
+    work()
+}
+
 pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
     work()
 }

@@ -129,6 +129,16 @@ pub fn exempt<T>(work: impl FnOnce() -> T) -> T {
     Thread::current().exempt(work)
 }
 
+/// For a call of the C library's that only waits on a futex of this process, or wakes its waiters. It is caught only if
+/// the net might have something to do, as with a deadline that it must correct.
+#[inline]
+pub fn synchronise<T>(has_deadline: bool, work: impl FnOnce() -> T) -> T {
+    let thread = Thread::current();
+    let is_skewed = || [false, true].into_iter().any(|is_wall| clocks::correction_ns(thread, is_wall) != 0);
+    let is_followed = thread.is_foreign.get() || signals::may_postpone_any() || (has_deadline && is_skewed());
+    if is_followed { work() } else { thread.exempt(work) }
+}
+
 /// Whether the thread is in one of the program's signal handlers, or has left one by a jump.
 pub fn is_in_handler() -> bool {
     Thread::current().is_in_handler.get()

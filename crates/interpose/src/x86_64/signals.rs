@@ -33,6 +33,7 @@ type Action = [usize; 4];
 /// The program's, by the signal's number.
 static HANDLERS: [AtomicUsize; SIGNALS + 1] = [const { AtomicUsize::new(0) }; SIGNALS + 1];
 static MAY_BE_POSTPONED: [AtomicBool; SIGNALS + 1] = [const { AtomicBool::new(false) }; SIGNALS + 1];
+static HAS_HAD_POSTPONABLE: AtomicBool = AtomicBool::new(false);
 /// The flags in which the kernel's action differs from the program's for that.
 static CHANGED_FLAGS: [AtomicUsize; SIGNALS + 1] = [const { AtomicUsize::new(0) }; SIGNALS + 1];
 static PROGRAMS_SIGSYS: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4];
@@ -97,6 +98,7 @@ fn swap_programs(signal: usize, mut new: Option<Action>) -> (i64, Action) {
         // Its details must be kept, and its action must last until it has run.
         let kernels = if may_wait { (*flags | libc::SA_SIGINFO as usize) & !RESETS } else { *flags };
         MAY_BE_POSTPONED[signal].store(may_wait, SeqCst);
+        HAS_HAD_POSTPONABLE.fetch_or(may_wait, SeqCst);
         CHANGED_FLAGS[signal].store(std::mem::replace(flags, kernels) ^ kernels, SeqCst);
         earlier = HANDLERS[signal].swap(std::mem::replace(handler, wrapper_address()), SeqCst);
     }
@@ -105,6 +107,12 @@ fn swap_programs(signal: usize, mut new: Option<Action>) -> (i64, Action) {
         (old[0], old[1]) = (earlier, old[1] ^ changed_flags);
     }
     (result, old)
+}
+
+/// Such a handler can tell that its thread is only waiting if the call has been caught.
+#[inline]
+pub fn may_postpone_any() -> bool {
+    HAS_HAD_POSTPONABLE.load(SeqCst)
 }
 
 /// The engine's own handlers pass on what is not theirs.

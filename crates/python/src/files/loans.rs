@@ -14,6 +14,7 @@ use std::{io, mem, ptr};
 use libc::{pthread_cond_t, pthread_mutex_t, sem_t, timespec};
 use pyo3::{ffi, prelude::*, types::PyTuple};
 use rustix::thread::futex;
+use upwell_interpose::synchronise;
 
 /// The names of the threads that may always borrow. Those that they start inherit them.
 const BORROWERS: [&str; 3] = ["upwell-cuts", "upwell-files", "upwell-image"];
@@ -128,9 +129,12 @@ pub fn is_deadlocked() -> bool {
     is_any_open() && BLOCKED_BORROWERS.load(SeqCst) > 0 && LOOKS.fetch_add(1, SeqCst) >= LOOKS_FOR_DEADLOCK
 }
 
+fn has_borrowers_name() -> bool {
+    rustix::thread::name().is_ok_and(|name| BORROWERS.iter().any(|it| it.as_bytes() == name.as_bytes()))
+}
+
 fn may_borrow() -> bool {
-    let is_listed = |name: CString| BORROWERS.iter().any(|it| it.as_bytes() == name.as_bytes());
-    PERMITS.get() > 0 || rustix::thread::name().is_ok_and(is_listed)
+    PERMITS.get() > 0 || has_borrowers_name()
 }
 
 /// A fork has no net, and no lender.
@@ -161,7 +165,13 @@ unsafe fn await_turn(mutex: *mut pthread_mutex_t, condition: *mut pthread_cond_t
     }
 }
 
-/// These four take the place of the `real` ones.
+/// These five take the place of the `real` ones, and spare the interpreter a trap for each futex. This one is for those
+/// that unlock, signal or post.
+pub unsafe extern "C" fn wake(what: usize, _: usize, _: usize, real: unsafe extern "C" fn(usize) -> c_int) -> c_int {
+    // SAFETY: it is the interpreter's own call.
+    synchronise(false, || unsafe { real(what) })
+}
+
 pub unsafe extern "C" fn lock(
     mutex: *mut pthread_mutex_t,
     _: usize,
@@ -169,7 +179,7 @@ pub unsafe extern "C" fn lock(
     real: unsafe extern "C" fn(*mut pthread_mutex_t) -> c_int,
 ) -> c_int {
     // SAFETY: it is the interpreter's own call.
-    unsafe { (real(mutex), await_turn(mutex, ptr::null_mut())).0 }
+    unsafe { (synchronise(false, || real(mutex)), await_turn(mutex, ptr::null_mut())).0 }
 }
 
 pub unsafe extern "C-unwind" fn timed_wait(
@@ -179,7 +189,7 @@ pub unsafe extern "C-unwind" fn timed_wait(
     real: unsafe extern "C-unwind" fn(*mut pthread_cond_t, *mut pthread_mutex_t, *const timespec) -> c_int,
 ) -> c_int {
     // SAFETY: it is the interpreter's own call.
-    let result = unsafe { (real(condition, mutex, deadline), await_turn(mutex, condition)).0 };
+    let result = unsafe { (synchronise(true, || real(condition, mutex, deadline)), await_turn(mutex, condition)).0 };
     let has_timed_out = result == libc::ETIMEDOUT;
     if super::protected::handle_wait(has_timed_out, may_borrow) == has_timed_out { result } else { 0 }
 }
@@ -201,10 +211,15 @@ pub unsafe extern "C-unwind" fn semaphore_wait(
     _: usize,
     real: unsafe extern "C-unwind" fn(*mut sem_t) -> c_int,
 ) -> c_int {
-    let count = u32::from(may_borrow());
+    thread_local! {
+        static WAS_NAMED: bool = has_borrowers_name();
+    }
+    let count = u32::from(PERMITS.get() > 0 || WAS_NAMED.with(|it| *it));
     BLOCKED_BORROWERS.fetch_add(count, SeqCst);
     // SAFETY: it is the interpreter's own call.
-    let result = unsafe { real(semaphore) };
+    let wait = || unsafe { real(semaphore) };
+    // A thread that keeps the interpreter may have to lend it.
+    let result = if has_interpreter() { wait() } else { synchronise(false, wait) };
     BLOCKED_BORROWERS.fetch_sub(count, SeqCst);
     (count > 0).then(|| LOOKS.store(0, SeqCst));
     result

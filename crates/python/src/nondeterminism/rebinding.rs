@@ -123,7 +123,12 @@ static STUBS: &[Stub] = &[
     replacement!(c"pthread_mutex_trylock", shared_mutexes::enter::<1>, shared_mutexes::REAL[1]),
     replacement!(c"pthread_mutex_timedlock", shared_mutexes::enter::<2>, shared_mutexes::REAL[2]),
     replacement!(c"pthread_mutex_clocklock", shared_mutexes::enter::<3>, shared_mutexes::REAL[3]),
-    replacement!(c"pthread_mutex_unlock", shared_mutexes::enter::<4>, shared_mutexes::REAL[4]),
+    apart_for_interpreter!(
+        loans::wake,
+        replacement!(c"pthread_mutex_unlock", shared_mutexes::enter::<4>, shared_mutexes::REAL[4])
+    ),
+    apart_for_interpreter!(loans::wake, unchanged!(c"pthread_cond_signal")),
+    apart_for_interpreter!(loans::wake, unchanged!(c"sem_post")),
     replacement!(c"wait4", child_waits::wait4, child_waits::WAIT4),
     replacement!(c"waitid", child_waits::waitid, child_waits::WAITID),
     replacement!(c"wait3", child_waits::wait3),
