@@ -400,7 +400,7 @@ class Run:
         """Empty for a call."""
 
     @property
-    def gpus(self) -> list[int]:
+    def gpus(self) -> tuple[int, ...]:
         """Indices among the node's GPUs. A process is never given others than its first."""
 
     @property

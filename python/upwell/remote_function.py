@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
 from upwell._core import environments
 from upwell._core.code import Code, name_of
-from upwell._core.process import Attachment, process
+from upwell._core.process import Attachment, process, thread
 from upwell._core.sources import storing
 from upwell._core.submission import Remote, has_handles, needs_handles, pack, submit_many
-from upwell._native import Recipe
+from upwell._native import Recipe, pickle_simple
 from upwell._remote import extras, option_parsing, placement
 from upwell._remote.signature import Signature, parameters_of
 
@@ -39,16 +40,20 @@ class RemoteFunction(Remote):
 
         Arguments are snapshotted now. One that is a ref is replaced by its value; refs inside others stay refs.
         """
-        self._signature.check(args, kwargs)
-        attachment = storing.attached_for_new_job()
+        if kwargs or len(args) not in self._signature.good_shapes:
+            self._signature.check(args, kwargs)
+        attachment = thread.attachment if process.is_worker and not process.script else None
+        if attachment is None or sys.path != storing.workers_path:
+            attachment = storing.attached_for_new_job()
         prepared = self._prepared
         if prepared is None or prepared[0] != attachment.program.token or prepared[1] != storing.revision:
             prepared = self._prepared = attachment.program.token, storing.revision, self._recipe(attachment)
-        payload, needs = pack(self.__name__, args, kwargs)
         # Were such a task run anew for a little nondeterminism in its arguments, its calls would be applied twice.
-        is_like_a_call = process.is_worker and (
-            self._code.reaches_actors or has_handles(payload) or needs_handles(needs)
-        )
+        is_like_a_call = process.is_worker and self._code.reaches_actors
+        if not kwargs and (simple := pickle_simple(args)):
+            return attachment.session.submit(prepared[2], simple, [], is_like_a_call)
+        payload, needs = pack(self.__name__, args, kwargs)
+        is_like_a_call = is_like_a_call or (process.is_worker and (has_handles(payload) or needs_handles(needs)))
         return attachment.session.submit(prepared[2], payload, needs, is_like_a_call)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
-use pyo3::types::{PyBytes, PyString};
+use pyo3::types::{PyBytes, PyString, PyTuple};
 use pyo3::{IntoPyObjectExt, intern, prelude::*};
 use upwell_client::{Delivery, Inputs, Order, Session};
-use upwell_protocol::{Kind, Spec, session};
+use upwell_protocol::{CallerId, Kind, ObjectId, Spec, session};
 
 use crate::text::{Amounts, amounts_of};
 use crate::{host::OrRaise, payload, refs::id_bytes};
@@ -21,9 +21,7 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
         Order::Run(mut run, values) => {
             ARGS_BYTES.fetch_add(run.spec.args.len() as u64, Relaxed);
             let Inputs { code, args, values } = Inputs::sort(Arc::make_mut(&mut run.spec), values).or_raise()?;
-            let unopened = Mutex::new(Some((args, values)));
-            let (finished, replaying) = (run.finished.into(), run.replaying.into());
-            Run { client: client.clone(), run, finished, replaying, code, unopened }.into_bound_py_any(py)
+            Run::new(py, client.clone(), run, code, (args, values))?.into_bound_py_any(py)
         }
         Order::Restore { spec, checkpoint, gpus, has_retained_log } => {
             let unopened = Mutex::new(Some(checkpoint));
@@ -44,43 +42,94 @@ pub fn to_python<'py>(py: Python<'py>, client: &Arc<Session>, order: Order) -> P
     }
 }
 
+/// Python reads a field that is an object already with no call, so those that every step asks for are.
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Run {
+    #[pyo3(get)]
+    kind: Py<PyString>,
+    #[pyo3(get)]
+    id: Py<PyBytes>,
+    #[pyo3(get)]
+    label: Py<PyString>,
+    #[pyo3(get)]
+    driver: Py<PyString>,
+    #[pyo3(get)]
+    code_id: Py<PyAny>,
+    #[pyo3(get)]
+    gpus: Py<PyTuple>,
+    #[pyo3(get)]
+    manner: Py<PyAny>,
+    #[pyo3(get)]
+    max_retries: Py<PyAny>,
+    #[pyo3(get)]
+    deterministic: Py<PyAny>,
+    #[pyo3(get)]
+    is_rerun: Py<PyAny>,
     client: Arc<Session>,
     run: session::Run,
     /// These change when the step goes on in a restored process.
     finished: AtomicBool,
     replaying: AtomicBool,
     code: Option<Delivery>,
-    unopened: Mutex<Option<(Delivery, Vec<Delivery>)>>,
+    unopened: Mutex<Option<Given>>,
 }
 
+/// The arguments, and the values of the refs among them.
+type Given = (Delivery, Vec<Delivery>);
 type Opened<'py> = (Bound<'py, PyString>, u32, Bound<'py, PyAny>, Vec<Bound<'py, PyAny>>);
 
-/// Python caches the lookup of a method by the identity of its name, so a series of like calls shares one string.
-fn shared_label<'py>(py: Python<'py>, label: &str) -> Bound<'py, PyString> {
-    static LAST: Mutex<Option<Py<PyString>>> = Mutex::new(None);
-    let mut last = LAST.lock();
-    last.take_if(|last| last.bind(py) != label);
-    last.get_or_insert_with(|| PyString::new(py, label).unbind()).bind(py).clone()
+/// A series of like steps shares one object. Python caches the lookup of a method by the identity of its name.
+struct Latest<K, T>(Mutex<Option<(K, Py<T>)>>);
+
+impl<K: PartialEq + Clone, T> Latest<K, T> {
+    fn get<'py>(&self, py: Python<'py>, key: &K, make: impl FnOnce() -> Bound<'py, T>) -> Py<T> {
+        let mut latest = self.0.lock();
+        latest.take_if(|(known, _)| known != key);
+        latest.get_or_insert_with(|| (key.clone(), make().unbind())).1.clone_ref(py)
+    }
+}
+
+impl Run {
+    fn new(
+        py: Python,
+        client: Arc<Session>,
+        run: session::Run,
+        code: Option<Delivery>,
+        given: Given,
+    ) -> PyResult<Self> {
+        static LABEL: Latest<String, PyString> = Latest(Mutex::new(None));
+        static DRIVER: Latest<CallerId, PyString> = Latest(Mutex::new(None));
+        static CODE: Latest<ObjectId, PyBytes> = Latest(Mutex::new(None));
+        let (spec, extras) = (&run.spec, run.spec.extra_options.as_ref());
+        let kind = match spec.kind {
+            Kind::Actor(..) => intern!(py, "constructor"),
+            Kind::Call(_) => intern!(py, "call"),
+            _ => intern!(py, "task"),
+        };
+        let code_id = code.as_ref().map(|_| CODE.get(py, &spec.needs[0], || id_bytes(py, spec.needs[0])));
+        Ok(Run {
+            kind: kind.clone().unbind(),
+            id: id_bytes(py, spec.id.result(0)).unbind(),
+            label: LABEL.get(py, &spec.label, || PyString::new(py, &spec.label)),
+            driver: DRIVER.get(py, &spec.driver, || PyString::new(py, &spec.driver.to_string())),
+            code_id: code_id.into_py_any(py)?,
+            gpus: PyTuple::new(py, &run.gpus)?.unbind(),
+            manner: extras.map(|it| &it.manner[..]).filter(|it| !it.is_empty()).into_py_any(py)?,
+            max_retries: spec.demand().map(|it| it.max_retries).or_else(|| extras?.max_call_retries).into_py_any(py)?,
+            deterministic: spec.deterministic.into_py_any(py)?,
+            is_rerun: spec.id.is_rerun().into_py_any(py)?,
+            finished: run.finished.into(),
+            replaying: run.replaying.into(),
+            unopened: Mutex::new(Some(given)),
+            client,
+            run,
+            code,
+        })
+    }
 }
 
 #[pymethods]
 impl Run {
-    #[getter]
-    fn kind<'py>(&self, py: Python<'py>) -> &Bound<'py, PyString> {
-        match self.run.spec.kind {
-            Kind::Actor(..) => intern!(py, "constructor"),
-            Kind::Call(_) => intern!(py, "call"),
-            _ => intern!(py, "task"),
-        }
-    }
-
-    #[getter]
-    fn id<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
-        id_bytes(py, self.run.spec.id.result(0))
-    }
-
     #[getter]
     fn actor_id<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyBytes>> {
         match self.run.spec.kind {
@@ -91,49 +140,13 @@ impl Run {
     }
 
     #[getter]
-    fn max_retries(&self) -> Option<u32> {
-        let spec = &self.run.spec;
-        spec.demand().map(|demand| demand.max_retries).or_else(|| spec.extra_options.as_ref()?.max_call_retries)
-    }
-
-    #[getter]
-    fn driver(&self) -> String {
-        self.run.spec.driver.to_string()
-    }
-
-    #[getter]
     fn resources(&self) -> Amounts {
         demanded(&self.run.spec)
     }
 
     #[getter]
-    fn gpus(&self) -> Vec<u32> {
-        self.run.gpus.clone()
-    }
-
-    #[getter]
-    fn manner(&self) -> Option<&[u8]> {
-        self.run.spec.extra_options.as_ref().map(|extras| &extras.manner[..]).filter(|manner| !manner.is_empty())
-    }
-
-    #[getter]
-    fn label(&self) -> &str {
-        &self.run.spec.label
-    }
-
-    #[getter]
     fn may_crash(&self) -> bool {
         self.run.deferrable
-    }
-
-    #[getter]
-    fn deterministic(&self) -> bool {
-        self.run.spec.deterministic
-    }
-
-    #[getter]
-    fn is_rerun(&self) -> bool {
-        self.run.spec.id.is_rerun()
     }
 
     #[getter]
@@ -151,11 +164,6 @@ impl Run {
         self.replaying.store(again.replaying(), Relaxed);
     }
 
-    #[getter]
-    fn code_id<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
-        self.code.as_ref().map(|_| id_bytes(py, self.run.spec.needs[0])).ok_or_else(no_code)
-    }
-
     fn code<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         payload::to_python(py, self.client.open_code(self.code.clone().ok_or_else(no_code)?).or_raise()?)
     }
@@ -163,7 +171,7 @@ impl Run {
     fn open<'py>(&self, py: Python<'py>) -> PyResult<Opened<'py>> {
         let (args, values) = self.unopened.lock().take().ok_or_else(opened_already)?;
         let values = values.into_iter().map(|value| open(py, &self.client, value)).collect::<PyResult<_>>()?;
-        Ok((shared_label(py, &self.run.spec.label), self.run.spec.returns, open(py, &self.client, args)?, values))
+        Ok((self.label.bind(py).clone(), self.run.spec.returns, open(py, &self.client, args)?, values))
     }
 }
 

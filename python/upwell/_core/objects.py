@@ -11,7 +11,7 @@ from upwell._core.ids import TaskID
 from upwell._core.process import attached, process, thread
 from upwell._core.serialization import dumps, unpicklable
 from upwell._core.submission import note_put
-from upwell._native import ObjectRef, unpickle_all
+from upwell._native import ObjectRef, unpickle_all, unpickle_simple
 from upwell.exceptions import GetTimeoutError
 
 if TYPE_CHECKING:
@@ -47,7 +47,10 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
         return process.mender.wait(lambda: get(object_refs, timeout=timeout))
     single = type(object_refs) is ObjectRef
     if single and timeout is None:
-        return value_of(attached().session.get_one(object_refs))
+        payload = (thread.attachment or process.attachment or attached()).session.get_one(object_refs)
+        if type(payload) is bytes and (value := unpickle_simple(payload)) is not NotImplemented:
+            return value
+        return value_of(payload)
     if not single and not isinstance(object_refs, list):
         if isinstance(object_refs, ObjectRefGenerator):
             return object_refs

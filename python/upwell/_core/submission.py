@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from upwell._core.classes import Source
 from upwell._core.process import attached, process
 from upwell._core.serialization import dumps, read, unpicklable
-from upwell._native import Batch, ObjectRef, pickle_simple
+from upwell._native import Batch, ObjectRef, pickle_simple, unpickle_simple
 from upwell.exceptions import RaySystemError
 
 if TYPE_CHECKING:
@@ -65,6 +65,8 @@ def pack(label: str, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[Out
 
 def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, Any]]:
     try:
+        if type(payload) is bytes and type(simple := unpickle_simple(payload)) is tuple:
+            return simple, {}
         call: Any = read(payload, Source.ARGUMENT) if payload else ()  # The engine itself calls an actor's hooks.
         if type(call) is tuple:
             for value in call:  # For a few arguments, a loop takes a third of the time of a `map`.

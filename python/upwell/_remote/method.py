@@ -9,11 +9,11 @@ from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
 from upwell._core.generators import ObjectRefGenerator
-from upwell._core.process import attached, process
+from upwell._core.process import attached, process, thread
 from upwell._core.sources import storing, writes
 from upwell._core.submission import Remote, pack, submit_many
 from upwell._core.weak import WeakRef, strong
-from upwell._native import ObjectRef, Recipe
+from upwell._native import ObjectRef, Recipe, pickle_simple
 from upwell._remote import extras, option_parsing
 from upwell._remote.interface import Method
 from upwell.exceptions import PendingCallsLimitExceeded
@@ -64,11 +64,13 @@ class ActorMethod(Remote):
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
-        self._method.signature.check(args, kwargs)
-        payload, needs = pack(self._name, args, kwargs)
+        if kwargs or len(args) not in self._method.signature.good_shapes:
+            self._method.signature.check(args, kwargs)
+        simple = not kwargs and pickle_simple(args)
+        payload, needs = (simple, []) if simple else pack(self._name, args, kwargs)
         if writes.named:
             storing.note_writes_of_commands()
-        return attached().session.submit(self._recipe or self._make_recipe(), payload, needs)
+        return (thread.attachment or attached()).session.submit(self._recipe or self._make_recipe(), payload, needs)
 
     def remote_many(self, /, *iterables: Iterable[Any], **kwargs: Any) -> list[Any]:
         """Like `map(method.remote, *iterables)`, with one wait for the log. Every call gets the same `kwargs`."""

@@ -28,11 +28,12 @@ class Signature:
     def __init__(self, label: str, parameters: Parameters) -> None:
         self.label = label
         self._parameters = parameters
-        self._good_shapes: set[object] = set()
+        self.good_shapes: set[object] = set()
+        """That of a call with no keywords is its number of arguments."""
 
     def check(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         shape = (len(args), *kwargs) if kwargs else len(args)
-        if shape in self._good_shapes or self._parameters is None:
+        if shape in self.good_shapes or self._parameters is None:
             return
         make: Any = inspect.Parameter
         parameters = [
@@ -42,8 +43,8 @@ class Signature:
             inspect.Signature(parameters).bind(*args, **kwargs)
         except TypeError as error:
             raise TypeError(f"{self.label}(): {error}") from None
-        if len(self._good_shapes) < _SHAPES_LIMIT:
-            self._good_shapes.add(shape)
+        if len(self.good_shapes) < _SHAPES_LIMIT:
+            self.good_shapes.add(shape)
 
     def __reduce__(self) -> tuple[Any, ...]:
         # Without the shapes, so that a pickle does not depend on what this process has called.

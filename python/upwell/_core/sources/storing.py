@@ -39,7 +39,8 @@ _written: dict[str, bytes | None] = {}
 _outline = Outline()
 _unhandled: Change | None = None
 """The least that has changed since the last submission, if a look is due."""
-_workers_path: list[str] = []
+workers_path: list[str] = []
+"""As of a worker's last submission. While that is `sys.path`, a task has nothing to catch up with."""
 revision = 0
 """Rises whenever code that is stored already must be sent again, with more sources or a longer path."""
 
@@ -49,9 +50,9 @@ def attached_for_new_job() -> Attachment:
     global revision
     attachment = attached()
     if process.is_worker:
-        if sys.path != _workers_path:
-            revision += list(dict.fromkeys(sys.path)) != list(dict.fromkeys(_workers_path))
-            _workers_path[:] = sys.path
+        if sys.path != workers_path:
+            revision += list(dict.fromkeys(sys.path)) != list(dict.fromkeys(workers_path))
+            workers_path[:] = sys.path
         if not process.script:
             return attachment
         process.script.own_changes.note_delegation()

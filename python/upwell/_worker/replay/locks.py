@@ -80,7 +80,7 @@ class _Order:
             Recorder.enter(own)
 
 
-_order: _Order | None = None
+current: _Order | None = None
 
 
 def _is_users(filename: str) -> bool:
@@ -88,7 +88,7 @@ def _is_users(filename: str) -> bool:
 
 
 def _in_past_order(method: Any, args: tuple[Any, ...], /, **keywords: Any) -> Any:
-    order, input_stream = _order, Recorder.input_stream()
+    order, input_stream = current, Recorder.input_stream()
     if not (order and input_stream and input_stream.step == order.step):
         return method(*args, **keywords)
     was_due, results = order.await_turn(input_stream), list[Any]()
@@ -105,21 +105,25 @@ def _in_past_order(method: Any, args: tuple[Any, ...], /, **keywords: Any) -> An
 
 def begin(frame: FrameType | None) -> None:
     """It is giving work to a thread. A package's own does not count, since a warm worker may have that already."""
-    global _order
-    if process.actor or not (input_stream := Recorder.input_stream()) or (_order and _order.step == input_stream.step):
+    global current
+    if (
+        process.actor
+        or not (input_stream := Recorder.input_stream())
+        or (current and current.step == input_stream.step)
+    ):
         return
     while frame and sites.is_by(frame, sites.Author.STANDARD_LIBRARY):
         frame = frame.f_back
     if frame and sites.is_by(frame, sites.Author.USER):
         end()
-        order = _order = _Order(input_stream)
+        order = current = _Order(input_stream)
         _replace(lambda kind, method: order.turns.follow(method, kind is not _queue.SimpleQueue))
 
 
 def end() -> None:
-    global _order
-    if _order:
-        _order = None
+    global current
+    if current:
+        current = None
         _replace(lambda _, method: method.real)
 
 

@@ -18,7 +18,6 @@ from upwell._core.recording import recall, record, replayed
 from upwell._native import Recorder
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
-from upwell._worker.replay import locks
 from upwell._worker.replay.timeouts import WakingClock
 
 _UNNAMED = 0
@@ -28,19 +27,11 @@ _TIMEOUT_S = 10.0
 _POLL_S = 0.001
 
 _undo: list[Callable[[], None]] = []
-_tasks = 0
-"""How many have ended in this process."""
 
 
 def install() -> None:
     when_imported("queue", _record_queues)
     _record_events()
-
-
-def end_task() -> None:
-    global _tasks
-    _tasks += 1
-    locks.end()
 
 
 def uninstall() -> None:
@@ -120,7 +111,7 @@ class _Settings:
     """How often an event has been set during this task, since it may be cleared and used again."""
 
     def __init__(self) -> None:
-        self.task, self.count = _tasks, 0
+        self.task, self.count = process.task, 0
         self._known: dict[int, int] = {}
         """To each input stream."""
         self._has_diverged = False
@@ -128,7 +119,7 @@ class _Settings:
     @staticmethod
     def of(event: Any) -> _Settings:
         settings: _Settings = vars(event).setdefault("upwell_settings", _Settings())
-        if settings.task != _tasks:
+        if settings.task is not process.task:
             settings = event.upwell_settings = _Settings()
         return settings
 

@@ -213,7 +213,7 @@ class Worker:
         thread.run, thread.label = run, label
         kind, digest_of, checkpoint, begin = run.kind, None, None, None
         if run.gpus:
-            gpus.use(run.gpus)
+            gpus.use(list(run.gpus))
             if kind == "task" and not Manner.decode(run.manner).max_calls:
                 self._task_context.retire()
         results: list[Outgoing | Failure]

@@ -14,7 +14,7 @@ from upwell._worker.effects import nondeterminism, randomness, variables
 from upwell._worker.effects.files import buffers
 from upwell._worker.effects.files.left_open import LeftOpen
 from upwell._worker.effects.processes import leftovers
-from upwell._worker.replay import owned, queues, races, unwinding
+from upwell._worker.replay import locks, owned, races, unwinding
 from upwell._worker.run import cached_results, inherited_settings
 from upwell._worker.steps import lineage
 
@@ -95,7 +95,8 @@ class Tasks:
         self._snapshots.cuts.end_task()
         randomness.end_task()
         _take_nondeterminism()
-        queues.end_task()
+        if locks.current:
+            locks.end()
         owned.end_task()
         if leftovers.has_started:
             leftovers.end_task()
@@ -114,7 +115,7 @@ class Tasks:
         unwinding.end()
         self._snapshots.cuts.end_task()
         randomness.end_task()
-        queues.end_task()
+        locks.end()
         owned.end_task()
         self._task_context.withdraw()
 
