@@ -20,6 +20,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_SLOWDOWN: f64 = 8.0;
 /// The cap leaves room for this much of a second's submissions, so that a steady backlog never meets it.
 const HEADROOM_S: f64 = 0.25;
+/// And for this many. A caller that awaits each result has no backlog, and could never get below a cap of none.
+const MIN_HEADROOM: u64 = 4;
 /// A cap that is raised gains as much again, and this many times more at each review that follows.
 const RAISE_GROWTH: f64 = 4.0;
 /// A caller that is held back asks for room after this much of a second's submissions, or after this many.
@@ -121,7 +123,7 @@ impl Throttle {
         let keeps_up_with = |natural_per_s: f64| finished_per_s * MAX_SLOWDOWN >= natural_per_s;
         self.cap = match self.cap {
             None => keeps_up_with(per_s(submitted)).then(|| {
-                let first = unfinished + (per_s(submitted) * HEADROOM_S) as u64;
+                let first = unfinished + MIN_HEADROOM.max((per_s(submitted) * HEADROOM_S) as u64);
                 Cap { unfinished: first, first, natural_per_s: per_s(submitted), raises: 0 }
             }),
             Some(cap) if keeps_up_with(cap.natural_per_s) && now - self.reported_at < MEMORY => {
@@ -185,6 +187,15 @@ mod tests {
     #[test]
     fn neither_a_batch_nor_other_work_is_held_back() {
         assert_eq!([backlog("slow", |_| 100), backlog("other", |_| 2)], [20_800, 11_000]);
+    }
+
+    #[test]
+    fn a_caller_that_awaits_each_result_is_not_held_because_its_first_was_slow() {
+        let mut throttle = Throttle::default();
+        throttle.handle_late(Time(0), 1, DRIVER, "slow".into());
+        throttle.handle_late(Time(1_500_000), 1, DRIVER, "slow".into());
+        assert!((3000..3100).all(|ms| !throttle.count(Time(ms * 1000), 0, SessionId(0), DRIVER, "slow")));
+        assert!(throttle.cap.is_some());
     }
 
     #[test]
