@@ -173,8 +173,13 @@ def pinned() -> Iterator[None]:
 def leave_turns() -> None:
     if here.logical_thread:
         here.logical_thread.trap.clear()
-        here.logical_thread.turns.waiters.clear()
         here.logical_thread = None
+
+
+def _leave_turns_in_fork() -> None:
+    if here.logical_thread:
+        here.logical_thread.turns.waiters.clear()  # They are the parent's threads.
+    leave_turns()
 
 
 def _pin_for_fork() -> None:
@@ -188,4 +193,4 @@ def _unpin_after_fork() -> None:
         here.logical_thread.is_pinned = here.was_pinned
 
 
-os.register_at_fork(before=_pin_for_fork, after_in_parent=_unpin_after_fork, after_in_child=leave_turns)
+os.register_at_fork(before=_pin_for_fork, after_in_parent=_unpin_after_fork, after_in_child=_leave_turns_in_fork)
