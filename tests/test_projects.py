@@ -104,7 +104,8 @@ BAD_INPUT = {
     "--working-dir . job.py": "among it data (600 MiB)",
     "missing.py": "there is no script at",
     "python job.py": "without `python`",
-    "data": "Is a directory",
+    "data": "is a folder. Send that by --working-dir",
+    "broken.py": "broken.py does not compile",
     "-m job.missing": "there is no module job.missing",
     "-m job.py": "Leave out the .py",
     "-m data": "no __main__.py",
@@ -117,7 +118,7 @@ BAD_INPUT = {
 
 def test_bad_input_is_refused_and_changes_nothing(own_cluster, tmp_path):
     own_cluster.up(1, 1)
-    folder = write_files(tmp_path / "project", {"job.py": "print('ran')", "data/frames": ""})
+    folder = write_files(tmp_path / "project", {"job.py": "print('ran')", "broken.py": "def (", "data/frames": ""})
     os.truncate(folder / "data/frames", 600 << 20)
     for words, complaint in BAD_INPUT.items():
         done = own_cluster.run("submit", "--name", "first", *words.split(), cwd=folder)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ast
 import getpass
 import json
 import os
@@ -50,6 +51,10 @@ class Project:
             self.script = program_name(self.path)
         with tokenize.open(self.path) as file:
             self.source = file.read()
+        try:
+            ast.parse(self.source, self.path)
+        except (SyntaxError, ValueError) as error:
+            raise Refusal(f"{self.path} does not compile: {error}") from None
         if self.folder:
             _check_size(self.folder, tuple(options["excludes"]))
             self.runtime_env |= {"working_dir": str(self.folder), "excludes": options["excludes"]}
@@ -86,6 +91,8 @@ def _script_at(text: str, folder: Path | None) -> str:
     """The job runs in its folder, so a relative path is looked for there first."""
     places = dict.fromkeys(os.path.abspath(os.path.join(it, text)) for it in (folder or "", ""))
     if path := next(filter(os.path.exists, places), None):
+        if os.path.isdir(path):
+            raise Refusal(f"{path} is a folder. Send that by --working-dir, and name a script in it or -m MODULE")
         return path
     hint = ". Give the script alone, without `python`" if os.path.basename(text).startswith("python") else ""
     raise Refusal(f"there is no script at {' or '.join(places)}{hint}")
