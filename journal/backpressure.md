@@ -47,6 +47,9 @@ beyond the cap waits for room. Four things keep this harmless:
 Those are single runs on a busy machine, but for the first, which was on a virtual one. A declared task awaits no saves, so at first it was 32 submissions ahead before it heard
 that it should wait. Each answer now says when to ask again.
 
+**A cap of nothing.** A first call that waits a second for its actor's constructor is late too. A caller that then awaited each result had no backlog, so its cap was 0, which it could never get below: three of its next calls took a second each.
+That was most of the 78 to 117 ms that 30 calls to a new actor on a GPU had averaged. A cap now leaves room for four.
+
 **Measured** with `python -m benchmarks.narrow overload`, for a minute, on virtual machines, at `c9cf1a0`.
 
 | Limit | Who submits | Best rate, a second | Share of it delivered | Back to normal after, s |

@@ -22,4 +22,24 @@ An urgent one-line job had ended after 3.5 s when it had 3 small actors parked, 
 
 `examples/ppo` was parked once by hand, and printed each of its 40 updates once.
 
+## Jobs that hold each other up
+
+Claims did not end the problem that they were made for, since most people give none, and a claim is no limit.
+
+| Option | Why not |
+|---|---|
+| Give every job a claim by default | Nobody knows its size, and a wrong one either idles the cluster or changes nothing |
+| Park a job that has made no progress | Simulators loop on while their learner waits, so both jobs look busy |
+| Park the younger whenever the elder's work waits | A backlog of tasks always waits, and sharing cores is what is wanted then |
+| **Look for the deadlock itself, as the banker's algorithm does** | Chosen |
+
+Every five seconds a node that lists an unended job asks all nodes what is waiting for room. If that is of two programs or more, it asks what each holds on each node. A program whose requests would fit once the others that can finish have finished is struck out, until none is.
+Of those left, the fewest juniors yield that let the most senior go on: seniority is by priority and then by age, and a plain driver, which cannot be parked, is senior to all. The verdict must be the same twice.
+
+A job that has yielded goes on when the other is gone, or when third parties and new machines leave the two more room than they had. To release it once its request fits by the sum was rejected on paper: where room is in pieces, it would be let go at once, and hold the other up again.
+
+Only actors and groups count as holding. Two jobs whose tasks loop for ever, or that both have actors which keep no history, can still stop each other. So can a job that needs a named actor of the one that has yielded to it.
+
+**Timeouts.** A task with `get(timeout=20)` on a parked actor raised, and so parking ended its job. Now the node counts such a timeout from when it last saw the job parked.
+
 **Not done.** A claim is not packed into nodes, so six free CPUs on three machines admit a job whose actor needs four. There are no quotas, and anyone with the key may give any priority.

@@ -199,6 +199,48 @@ def test_a_file_can_mend_an_actors_state_or_save_it_after_the_script_has_raised(
     assert "nothing to resume" in shared_cluster.run("resume", "rescue").stderr
 
 
+def test_a_timeout_does_not_run_out_while_the_job_is_paused(shared_cluster, tmp_path):
+    source = """
+        import time, ray
+
+        @ray.remote
+        def step():
+            return undefined
+
+        @ray.remote(num_cpus=0)
+        def tell_time():
+            time.sleep(7)
+            print("late")
+
+        _told = tell_time.remote()
+        print(ray.get(step.remote(), timeout=5))
+    """
+    script = write_files(tmp_path, {"job.py": source}) / "job.py"
+    shared_cluster.command("submit", "--name", "timed", "--pause-on-error", script)
+    until(lambda: "late" in shared_cluster.command("logs", "timed"))
+    edit(script, "undefined", "1")
+    shared_cluster.command("resume", "timed", "--reload")
+    done = shared_cluster.run("wait", "timed")
+    assert (done.returncode, done.stdout) == (0, "1\n")
+    assert "`upwell resume timed --reload`" in done.stderr and "left out" not in done.stderr
+
+
+def test_a_step_that_is_paused_when_its_job_ends_gives_its_core_back(shared_cluster, tmp_path):
+    source = """
+        import os, sys, time, ray
+        _unread = [ray.remote(lambda key: {}[key]).remote(key) for key in range(3)]
+        while not os.path.exists(sys.argv[1]):
+            time.sleep(0.05)
+    """
+    script = write_files(tmp_path, {"job.py": source}) / "job.py"
+    shared_cluster.command("submit", "--name", "unread", "--pause-on-error", script, tmp_path / "gate")
+    await_pause(shared_cluster, "unread")
+    (tmp_path / "gate").touch()
+    assert shared_cluster.run("wait", "unread").stderr.count("paused:") == 1
+    driver = shared_cluster.job("unread")["driver"]
+    until(lambda: all(it["driver"] != driver for it in shared_cluster.listed("tasks")))
+
+
 def test_a_paused_job_can_be_stopped_and_one_that_did_not_ask_never_pauses(shared_cluster, tmp_path):
     script = write_files(tmp_path, {"job.py": "import ray\nray.get(ray.remote(lambda: 1 / 0).remote())"}) / "job.py"
     assert shared_cluster.run("submit", "--wait", script).returncode == 1

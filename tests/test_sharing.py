@@ -151,6 +151,88 @@ def test_a_job_without_a_claim_is_waited_for_and_is_named_as_the_holder(lab):
     lab.await_progress("polite")
 
 
+GREEDY = """
+    import os, sys, time, ray
+
+    name, kind = sys.argv[1:]
+
+    @ray.remote(num_cpus=1)
+    class Simulator:
+        steps = 0
+
+        def step(self):
+            self.steps += 1
+            return self.steps
+
+    def run_until(gate):
+        global step
+        while not os.path.exists(f"{name}-{gate}"):
+            assert ray.get(simulator.step.remote()) == (step := step + 1)
+            print("step", step)
+            time.sleep(0.05)
+
+    simulator, step = Simulator.remote(), 0
+    if name.endswith("younger"):
+        ray.get((idle := Simulator.remote()).step.remote())
+    run_until("more")
+    if kind == "task":
+        ray.get(ray.remote(lambda: None).remote())
+    elif kind == "actor":
+        ray.get((second := Simulator.remote()).step.remote())
+    else:
+        ray.get(ray.util.placement_group([{"CPU": 1}]).ready())
+    print("served")
+    run_until("gate")
+"""
+
+
+@pytest.mark.parametrize(("elder", "younger"), [("task", "actor"), ("group", "task"), ("actor", "group")])
+def test_of_two_jobs_that_hold_each_other_up_the_younger_yields_and_loses_nothing(lab, elder, younger):
+    write_files(lab.folder, {"greedy.py": GREEDY})
+    for name, kind in ("elder", elder), ("younger", younger):
+        lab.cluster.command("submit", "--name", name, lab.folder / "greedy.py", lab.folder / name, kind)
+        lab.await_progress(name)
+    write_files(lab.folder, {"elder-more": "", "younger-more": ""})
+    until(lambda: "served" in lab.cluster.command("logs", "elder"))
+    assert "is parked behind elder, since each held" in lab.cluster.command("explain", "younger")
+    lab.cluster.kill(lab.cluster.job("younger")["driver"][:8])
+    lab.cluster.command("up")
+    lab.await_progress("elder")
+    assert lab.states()["younger"] == "parked"
+    lab.finish("elder")
+    until(lambda: "served" in lab.cluster.command("logs", "younger"))
+    lab.await_progress("younger")
+    lab.finish("younger")
+
+
+def test_no_timeout_of_a_parked_job_runs_out(lab):
+    source = """
+        import os, sys, time, ray
+
+        @ray.remote(num_cpus=1)
+        class Simulator:
+            def step(self):
+                pass
+
+        @ray.remote(num_cpus=0)
+        def drive(simulator, gate):
+            while not os.path.exists(gate):
+                ray.get(simulator.step.remote(), timeout=15)
+                print("driven")
+                time.sleep(0.05)
+
+        ray.get((simulator := Simulator.remote()).step.remote())
+        ray.get(drive.remote(simulator, sys.argv[1]))
+    """
+    script = write_files(lab.folder, {"timed.py": source}) / "timed.py"
+    lab.cluster.command("submit", "--name", "timed", "--cpus", 3, script, lab.folder / "timed-gate")
+    until(lambda: "driven" in lab.cluster.command("logs", "timed"))
+    lab.submit("urgent", 3, "--cpus", 3, "--priority", 1)
+    until(lambda: len(lab.steps("urgent")) > 16 / 0.05)
+    lab.finish("urgent")
+    lab.finish("timed")
+
+
 @pytest.mark.parametrize("flags", ["--cpus=-1", "--cpus=nan", "--gpus=all", "--priority=1", "--cpus=1 --priority=high"])
 def test_a_bad_claim_is_refused(shared_cluster, flags):
     done = shared_cluster.run("submit", *flags.split(), "train.py")

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CallerId, GroupId, ObjectId, Resources, Spec, TaskId};
+use crate::{Bundle, CallerId, GroupId, NodeId, ObjectId, Resources, Spec, TaskId};
 
 /// A longer stretch of a script's stream is sent as several notes.
 pub const MAX_NOTE_BYTES: usize = 256 << 10;
@@ -58,7 +58,7 @@ pub enum JobNews {
 }
 
 /// The part of the cluster that a job waits for, and that is counted as its own while it runs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub resources: Resources,
     pub priority: i32,
@@ -72,6 +72,12 @@ pub enum Standing {
     Parked,
     /// It runs, since it would not let go of what it held.
     Unparkable,
+    /// Parked, since it and the `holder` each had what the other needed. The two had so much `room` between them, in
+    /// [`crate::UNIT`]s of CPUs and GPUs, and it goes on once there is more or the holder is gone.
+    Yielded {
+        holder: CallerId,
+        room: i64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,6 +103,17 @@ pub struct Holding {
     pub by_tasks: Resources,
     /// One of its actors could not be brought back as it is.
     pub keeps_no_history: bool,
+}
+
+/// What a task, an actor or a group that could start is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub driver: CallerId,
+    pub bundles: Vec<Bundle>,
+    /// No two of them may share a node.
+    pub is_spread: bool,
+    /// No other will do.
+    pub node: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +200,10 @@ pub enum JobQuery {
     HasWaiting,
     /// By [`Holdings`].
     Holdings,
+    /// By a `bool`: whether a job has yet to end.
+    HasUnended,
+    /// By a `Vec` of [`Request`]s, no two alike.
+    Requests,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -209,7 +230,7 @@ pub struct JobReport {
     pub ending: Option<Ending>,
     /// Some of its actors may be alive.
     pub may_have_actors: bool,
-    /// `None` unless it has a claim.
+    /// `None` unless it has a claim, or has had to yield.
     pub turn: Option<Turn>,
 }
 
@@ -232,7 +253,11 @@ impl Claim {
 
 impl Standing {
     pub fn waits(self) -> bool {
-        matches!(self, Standing::Queued | Standing::Parked)
+        self == Standing::Queued || self.is_parked()
+    }
+
+    pub fn is_parked(self) -> bool {
+        matches!(self, Standing::Parked | Standing::Yielded { .. })
     }
 }
 

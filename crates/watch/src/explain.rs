@@ -3,7 +3,7 @@
 use serde::Serialize;
 use upwell_protocol::jobs::{Claim, JobReport};
 use upwell_protocol::watch::{Outcome, Query, State, WorkItemReport};
-use upwell_protocol::{ActorId, CallerId, NodeId, ObjectId, View};
+use upwell_protocol::{ActorId, CallerId, NodeId, ObjectId, Resources, View};
 
 use crate::admission::Scene;
 use crate::line::{Error, Line, Sighting, unix_s};
@@ -72,8 +72,9 @@ pub fn explain_any(line: &mut Line, text: &str) -> Result<Explanation, Error> {
             let turn = job.turn.as_ref().filter(|turn| turn.standing.waits() && job.ending.is_none());
             if let Some(Claim { resources, priority }) = turn.map(|turn| &turn.claim) {
                 let why = Scene::of(line)?.reason_of(job.driver).unwrap_or("for a moment longer".into());
-                link.text +=
-                    &format!(" It asks for {resources} with priority {priority}, and is {} {why}.", link.state);
+                let asks = format!("asks for {resources} with priority {priority}, and ");
+                let asks = if *resources == Resources::default() { "" } else { &asks };
+                link.text += &format!(" It {asks}is {} {why}.", link.state);
             }
             ((job.ending.is_none() && turn.is_none()).then_some(job.result), link)
         }

@@ -72,7 +72,7 @@ pub fn state(job: &JobReport) -> &'static str {
     let standing = job.turn.as_ref().map(|turn| turn.standing);
     match exit_status(job) {
         None if standing == Some(Standing::Queued) => "queued",
-        None if standing == Some(Standing::Parked) => "parked",
+        None if standing.is_some_and(Standing::is_parked) => "parked",
         None if job.pause.is_some() => "paused",
         None => "running",
         Some(0) => "ended",

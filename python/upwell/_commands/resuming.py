@@ -41,7 +41,8 @@ def leave_plan(project: Project, sources: Sources) -> None:
         print(f"upwell: {place} catches any error around a get, so no task or call will pause.", file=sys.stderr)
     folders = {path: (package.archive.hex(), excludes) for path, (package, excludes) in sent.items()}
     stored = [(package.digest, package.archive.hex()) for package in sources.layers]
-    plan = Plan(project.path, Path(project.path).read_bytes(), folders, stored, list(handlers.values()))
+    job = project.name or session.caller_id
+    plan = Plan(project.path, Path(project.path).read_bytes(), folders, stored, list(handlers.values()), job)
     Notes(session, session.caller_id).plan(plan)
 
 

@@ -44,7 +44,7 @@ def get(object_refs: Any, *, timeout: float | None = None) -> Any:
     the rest once one has failed. A task gives up its CPU while it waits.
     """
     if process.mender is not None and not thread.is_in_mender:
-        return process.mender.wait(lambda: get(object_refs, timeout=timeout))
+        return process.mender.wait(lambda: get(object_refs, timeout=timeout), timeout)
     single = type(object_refs) is ObjectRef
     if single and timeout is None:
         payload = (thread.attachment or process.attachment or attached()).session.get_one(object_refs)

@@ -15,7 +15,7 @@ from upwell._native import Failure, Session
 
 SCRIPT = "the script"
 """What has raised, if no task or call has."""
-_PLAN, _PAUSE, _ANSWER, _WAITER = "<plan>", "<pause>", "<answer>", "<waiter>"
+_PLAN, _PAUSE, _ANSWER, _WAITER, _ENDED = "<plan>", "<pause>", "<answer>", "<waiter>", "<ended>"
 
 
 class Handler(NamedTuple):
@@ -37,6 +37,8 @@ class Plan(NamedTuple):
     layers: list[tuple[str, str]]
     """The digest and the ID of each layer of sources."""
     handlers: list[Handler]
+    job: str
+    """Its name, or else its driver's ID."""
 
 
 class Edit(NamedTuple):
@@ -76,6 +78,10 @@ class Notes:
         """Why each is waiting that has had so many answers."""
         prefix = f"{_PAUSE}{answers:06}"
         return [key.removeprefix(prefix) for key in self._offer(prefix, None)]
+
+    def has_ended(self) -> bool:
+        """The job's shard leaves this note."""
+        return bool(self._offer(_ENDED, None))
 
     def note_waiter(self, file: str, function: str) -> None:
         """The script has waited in this function, and so may be in it at any pause."""

@@ -1,11 +1,13 @@
 //! Tells a watcher of the jobs that a node's shards list, and of the metrics that they keep. It can only read.
 
-use upwell_protocol::jobs::{Holdings, JobQuery, JobReport, Listing, Page};
-use upwell_protocol::{CallerId, Lsn, codec};
+use upwell_protocol::jobs::{Holdings, JobQuery, JobReport, Listing, Page, Request};
+use upwell_protocol::{Bundle, CallerId, GroupSpec, Lsn, Placement, Resources, Strategy, codec};
 use upwell_store::tables::{WorkItem, jobs};
 
 use super::Shard;
 use super::log::Mark;
+
+const MAX_REQUESTS: usize = 64;
 
 pub(crate) fn answer<'a>(shards: impl Iterator<Item = &'a Shard>, query: &JobQuery) -> Vec<u8> {
     // What it has inherited may yet be lost.
@@ -21,6 +23,18 @@ pub(crate) fn answer<'a>(shards: impl Iterator<Item = &'a Shard>, query: &JobQue
         }
         JobQuery::Output { driver, from } => codec::encode(&shards.iter().find_map(|shard| page(shard, driver, from))),
         JobQuery::HasWaiting => codec::encode(&shards.iter().any(|it| it.shard_log.tables().jobs().has_waiting())),
+        JobQuery::HasUnended => codec::encode(&shards.iter().any(|it| it.shard_log.tables().jobs().has_unended())),
+        JobQuery::Requests => {
+            let mut requests = Vec::new();
+            for shard in shards {
+                for request in shard.shard_log.tables().open_work_items().filter_map(|it| request_of(shard, it)) {
+                    if requests.len() < MAX_REQUESTS && !requests.contains(&request) {
+                        requests.push(request);
+                    }
+                }
+            }
+            codec::encode(&requests)
+        }
         JobQuery::Holdings => {
             let mut holdings = Holdings::default();
             shards.iter().for_each(|shard| add_holdings(shard, &mut holdings));
@@ -46,6 +60,44 @@ fn add_holdings(shard: &Shard, holdings: &mut Holdings) {
             (if is_actor { &mut holding.lasting } else { &mut holding.by_tasks }).add(&work_item.demand().resources);
         }
     }
+}
+
+/// What is in a group waits only for its own program, and so does what is suspended.
+fn request_of(shard: &Shard, work_item: &WorkItem) -> Option<Request> {
+    let (tables, spec) = (shard.shard_log.tables(), work_item.spec());
+    if work_item.is_dead() || work_item.is_detached || spec.group().is_some() || tables.may_suspend(work_item) {
+        return None;
+    }
+    let (driver, group) = (spec.driver, spec.id.group());
+    if let Some(whole @ GroupSpec { strategy, bundles }) = work_item.group() {
+        let vacant = bundles.iter().zip(tables.groups().layout(group, whole)).filter(|(_, site)| site.is_none());
+        let mut bundles = Vec::from_iter(vacant.map(|(bundle, _)| bundle.clone()));
+        if let (Strategy::StrictPack, [first, rest @ ..]) = (strategy, &mut bundles[..]) {
+            rest.iter().for_each(|bundle| first.resources.add(&bundle.resources));
+            bundles.truncate(1);
+        }
+        let waits = !bundles.is_empty() && tables.absences().driver_of(group).is_none();
+        return waits.then_some(Request {
+            driver,
+            bundles,
+            is_spread: *strategy == Strategy::StrictSpread,
+            node: None,
+        });
+    }
+    let demand = work_item.demand();
+    let waits = demand.resources != Resources::default()
+        && !shard.executor.worker_pool.has_started(spec.id)
+        && !spec.needs.iter().any(|need| tables.objects().is_pending(*need));
+    waits.then(|| {
+        let selector = demand.constraints.selectors.last().cloned().unwrap_or_default();
+        let node = if let Placement::Node { node, soft: false } = demand.placement { Some(node) } else { None };
+        Request {
+            driver,
+            bundles: vec![Bundle { resources: demand.resources.clone(), selector }],
+            is_spread: false,
+            node,
+        }
+    })
 }
 
 fn is_saved(shard: &Shard) -> impl Fn(Lsn) -> bool {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use upwell_protocol::jobs::{
-    Description, Ending, Entry, Exit, JobNews, JobNote, JobReport, Origin, Standing, Stream, Turn,
+    Claim, Description, Ending, Entry, Exit, JobNews, JobNote, JobReport, Origin, Standing, Stream, Turn,
 };
 use upwell_protocol::{Body, CallerId, Failure, Lsn, ObjectId, TaskId, Value};
 
@@ -64,6 +64,10 @@ impl Jobs {
 
     pub fn has_waiting(&self) -> bool {
         !(self.tickets.is_empty() && self.parked.is_empty())
+    }
+
+    pub fn has_unended(&self) -> bool {
+        !self.awaited.is_empty()
     }
 
     pub fn parked(&self) -> &BTreeSet<CallerId> {
@@ -203,24 +207,28 @@ pub(super) fn receive(d: &mut Delivery, driver: CallerId, JobNote { at_ms, news 
 
 fn stand(d: &mut Delivery, driver: CallerId, standing: Standing, at_ms: u64) {
     let jobs = &mut d.tables.jobs;
-    let job = jobs.by_driver.get_mut(&driver).filter(|job| !job.has_ended());
-    let Some(turn) = job.and_then(|job| job.turn.as_mut()) else { return };
-    let text = match (turn.standing, standing) {
+    let Some(job) = jobs.by_driver.get_mut(&driver).filter(|job| !job.has_ended()) else { return };
+    let text = match (job.turn.as_ref().map_or(Standing::Running, |turn| turn.standing), standing) {
         (Standing::Queued, Standing::Running) => None,
         (Standing::Running, Standing::Parked) => Some("the job is being parked, to make room for a more urgent one\n"),
-        (Standing::Parked, Standing::Running) => Some("the job goes on\n"),
-        (Standing::Parked, Standing::Unparkable) => {
+        (Standing::Running, Standing::Yielded { .. }) => {
+            Some("the job is being parked, since it and another each hold what the other waits for\n")
+        }
+        (former, Standing::Running) if former.is_parked() => Some("the job goes on\n"),
+        (former, Standing::Unparkable) if former.is_parked() => {
             Some("the job goes on, since it could not give up all that it holds\n")
         }
         _ => return,
     };
-    (turn.standing, turn.since_ms) = (standing, at_ms);
+    let claim = job.turn.take().map(|turn| turn.claim).unwrap_or_default();
+    let is_plain = standing == Standing::Running && claim == Claim::default();
+    job.turn = (!is_plain).then_some(Turn { claim, standing, since_ms: at_ms });
     if let Some(text) = text {
         let entry = Entry { at_ms, stream: Stream::Stderr, origin: Origin::Engine, bytes: text.into() };
         jobs.write(driver, |job| job.output.add(d.lsn, &entry));
     }
     end_wait(d, driver, true);
-    d.tables.jobs.parked.extend((standing == Standing::Parked).then_some(driver));
+    d.tables.jobs.parked.extend(standing.is_parked().then_some(driver));
 }
 
 fn end_wait(d: &mut Delivery, driver: CallerId, may_run: bool) {
@@ -270,5 +278,6 @@ pub(super) fn note_sealed(d: &mut Delivery, result: ObjectId) {
     jobs.drop_oldest();
     objects.release_all([result]);
     end_wait(d, driver, false);
+    d.tables.sources.note_end(driver);
     d.effects.push(Effect::JobEnded(driver));
 }

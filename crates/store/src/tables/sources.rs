@@ -16,6 +16,8 @@ const JOB_NOTE: &str = "<job>";
 /// The notes of a job that pauses at errors, as `_core/pauses.py` has them.
 const PAUSE_NOTE: &str = "<pause>";
 const ANSWER_NOTE: &str = "<answer>";
+const PLAN_NOTE: &str = "<plan>";
+const END_NOTE: &str = "<ended>";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sources(BTreeMap<CallerId, ProgramSources>);
@@ -44,6 +46,13 @@ impl Sources {
         let answers = keys_from(ANSWER_NOTE).take_while(|key| key.starts_with(ANSWER_NOTE)).count();
         let prefix = format!("{PAUSE_NOTE}{answers:06}");
         keys_from(&prefix).next()?.strip_prefix(&prefix)
+    }
+
+    /// Nobody will answer a pause of this job any more.
+    pub(super) fn note_end(&mut self, driver: CallerId) {
+        if let Some(sources) = self.0.get_mut(&driver).filter(|it| it.by_key.contains_key(PLAN_NOTE)) {
+            sources.by_key.insert(END_NOTE.to_owned(), Bytes::new());
+        }
     }
 
     pub(super) fn age(&mut self, leases: &Leases) {

@@ -9,9 +9,11 @@ from __future__ import annotations
 import gc
 import os
 import sys
+import threading
 import time
 import traceback
 import zlib
+from functools import partial
 from types import FrameType, FunctionType
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -21,8 +23,9 @@ from upwell._core.process import Attachment, process, thread
 from upwell._core.recording import excused, recall, record, replayed, site_of, unrecorded
 from upwell._core.sources import importer, ownership
 from upwell._native import Recorder, TaskContext
+from upwell._worker.replay.spawning import pinned
 from upwell._worker.steps.edited_file import EditedFile
-from upwell.exceptions import RayTaskError
+from upwell.exceptions import GetTimeoutError, RayTaskError
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -36,6 +39,7 @@ _FRESH_FOR_S = 2.0
 _POLL_S = 0.5
 _MAX_WHY_CHARS = 300
 _HEEDED, _AFTER_WAIT, _ANSWERED = site_of("answers heeded"), site_of("answers since"), site_of("answered")
+_WAS_PAUSED = site_of("was paused")
 
 
 class Mender:
@@ -46,8 +50,10 @@ class Mender:
         self._notes = Notes(self._session, self._driver)
         self._answers: list[Answer] = []
         self._asked_at_s = -_FRESH_FOR_S
-        self._heeded = 0
+        self.heeded = 0
         """Up to the last answer with edits that this process has."""
+        self._heeding = threading.Lock()
+        self._heeder: int | None = None
         self._plan: Plan | None = None
         self._sources: dict[str, bytes] = {}
         """Of the edited files, by each path that they have here."""
@@ -56,7 +62,7 @@ class Mender:
         """Functions and classes that have come by value since this process last took an edit."""
 
     def note_definitions(self, definitions: list[Any]) -> None:
-        if self._heeded:
+        if self.heeded:
             self._unmended += definitions
 
     def begin(self, run: Run) -> None:
@@ -72,33 +78,34 @@ class Mender:
             count = 0
         elif (count := self._latest()) and Recorder.is_recording():
             record(_HEEDED, count)
-        if run.kind == "task" and count < self._heeded:
+        if run.kind == "task" and count < self.heeded:
             self._give_up_worker()
         definitions, self._unmended = self._unmended, []
-        for answer in self._answers[: self._heeded] if definitions else ():
+        for answer in self._answers[: self.heeded] if definitions else ():
             self._apply(answer.edits, definitions, is_loaded=False)
         self._heed(count)
 
-    def holds(self, run: Run, label: str, error: BaseException) -> bool:
+    def holds(self, run: Run, label: str, error: BaseException, began_with: int) -> bool:
         """Waits for an answer, if this error is one to pause at. Returns whether the step is to be tried again."""
         if run.is_rerun or (run.deterministic and run.kind != "task") or not isinstance(error, Exception):
             return False
         # Another step's has had its own pause.
         if isinstance(error, RayTaskError) or not any(_is_users(frame) for frame in _frames_of(error)):
             return False
-        return not self._is_handled(label, error) and self._pause(errors.full_name(label), error)
+        return not self._is_handled(label, error) and self._pause(errors.full_name(label), error, began_with)
 
     def hold_script(self, error: Exception) -> None:
         """Its frames cannot be entered again, but its actors and its variables can still be reached."""
-        self._pause(pauses.SCRIPT, error)
+        self._pause(pauses.SCRIPT, error, self.heeded)
 
-    def _pause(self, who: str, error: Exception) -> bool:
+    def _pause(self, who: str, error: Exception, began_with: int) -> bool:
         cause = traceback.format_exception_only(errors.root_cause(error))[-1].strip().partition("\n")[0]
         why = f"{who} raised {cause}"[:_MAX_WHY_CHARS]
         if thread.run and thread.run.deterministic:
             TaskContext(self._session).report_unrepeatable()
         while True:
-            number = replayed(_ANSWERED, lambda: self._await_answer(who, why, error))
+            if not (number := replayed(_ANSWERED, lambda: self._await_answer(who, why, error, began_with))):
+                return False
             self._heed(self._last_with_edits(number))
             verb, _, code = self._answers[number - 1]
             if code:
@@ -106,9 +113,9 @@ class Mender:
             elif verb == "raise" or who != pauses.SCRIPT:
                 return verb == "retry"
 
-    def _await_answer(self, who: str, why: str, error: Exception) -> int:
-        """Returns its number. One with edits that this step had yet to hear of will do."""
-        if (latest := self._latest(is_forced=True)) > self._heeded and who != pauses.SCRIPT:
+    def _await_answer(self, who: str, why: str, error: Exception, began_with: int) -> int:
+        """Returns its number, or 0 if the job has ended. One with edits that this step began without will do."""
+        if (latest := self._latest(is_forced=True)) > began_with and who != pauses.SCRIPT:
             return latest
         if Recorder.is_recording():
             Recorder.save()  # So that a replay comes here too.
@@ -119,32 +126,55 @@ class Mender:
             if who == pauses.SCRIPT
             else "--reload` goes on with your edits"
         )
-        text = f"paused: {why}\n{told}Its actors are alive. `upwell resume {self._driver} {way}."
-        return self._sleep(count, why, text.encode(errors="replace").decode())
+        text = f"paused: {why}\n{told}Its actors are alive. `upwell resume {self._the_plan().job} {way}."
+        places = [(frame.f_code.co_name, line) for frame, line in traceback.walk_tb(error.__traceback__)]
+        key = f"paused:{count}:{site_of(who, type(error).__name__, places)}"
+        return self._sleep(count, why, key, text.encode(errors="replace").decode())
 
     @excused
-    def _sleep(self, count: int, why: str, text: str) -> int:
+    def _sleep(self, count: int, why: str, key: str, text: str) -> int:
         with unrecorded():
-            self._session.warn_once(self._driver, f"paused:{count}:{site_of(why)}", text)
+            if self._notes.has_ended():
+                return 0
+            self._session.warn_once(self._driver, key, text)
             self._notes.pause(count, why)
             while not self._hear(count + 1):
+                if self._notes.has_ended():
+                    return 0
                 time.sleep(_POLL_S)
             if self._answers[count].edits:
                 time.sleep(_FRESH_FOR_S)
         return count + 1
 
-    def wait(self, get: Callable[[], T]) -> T:
+    def wait(self, get: Callable[[], T], timeout: float | None = None) -> T:
         """Stands around each `get` and `wait`."""
         thread.is_in_mender, run = True, thread.run
         try:
             if process.is_script:
                 self._note_waiters()
-            result = get()
+            result = self._outlast_pauses(get) if timeout and run and not run.deterministic else get()
             if run and not run.deterministic:
                 self._heed(replayed(_AFTER_WAIT, self._latest))
             return result
         finally:
             thread.is_in_mender = False
+
+    def _outlast_pauses(self, get: Callable[[], T]) -> T:
+        """A timeout during which the job has been paused begins again."""
+        while True:
+            answers = len(self._answers)
+            try:
+                return get()
+            except GetTimeoutError as error:
+                if isinstance(error, RayTaskError) or not replayed(_WAS_PAUSED, partial(self._was_paused, answers)):
+                    raise
+
+    @excused
+    def _was_paused(self, answers: int) -> bool:
+        with unrecorded():
+            is_paused = bool(self._notes.pauses(answers)) and not self._notes.has_ended()
+        self._latest(is_forced=is_paused)
+        return is_paused
 
     def _note_waiters(self) -> None:
         """The script's running functions can take no edit."""
@@ -198,17 +228,23 @@ class Mender:
     def _heed(self, count: int) -> None:
         if count and thread.run and thread.run.deterministic:
             TaskContext(self._session).report_unrepeatable()
-        if count > self._heeded:
-            self._hear(count)
-            answers, self._heeded = self._answers[self._heeded : count], count
-            for answer in (it for it in answers if it.edits):
-                gc.unfreeze()
-                definitions = [it for it in gc.get_objects() if issubclass(type(it), FunctionType | type)]
-                self._apply(answer.edits, definitions, is_loaded=True)
+        if count <= self.heeded or self._heeder == threading.get_ident():  # An edited statement may make a `get`.
+            return
+        with pinned(), self._heeding:  # Another thread's call must not begin with half of the edits.
+            self._heeder = threading.get_ident()
+            try:
+                self._hear(count)
+                for answer in (it for it in self._answers[self.heeded : count] if it.edits):
+                    gc.unfreeze()
+                    definitions = [it for it in gc.get_objects() if issubclass(type(it), FunctionType | type)]
+                    self._apply(answer.edits, definitions, is_loaded=True)
+            finally:
+                self.heeded, self._heeder = max(count, self.heeded), None
 
     def _apply(self, edits: dict[str, Edit], definitions: list[Any], *, is_loaded: bool) -> None:
         by_file: dict[str, list[FunctionType]] = {}
-        for function in (it for it in definitions if type(it) is FunctionType):
+        # Python makes a function of the script itself, to run it.
+        for function in (it for it in definitions if type(it) is FunctionType and it.__name__ != "<module>"):
             by_file.setdefault(function.__code__.co_filename, []).append(function)
         copies = {ownership.unpacked_folder(it) for it in (*by_file, *(f"{it}/" for it in sys.path))} - {None}
         here = {path: edit for file, edit in edits.items() for path in self._paths_of(file, copies)}
@@ -236,7 +272,7 @@ class Mender:
         importer.loaded.update({path: source for path, source in sources.items() if path in importer.loaded})
 
     def _warn(self, text: str) -> None:
-        self._session.warn_once(self._driver, f"omitted:{self._heeded}:{site_of(text)}", text)
+        self._session.warn_once(self._driver, f"omitted:{self.heeded}:{site_of(text)}", text)
 
 
 def _frames_of(error: BaseException) -> list[FrameType]:

@@ -78,6 +78,7 @@ class TaskRun:
         if mender:
             mender.begin(self._run)
         while True:
+            heeded = mender.heeded if mender else 0
             try:
                 self._yielded = []
                 if maps.paths:
@@ -95,7 +96,7 @@ class TaskRun:
                     return self.cancelled(error)
                 if not retries or not self._is_worth_retrying(error):
                     # What a generator has yielded stands, so it could not begin again.
-                    if mender and not self.manner.yields and mender.holds(self._run, self.label, error):
+                    if mender and not self.manner.yields and mender.holds(self._run, self.label, error, heeded):
                         continue
                     return self._fail(failures.payload_of(self._session, self._run, self.label, error)), FAILED
             retries -= 1

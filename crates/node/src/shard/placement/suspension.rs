@@ -32,6 +32,8 @@ const RECALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LENDERS_START: Duration = Duration::from_secs(3);
 /// A group gives up its bundles once no shard has said for this long that it has work in it.
 const GROUP_IDLE: Duration = Duration::from_secs(5);
+/// Longer than any timeout that is meant to run out.
+const PARKING_MEMORY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub(crate) struct Suspension {
@@ -196,7 +198,11 @@ impl Suspension {
         }
         self.look_at_loans(cx.now, shard_log, executor);
         let mut steps = self.look_at_actors(cx.now, shard_log, executor);
-        self.gone.extend(shard_log.tables().absences().drivers().filter(|it| shard_log.tables().is_parked(*it)));
+        executor.parked_at.retain(|_, at| cx.now - *at < PARKING_MEMORY);
+        for driver in shard_log.tables().absences().drivers().filter(|it| shard_log.tables().is_parked(*it)) {
+            self.gone.insert(driver);
+            executor.parked_at.insert(driver, cx.now);
+        }
         self.loans.retain(|driver, _| !self.gone.contains(driver));
         self.gone.retain(|driver| shard_log.tables().absences().drivers().any(|it| it == *driver));
         self.look_at_groups(cx, shard_log, executor);

@@ -70,7 +70,13 @@ enum Kind {
     /// The objects before `sealed` are sealed.
     Get { sealed: usize },
     /// Ends once `lacking` more objects are sealed. With `fetch_until`, their blobs must be here by then too.
-    Wait { lacking: usize, timeout_at: Option<Time>, fetch_until: Option<Time>, outcome: Outcome },
+    Wait {
+        lacking: usize,
+        timeout: Option<Duration>,
+        timeout_at: Option<Time>,
+        fetch_until: Option<Time>,
+        outcome: Outcome,
+    },
     /// Ends once fewer submissions are unfinished. It lasts longer while its caller's `excess` is.
     Room { below: u64, timeout_at: Time, excess: Option<(TaskId, CallerId)>, timeouts: u32 },
 }
@@ -181,7 +187,7 @@ impl Reads {
                 reader,
                 blocked: false,
                 waiter: None,
-                kind: Kind::Wait { lacking, timeout_at, fetch_until, outcome },
+                kind: Kind::Wait { lacking, timeout, timeout_at, fetch_until, outcome },
             },
         );
         self.advance(cx, shard_log, executor, id);
@@ -232,6 +238,18 @@ impl Reads {
 
     fn advance(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId) {
         let Some(read) = self.open.get_mut(&id) else { return };
+        // What a parked job gets cannot come, so the timeout counts from when the job goes on.
+        if let Kind::Wait {
+            lacking: 1.., timeout: Some(timeout), timeout_at: Some(at), fetch_until: Some(until), ..
+        } = &mut read.kind
+            && *at <= cx.now
+            && let Some(later) = last_parked(shard_log, executor, read.reader).map(|it| it + *timeout)
+            && later > cx.now
+        {
+            self.timeouts.remove(&(std::mem::replace(at, later), id));
+            self.timeouts.insert((later, id));
+            *until = later.max(*until);
+        }
         if let Some(task) = self.eviction.task_of(id) {
             return if is_over_for_evicted(cx, shard_log, id, read, task) {
                 self.close(shard_log, executor, id)
@@ -270,7 +288,7 @@ impl Reads {
                     Err(Lack::Save) => return *sealed = read.objects.len(),
                 }
             }
-            Kind::Wait { lacking: 0, timeout_at, fetch_until: Some(until), outcome }
+            Kind::Wait { lacking: 0, timeout_at, fetch_until: Some(until), outcome, .. }
                 if !are_blobs_here(cx, shard_log, id, &read.objects) =>
             {
                 if *until <= cx.now {
@@ -552,6 +570,12 @@ fn is_over_for_evicted(cx: &mut Context, shard_log: &mut ShardLog, id: ReadId, r
         shard_log.commit(cx, Record::Choose { by, ready });
     }
     true
+}
+
+fn last_parked(shard_log: &ShardLog, executor: &Executor, reader: Reader) -> Option<Time> {
+    let task = reader.task.filter(|_| !executor.parked_at.is_empty())?;
+    let work_item = executor.attempts.get(&task).map_or(task, |attempt| attempt.step.work_item);
+    executor.parked_at.get(&shard_log.tables().work_item(work_item)?.spec().driver).copied()
 }
 
 fn answer_wait(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId, read: &Read) {

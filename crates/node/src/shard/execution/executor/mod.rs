@@ -8,7 +8,7 @@ mod saving;
 use std::collections::BTreeSet;
 
 use upwell_protocol::session::NativeAppend;
-use upwell_protocol::{Map, ObjectId, Resources, SessionId, Set, TaskId, Time, earliest};
+use upwell_protocol::{CallerId, Map, ObjectId, Resources, SessionId, Set, TaskId, Time, earliest};
 use upwell_scheduler::{Arrival, Mobility, RunTimes};
 use upwell_store::tables::{MoveReason, Reach, Record, StepId, WorkItem};
 
@@ -58,6 +58,8 @@ pub(crate) struct Executor {
     /// For an actor whose worker was aborted, the first call that no worker has been sent.
     never_sent: Map<TaskId, u64>,
     pub lateness: Lateness,
+    /// When each job was last seen to be parked.
+    pub parked_at: Map<CallerId, Time>,
     favourites: Favourites,
     /// What each worker has said in an [`upwell_protocol::session::Op::Follow`], until its next submission.
     pub followed: Map<SessionId, TaskId>,
@@ -94,6 +96,7 @@ impl Executor {
             earlier_changes: EarlierChanges::default(),
             backoffs: Map::default(),
             never_sent: Map::default(),
+            parked_at: Map::default(),
             lateness: Lateness::default(),
             favourites: Favourites::default(),
             followed: Map::default(),

@@ -2,13 +2,16 @@
 //!
 //! It keeps no state. A plan follows from what the shards list, and is carried out by telling them.
 
+mod deadlocks;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::{thread, time::Duration};
 
-use upwell_protocol::jobs::{Claim, Holding, Holdings, JobQuery, JobReport, Standing};
+use upwell_protocol::jobs::{Claim, Holding, Holdings, JobQuery, JobReport, Request, Standing};
 use upwell_protocol::{CallerId, Command, NodeId, Resources, View};
 
+use self::deadlocks::Site;
 use crate::jobs;
 use crate::line::{self, Error, Line, NODES_PER_S, unix_s};
 
@@ -17,6 +20,8 @@ const PERIOD: Duration = Duration::from_secs(1);
 const SECOND_LOOK_AFTER: Duration = Duration::from_millis(250);
 /// A job that still holds something this long after it was parked goes on.
 const PARKING_LIMIT_MS: u64 = 60_000;
+/// A deadlock is looked for once in so many periods, and broken if it is the same twice.
+const DEADLOCK_PERIODS: u64 = 5;
 const MAX_NAMED: usize = 3;
 
 /// The cluster at one moment.
@@ -26,6 +31,9 @@ pub struct Scene {
     claimants: Vec<Claimant>,
     /// `None` stands for all detached actors and groups.
     holdings: BTreeMap<Option<CallerId>, Holding>,
+    sites: Vec<Site>,
+    /// Every job that has not ended, with its place in the order of submission.
+    unended: BTreeMap<CallerId, usize>,
     names: BTreeMap<CallerId, String>,
     now_ms: u64,
     /// Every node and shard has answered.
@@ -53,10 +61,10 @@ impl Scene {
         let answers = line.ask_of_jobs::<Holdings>(&peers, &JobQuery::Holdings);
         let is_whole = silent.is_empty() && answers.len() == peers.len();
         jobs.reverse();
-        Ok(Scene::new(&view, &jobs, answers.into_iter().map(|(_, it)| it).collect(), is_whole))
+        Ok(Scene::new(&view, &jobs, answers, is_whole))
     }
 
-    fn new(view: &View, earliest_first: &[JobReport], answers: Vec<Holdings>, is_whole: bool) -> Self {
+    fn new(view: &View, earliest_first: &[JobReport], answers: Vec<(NodeId, Holdings)>, is_whole: bool) -> Self {
         let mut capacity = Resources::default();
         view.working_nodes().for_each(|node| capacity.add(&node.resources));
         let claimant = |job: &JobReport| {
@@ -65,21 +73,25 @@ impl Scene {
         };
         let mut claimants = Vec::from_iter(earliest_first.iter().filter_map(claimant));
         claimants.sort_by_key(|it| Reverse(it.claim.priority));
-        let owners = BTreeMap::from_iter(answers.iter().flat_map(|answer| answer.owners.iter().copied()));
-        let mut holdings = BTreeMap::<_, Holding>::new();
-        for answer in answers {
-            for (holder, more) in answer.by_driver {
+        let owners = BTreeMap::from_iter(answers.iter().flat_map(|(_, answer)| answer.owners.iter().copied()));
+        let (mut holdings, mut sites) = (BTreeMap::<_, Holding>::new(), Vec::new());
+        for (node, Holdings { mut by_driver, reserved, .. }) in answers {
+            for (group, bundles) in reserved {
+                by_driver.entry(owners.get(&group).copied().flatten()).or_default().lasting.add(&bundles);
+            }
+            let lasting = by_driver.iter().map(|(holder, it)| (*holder, it.lasting.clone())).collect();
+            sites.extend(view.living(node).filter(|it| it.takes_work()).map(|it| Site { info: it.clone(), lasting }));
+            for (holder, more) in by_driver {
                 let holding = holdings.entry(holder).or_default();
                 holding.lasting.add(&more.lasting);
                 holding.by_tasks.add(&more.by_tasks);
                 holding.keeps_no_history |= more.keeps_no_history;
             }
-            for (group, bundles) in answer.reserved {
-                holdings.entry(owners.get(&group).copied().flatten()).or_default().lasting.add(&bundles);
-            }
         }
+        sites.sort_by_key(|site| site.info.peer.node);
+        let unended = earliest_first.iter().filter(|job| job.ending.is_none()).map(|job| job.driver).zip(0..).collect();
         let names = earliest_first.iter().map(|job| (job.driver, jobs::name(job).to_owned())).collect();
-        Scene { capacity, claimants, holdings, names, now_ms: (unix_s() * 1e3) as u64, is_whole }
+        Scene { capacity, claimants, holdings, sites, unended, names, now_ms: (unix_s() * 1e3) as u64, is_whole }
     }
 
     /// Why this job waits, as the end of a sentence.
@@ -107,6 +119,14 @@ impl Scene {
     fn name(&self, holder: Option<CallerId>) -> String {
         let Some(driver) = holder else { return "detached actors and groups".into() };
         self.names.get(&driver).cloned().unwrap_or_else(|| format!("the program {driver}"))
+    }
+
+    fn claimant(&self, job: CallerId) -> Option<&Claimant> {
+        self.claimants.iter().find(|it| it.driver == job)
+    }
+
+    fn loses_nothing(&self, job: CallerId) -> bool {
+        self.holdings.get(&Some(job)).is_none_or(|it| !it.keeps_no_history)
     }
 
     /// What its tasks would keep even while they wait for one of its actors is included.
@@ -151,7 +171,11 @@ impl Scene {
         let mut first_unserved = None;
         for (job, Claim { resources: needs, priority }) in line {
             let (driver, own) = (job.map(|it| it.driver), job.map(|it| self.held(it)).unwrap_or_default());
-            let reason = if !has_enough(&self.capacity, needs) {
+            let reason = if let Some(Standing::Yielded { holder, room }) = job.map(|it| it.standing)
+                && self.is_still_behind(holder, room)
+            {
+                format!("behind {}, since each held what the other waited for", self.name(Some(holder)))
+            } else if !has_enough(&self.capacity, needs) {
                 format!("until the cluster has {needs}; it has {}", of_kinds(&self.capacity, needs))
             } else if !has_enough(&claimable, needs) {
                 let in_the_way = outsiders.iter().filter(|(_, it)| overlaps(&it.lasting, needs));
@@ -192,9 +216,9 @@ impl Scene {
         needs: &Resources,
         priority: i32,
     ) -> Option<Vec<&'a Claimant>> {
-        let loses_nothing = |job: &Claimant| self.holdings.get(&Some(job.driver)).is_none_or(|it| !it.keeps_no_history);
         let may_park = |job: &&Claimant| job.standing == Standing::Running && job.claim.priority < priority;
-        let mut victims = Vec::from_iter(running.iter().copied().filter(may_park).filter(|job| loses_nothing(job)));
+        let mut victims =
+            Vec::from_iter(running.iter().copied().filter(may_park).filter(|job| self.loses_nothing(job.driver)));
         victims.iter().for_each(|job| room.add(&self.charge(job)));
         has_enough(&room, needs).then(|| {
             victims.retain(|job| {
@@ -245,14 +269,45 @@ fn listed(names: impl Iterator<Item = String>) -> String {
     }
 }
 
-/// Runs beside a node for as long as that does. It asks only that node, unless a job waits in one of its shards.
-pub fn usher(mut line: Line, socket: &str, node: NodeId) -> ! {
-    loop {
+/// Runs beside a node for as long as that does. It asks only that node, unless its shards list a job that has not ended.
+pub fn usher(mut line: Line, socket: &str, node: NodeId) {
+    let (is_so, mut suspects) = (|query| line::ask_of_local_jobs(socket, query) == Some(true), Vec::new());
+    for period in 1_u64.. {
         thread::sleep(PERIOD);
-        if line::ask_of_local_jobs(socket, JobQuery::HasWaiting) == Some(true) {
+        if is_so(JobQuery::HasWaiting) {
             _ = carry_out_plan(&mut line, node);
         }
+        if period.is_multiple_of(DEADLOCK_PERIODS) {
+            let earlier = std::mem::take(&mut suspects);
+            if is_so(JobQuery::HasUnended) {
+                suspects = end_deadlock(&mut line, node, &earlier).unwrap_or_default();
+            }
+        }
     }
+}
+
+/// Parks those of this node's jobs that were found to be in the way `earlier` too. Returns all that are so now.
+fn end_deadlock(line: &mut Line, node: NodeId, earlier: &[CallerId]) -> Result<Vec<CallerId>, Error> {
+    let (peers, view) = (line.peers(None)?, line.view()?);
+    thread::sleep(PERIOD * (view.living_nodes().count() / NODES_PER_S) as u32);
+    let answers = line.ask_of_jobs::<Vec<Request>>(&peers, &JobQuery::Requests);
+    let requests = Vec::from_iter(answers.into_iter().flat_map(|(_, it)| it));
+    if requests.iter().all(|it| it.driver == requests[0].driver) {
+        return Ok(Vec::new());
+    }
+    let scene = Scene::of(line)?;
+    let changes = if scene.is_whole { scene.break_deadlock(&requests) } else { Vec::new() };
+    for &(job, standing) in &changes {
+        if earlier.contains(&job) && view.primary(job.shard).is_some_and(|peer| peer.node == node) {
+            set_standing(line, &view, job, standing);
+        }
+    }
+    Ok(changes.into_iter().map(|(job, _)| job).collect())
+}
+
+fn set_standing(line: &mut Line, view: &View, job: CallerId, standing: Standing) -> bool {
+    let command = Command::SetStanding { job, standing, at_ms: (unix_s() * 1e3) as u64 };
+    line.command(view.primary(job.shard).as_slice(), command)
 }
 
 /// That is for the node which lists the first job that waits.
@@ -271,8 +326,7 @@ fn carry_out_plan(line: &mut Line, node: NodeId) -> Result<(), Error> {
     }
     thread::sleep(SECOND_LOOK_AFTER);
     for (job, standing) in changes()?.into_iter().take_while(|change| earlier.contains(change)) {
-        let command = Command::SetStanding { job, standing, at_ms: (unix_s() * 1e3) as u64 };
-        if !line.command(view.primary(job.shard).as_slice(), command) {
+        if !set_standing(line, &view, job, standing) {
             break;
         }
     }
@@ -296,6 +350,8 @@ mod tests {
             capacity: Resources::cpus(8),
             claimants: Vec::new(),
             holdings: [(None, holding(outsider_cpus))].into(),
+            sites: Vec::new(),
+            unended: BTreeMap::new(),
             names: BTreeMap::new(),
             now_ms: 0,
             is_whole: true,

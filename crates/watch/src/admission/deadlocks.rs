@@ -1,0 +1,102 @@
+//! Finds programs that each hold what another waits for, and chooses the jobs that are to yield.
+//!
+//! Only actors and groups count as holding, since tasks end by themselves. So does a program that waits for nothing.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use upwell_protocol::jobs::{Request, Standing};
+use upwell_protocol::{CallerId, NodeInfo, Resources};
+
+use super::{Scene, has_enough};
+
+/// A node that takes work, and what each program's actors and groups have of it.
+pub(super) struct Site {
+    pub info: NodeInfo,
+    pub lasting: BTreeMap<Option<CallerId>, Resources>,
+}
+
+impl Scene {
+    /// The jobs to park, so that the most senior program that can be helped goes on.
+    pub(super) fn break_deadlock(&self, requests: &[Request]) -> Vec<(CallerId, Standing)> {
+        let requests = Vec::from_iter(requests.iter().filter(|it| !self.is_waiting(it.driver)));
+        // Each that can have all it asks for will end, and leave the others more.
+        let mut stuck = BTreeSet::from_iter(requests.iter().map(|it| it.driver));
+        while let still = BTreeSet::from_iter(requests.iter().filter(|it| !self.fits(it, &stuck)).map(|it| it.driver))
+            && !stuck.is_subset(&still)
+        {
+            stuck.retain(|it| still.contains(it));
+        }
+        let mut by_seniority = Vec::from_iter(stuck.iter().copied());
+        by_seniority.sort_by_key(|it| (self.may_yield(*it), Reverse(self.priority_of(*it)), self.unended.get(it)));
+        for (rank, &holder) in by_seniority.iter().enumerate() {
+            let juniors = Vec::from_iter(by_seniority[rank + 1..].iter().copied().filter(|it| self.may_yield(*it)));
+            let mut staying = &stuck - &BTreeSet::from_iter(juniors.iter().copied());
+            let is_helped = |it: &&&Request| it.driver == holder && !self.fits(it, &stuck) && self.fits(it, &staying);
+            let Some(request) = requests.iter().find(is_helped) else { continue };
+            let mut yielding = Vec::new();
+            for job in juniors {
+                staying.insert(job);
+                if !self.fits(request, &staying) {
+                    staying.remove(&job);
+                    yielding.push(job);
+                }
+            }
+            let room = self.room_beside(|it| it == holder || yielding.contains(&it));
+            return yielding.iter().map(|job| (*job, Standing::Yielded { holder, room })).collect();
+        }
+        Vec::new()
+    }
+
+    /// Whether a job that has yielded would only be in the way again.
+    pub(super) fn is_still_behind(&self, holder: CallerId, room: i64) -> bool {
+        let is_there = self.unended.contains_key(&holder) || self.holdings.contains_key(&Some(holder));
+        is_there && self.room_beside(|it| it == holder) <= room
+    }
+
+    /// What is left for these programs by all others, in CPUs and GPUs together.
+    fn room_beside(&self, is_party: impl Fn(CallerId) -> bool) -> i64 {
+        let mut room = self.capacity.clone();
+        let others = self.holdings.iter().filter(|(it, _)| it.is_none_or(|it| !is_party(it) && !self.is_waiting(it)));
+        others.for_each(|(_, holding)| room.subtract(&holding.lasting));
+        room.cpu + room.gpus()
+    }
+
+    /// Beside what is detached, and what these programs and the asker hold.
+    fn fits(&self, Request { driver, bundles, is_spread, node }: &Request, holders: &BTreeSet<CallerId>) -> bool {
+        let room_on = |site: &Site| {
+            let mut room = site.info.resources.clone();
+            let stays = |holder: &Option<CallerId>| holder.is_none_or(|it| it == *driver || holders.contains(&it));
+            site.lasting.iter().filter(|(holder, _)| stays(holder)).for_each(|(_, held)| room.subtract(held));
+            room
+        };
+        let sites = self.sites.iter().filter(|site| node.is_none_or(|node| node == site.info.peer.node));
+        let mut rooms = Vec::from_iter(sites.map(|site| (&site.info, room_on(site))));
+        let mut largest_first = Vec::from_iter(bundles);
+        largest_first.sort_by_key(|it| Reverse((it.resources.gpus(), it.resources.cpu)));
+        largest_first.into_iter().all(|bundle| {
+            let suits =
+                |(info, room): &(&NodeInfo, _)| bundle.selector.matches(info) && has_enough(room, &bundle.resources);
+            let Some(index) = rooms.iter().position(suits) else { return false };
+            rooms[index].1.subtract(&bundle.resources);
+            if *is_spread {
+                rooms.remove(index);
+            }
+            true
+        })
+    }
+
+    fn is_waiting(&self, job: CallerId) -> bool {
+        self.claimant(job).is_some_and(|it| it.standing.waits())
+    }
+
+    fn priority_of(&self, job: CallerId) -> i32 {
+        self.claimant(job).map_or(0, |it| it.claim.priority)
+    }
+
+    fn may_yield(&self, job: CallerId) -> bool {
+        self.unended.contains_key(&job)
+            && self.claimant(job).is_none_or(|it| it.standing == Standing::Running)
+            && self.loses_nothing(job)
+    }
+}
