@@ -253,7 +253,7 @@ pins: .venv/dev-tools
 
 .venv/build-tools:
 	$(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --constraint $(PINS) maturin cloudpickle pathspec threadpoolctl numpy psutil
+	$(BIN)/pip install --quiet --constraint $(PINS) maturin cloudpickle pathspec threadpoolctl uv numpy psutil
 	touch $@
 
 # The stamp bears the time at which the build began, so that an edit made meanwhile is not missed.

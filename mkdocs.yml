@@ -24,6 +24,7 @@ nav:
       - docs/libraries.md
       - Editing your code: docs/your-code.md
       - docs/placement.md
+      - docs/environments.md
       - docs/api.md
   - When something is wrong:
       - docs/troubleshooting.md

@@ -49,7 +49,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 
 **What users meet.** [A job keeps its code](a-job-keeps-its-code.md) · [what was under way at a death](unknown-outcomes.md) · [`import ray`](ray-under-its-own-name.md) · [Tune and RLlib](rays-libraries.md) · [streams and cancellation](streams-and-cancellation.md) ·
 [results that a kill could overtake](overtaken-results.md) · [full disks](full-disks.md) · [replays that differ](divergence.md), and [why they raise](raising-on-divergence.md) ·
-[a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) · [jobs' names, output and metrics](jobs.md) · [mending a paused job](mending.md) · [outliving an allocation](parking.md) · [sharing a cluster](sharing.md) · [RL frameworks](frameworks.md) ·
+[a `get` that stops at an error](first-error.md) · [when a driver's actors end](ending-a-drivers-actors.md) · [scripts as jobs](submitted-scripts.md) · [jobs' names, output and metrics](jobs.md) · [mending a paused job](mending.md) · [outliving an allocation](parking.md) · [sharing a cluster](sharing.md) · [RL frameworks](frameworks.md) · [installing packages](environments.md) ·
 [debugging in one process](one-process-debugging.md) · [watching](watching.md) · [replay under a debugger](replay-under-a-debugger.md)
 
 **Running it.** [Keys and addresses](cluster-keys-and-addresses.md) · [`upwell up`](local-cluster.md) ·

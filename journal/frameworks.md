@@ -9,7 +9,7 @@ verl did not import, and slime, OpenRLHF and NeMo RL submit jobs through Ray's c
 | `ray.util.collective` | Ray's own module, which is plain Python over `torch.distributed` and the key-value store. It needed only the actor's ID |
 | verl | `ray.experimental.state.api`, and three functions of `ray._private.state` |
 
-**Not done.** `runtime_env`'s `py_executable`, `pip` and `uv` are still refused, so RLinf and NeMo RL do not start. They need a node to start a worker with another Python. There is no `ray job submit` command, no `tensor_transport`, and nothing here was run on a GPU.
+**Not done.** RLinf and NeMo RL, which need [`py_executable`](environments.md), have not been tried. There is no `ray job submit` command, no `tensor_transport`, and nothing here was run on a GPU.
 
 ## Rare differences
 
@@ -19,3 +19,18 @@ Probes against Ray 2.61 found these. None has been matched.
 - Ray warns, and Upwell does not: the runtime context's `job_id` property; `object_store_memory` in a bundle.
 - Missing: `RayTaskError.make_dual_exception_instance`; `empty` on a `Queue`'s actor; `RAY_JOB_ID` in workers; `DeathReason` in `nodes()`. `get_runtime_context()` alone does not connect.
 - With `num_gpus`, Ray picks from a `CUDA_VISIBLE_DEVICES` that is given in `env_vars`. Upwell ignores it.
+
+| Feature | In Upwell |
+|---|---|
+| Concurrency | An unknown `concurrency_group` raises `ValueError`, as does `deterministic=True` or `checkpoint="every_call"` with overlapping calls |
+| Cancelling an actor's generator | If the actor is threaded or unpicklable, it runs on unless it checks `is_canceled()` |
+| SIGINT | One from outside ends the worker. A task's own, or its child's, raises `KeyboardInterrupt` at once |
+| `node:ADDRESS` resources | They select that machine, and are never used up |
+| IDs | A node's has 8 hexadecimal digits, a job's 32, and others 48. `get_task_id()` is `None` in a task's own threads |
+| What a function captures | It is pickled once for each `runtime_env`, directory, placement group and number of CPUs. A captured ref is freed with the function |
+| `get_session_name` | Names the job, not the cluster |
+| `JobConfig` | Takes `runtime_env`, `ray_namespace`, `metadata` and `code_search_path` |
+| `Pool` | As in the standard library, a process keeps changes to its globals, and a returned exception is a value |
+| `ActorPool.get_next` | After `get_next_unordered`, it gives the oldest result that is left |
+| `nodes()` before `init()` | It connects instead of raising |
+| `Cluster.remove_node` | Always kills the node |

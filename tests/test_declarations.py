@@ -29,7 +29,7 @@ def _never_connects():
         (echo, {"scheduling_strategy": "PACK"}, ValueError),
         (echo, {"num_returns": "streaming"}, ValueError),
         (echo, {"retry_exceptions": [1]}, ValueError),
-        (echo, {"runtime_env": {"pip": ["torch"]}}, NotImplementedError),
+        (echo, {"runtime_env": {"conda": ["torch"]}}, NotImplementedError),
         (Counter, {"num_returns": 2}, ValueError),
         (Counter, {"name": ""}, ValueError),
         (Counter, {"name": 1}, TypeError),
@@ -107,7 +107,7 @@ def test_get_if_exists_needs_a_name():
         ({"num_cpus": -1}, ValueError, "num_cpus"),
         ({"address": "127.0.0.1:1", "num_cpus": 1}, ValueError, "existing cluster"),
         ({"address": "auto"}, ConnectionError, "UPWELL_ADDRESS"),
-        ({"runtime_env": {"pip": ["torch"]}}, NotImplementedError, "pip"),
+        ({"runtime_env": {"conda": ["torch"]}}, NotImplementedError, "conda"),
     ],
 )
 def test_init_refuses_what_it_cannot_honour(keywords, error, mention, monkeypatch, tmp_path):

@@ -98,8 +98,8 @@ def test_files_outlive_their_driver_their_folder_and_a_node(project, tmp_path):
 
 
 def test_what_cannot_be_provided_is_named():
-    with pytest.raises(NotImplementedError, match="pip"):
-        Counter.options(runtime_env={"pip": ["numpy"]})
+    with pytest.raises(NotImplementedError, match="conda"):
+        Counter.options(runtime_env={"conda": "base"})
     with pytest.raises(TypeError):
         Counter.options(runtime_env={"env_vars": {"A": 1}})
     with pytest.raises(ValueError):

@@ -57,7 +57,7 @@ CLIENT = """
         (RuntimeError, "does not exist", lambda: client.get_job_status(job)),
         (RuntimeError, "no script", lambda: client.submit_job(entrypoint="python missing.py")),
         (RuntimeError, "is taken", lambda: client.submit_job(entrypoint="python client.py", submission_id="second")),
-        (NotImplementedError, "pip", lambda: client.submit_job(entrypoint="python a.py", runtime_env={"pip": ["a"]})),
+        (NotImplementedError, "conda", lambda: client.submit_job(entrypoint="python a.py", runtime_env={"conda": "a"})),
         (ValueError, "address of Ray's", lambda: JobSubmissionClient("http://head.invalid:8265")),
     ]:
         with pytest.raises(kind, match=text):

@@ -201,7 +201,15 @@ class ActorPlacementGroupRemoved(ActorDiedError):
 
 
 class RuntimeEnvSetupError(_Explained):
-    """The files of a `runtime_env` could not be packed or unpacked."""
+    """A `runtime_env`'s files could not be sent, its packages could not be installed, or its Python does not start."""
+
+
+class ActorEnvSetupError(ActorDiedError, RuntimeEnvSetupError):
+    """The actor was never made, for that reason."""
+
+    def __init__(self, cause: object = None) -> None:
+        super().__init__(cause)
+        self.error_message = self.error_msg
 
 
 class GetTimeoutError(RayError, TimeoutError):

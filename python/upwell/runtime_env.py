@@ -9,11 +9,14 @@ from upwell._core import environments
 
 
 class RuntimeEnvConfig(dict[str, Any]):
-    """Accepted and ignored: it concerns installers, and nothing is installed."""
+    """Only `setup_timeout_seconds` has any effect."""
+
+    def __init__(self, setup_timeout_seconds: int = environments.SETUP_TIMEOUT_S, **ignored: Any) -> None:
+        super().__init__(ignored, setup_timeout_seconds=setup_timeout_seconds)
 
 
 class RuntimeEnv(dict[str, Any]):
-    """Takes `env_vars`, `working_dir`, `py_modules` and `excludes`. Any other of Ray's keys raises an error."""
+    """Takes the keys in docs/environments.md. Any other of Ray's raises an error."""
 
     def __init__(self, **fields: Any) -> None:
         super().__init__({key: value for key, value in fields.items() if value is not None})
@@ -35,6 +38,21 @@ class RuntimeEnv(dict[str, Any]):
         return list(self.get("py_modules", []))
 
     py_modules_uris = py_modules
+
+    def has_pip(self) -> bool:
+        return bool(self.get("pip"))
+
+    def has_uv(self) -> bool:
+        return bool(self.get("uv"))
+
+    def pip_config(self) -> dict[str, Any]:
+        return dict(environments.with_full_paths({"pip": self.get("pip")}).get("pip", {}))
+
+    def uv_config(self) -> dict[str, Any]:
+        return dict(environments.with_full_paths({"uv": self.get("uv")}).get("uv", {}))
+
+    def py_executable(self) -> str | None:
+        return self.get("py_executable")
 
     def set(self, name: str, value: Any) -> None:
         self[name] = value

@@ -172,6 +172,12 @@ pub struct Submit {
     /// A variable for all of the job's processes. A NAME alone has this shell's value. It may be repeated
     #[arg(long, value_name = "NAME[=VALUE]", value_parser = variable)]
     pub env: Vec<(String, String)>,
+    /// A package to install for the job, as pip takes it, or a .txt file of requirements. It may be repeated
+    #[arg(long, value_name = "REQUIREMENT")]
+    pub pip: Vec<String>,
+    /// The job's `runtime_env`, to which the other flags add
+    #[arg(long, value_name = "JSON")]
+    pub runtime_env_json: Option<String>,
     /// How long the job's actors may stay busy once its script has ended, or `inf`
     #[arg(long, value_name = "SECONDS", default_value_t = 10.0, value_parser = linger_s)]
     pub linger_s: f64,

@@ -76,6 +76,7 @@ pub fn submit(args: &Submit, python: &Python) -> Result<(), Error> {
         "claim": claim.map(|Claim { resources, priority }| (resources.cpu, resources.gpus(), priority)),
         "name": name, "working_dir": working_dir, "excludes": exclude, "variables": env, "linger_ms": linger_ms,
         "pause_on_error": pause_on_error, "is_module": !module.is_empty(),
+        "pip": args.pip, "runtime_env": args.runtime_env_json,
     });
     // Not as an argument, which every user could read.
     let mut command = driver(python, if *wait { "run" } else { "submit" }, target)?;

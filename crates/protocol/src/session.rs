@@ -283,6 +283,10 @@ pub enum Op {
     HasAppended(NativeAppend),
     /// Follows each [`Op::Restored`] of an engine that knows [`Reply::Unsaved`]. An image may hold an older one.
     KnowsLead,
+    /// The worker is installing what the step `within` needs, which may take minutes, and will then give way to
+    /// another or fail the step. Until then the step needs no core, and tasks with its [`Variables`](crate::Variables)
+    /// need no worker.
+    Preparing,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -440,6 +444,7 @@ impl Op {
             | Op::Unrepeatable
             | Op::Retire
             | Op::Outdated
+            | Op::Preparing
             | Op::Release(_)
             | Op::Flush
             | Op::AwaitRoom { .. }

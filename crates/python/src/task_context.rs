@@ -189,6 +189,10 @@ impl TaskContext {
         self.client().report_outdated().or_raise()
     }
 
+    fn report_preparing(&self) -> PyResult<()> {
+        self.client().report_preparing().or_raise()
+    }
+
     fn report_unrepeatable(&self) -> PyResult<()> {
         self.client().report_unrepeatable().or_raise()
     }

@@ -13,7 +13,7 @@ import upwell
 from upwell._commands import script, submitted_folders
 from upwell._commands.projects import Project, Refusal, owner
 from upwell._commands.script_output import OUTPUT_TOPIC, Ending, Follower
-from upwell._core import marks, script_files
+from upwell._core import interpreters, marks, script_files
 from upwell._core.process import Attachment, attached, process
 from upwell._core.sources import importer, storing
 from upwell._driver.printing import Printer, listeners
@@ -36,6 +36,7 @@ _IS_JOB = "<job>"
 def submit(project: Project) -> str:
     """Returns the job's ID, once the job is saved."""
     session, program = attached()
+    interpreters.await_lock(attached())
     source, driver = project.source.encode(), session.caller_id
     texts = [source, *(os.fsencode(f'"{word}"') for word in project.argv[1:])]
     stored = storing.sources_for(attached(), [*texts, f"import {project.module}".encode()] if project.module else texts)
@@ -205,7 +206,7 @@ def main(verb: str, address: str, *arguments: str) -> int | str:
             if project.forecast:
                 print(f"upwell: queued {project.forecast}", file=sys.stderr, flush=True)
             return wait(job, follower) if verb == "run" else 0
-    except (OSError, RayError, Refusal, SessionLost, SyntaxError, UnicodeDecodeError) as error:
+    except (OSError, RayError, Refusal, SessionLost, SyntaxError, ValueError) as error:
         return f"upwell: {error}"
 
 

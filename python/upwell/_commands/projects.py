@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from upwell._commands.script import Entry
-from upwell._core import ray_libraries
+from upwell._core import environments, ray_libraries
 from upwell._driver.connection import program_name
 
 _OPTIONS_VARIABLE = "UPWELL_SUBMIT_OPTIONS"
@@ -37,8 +37,9 @@ class Project:
         self.claim: tuple[int, int, int] | None = options["claim"] and tuple(options["claim"])
         self.forecast: str | None = options["forecast"]
         self.argv = words
-        self.folder = None if options["working_dir"] is None else _folder_at(os.fsdecode(bytes(options["working_dir"])))
-        self.runtime_env: dict[str, Any] = {"env_vars": dict(options["variables"])}
+        self.runtime_env = _runtime_env(options)
+        folder = self.runtime_env.get("working_dir")
+        self.folder = None if folder is None else _folder_at(folder)
         self.module: str | None = None
         if options["is_module"]:
             # Workers are given this path, so the script finds the modules that it would under `python`.
@@ -56,8 +57,8 @@ class Project:
         except (SyntaxError, ValueError) as error:
             raise Refusal(f"{self.path} does not compile: {error}") from None
         if self.folder:
-            _check_size(self.folder, tuple(options["excludes"]))
-            self.runtime_env |= {"working_dir": str(self.folder), "excludes": options["excludes"]}
+            _check_size(self.folder, tuple(self.runtime_env["excludes"]))
+            self.runtime_env["working_dir"] = str(self.folder)
 
     @property
     def entry(self) -> Entry | None:
@@ -76,6 +77,24 @@ def owner() -> str:
         return getpass.getuser().encode(errors="replace").decode()
     except (KeyError, OSError):  # A container's user may have no name.
         return str(os.getuid())
+
+
+def _runtime_env(options: dict[str, Any]) -> dict[str, Any]:
+    """The other flags add to the one that has it whole."""
+    try:
+        environments.check("--runtime-env-json", given := json.loads(options["runtime_env"] or "{}"))
+        given = {key: value for key, value in given.items() if value is not None}
+        given["env_vars"] = given.get("env_vars", {}) | dict(options["variables"])
+        given["excludes"] = [*given.get("excludes", ()), *options["excludes"]]
+        if options["working_dir"] is not None:
+            given["working_dir"] = os.fsdecode(bytes(options["working_dir"]))
+        if options["pip"] and environments.installer_in(given):
+            raise ValueError("it has packages, so --pip must be left out")
+        if options["pip"]:
+            given["pip"] = [f"-r {shlex.quote(it)}" if it.endswith((".txt", ".in")) else it for it in options["pip"]]
+    except (NotImplementedError, TypeError, ValueError) as error:
+        raise Refusal(f"--runtime-env-json is not valid: {error}") from None
+    return given
 
 
 def _folder_at(text: str) -> Path:

@@ -1,7 +1,7 @@
 """A submitted script runs later, on a node that may lack its submitter's folders, or have them as edited since.
 
 So the folders of each `runtime_env` that its source spells out are sent with it. If it computes its `working_dir`, the
-two that it is likely to mean are sent: the submitter's directory, and its own.
+two that it is likely to mean are sent: the submitter's directory, and its own. Requirements files are sent as well.
 """
 
 from __future__ import annotations
@@ -9,25 +9,31 @@ from __future__ import annotations
 import ast
 import contextlib
 import os
+import pickle
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from upwell._core import environments
-from upwell._core.process import Attachment, Package, Program, Submitter, process
+from upwell._core.errors import value_of
+from upwell._core.process import Attachment, Package, Program, Submitter, attached, process
 from upwell._core.recording import unrecorded
 from upwell._core.sources import importer
+from upwell._installer.requirements import INSTALLERS, Requirements, file_in, parse
 from upwell._native import Recorder
 from upwell.exceptions import RuntimeEnvSetupError
 
 _KEYS = "working_dir", "py_modules"
 _COMPUTED = object()
+_REQUIREMENTS = ("<requirements>",)
+"""In place of what is excluded, among the keys of `Submitter.packages`."""
 
 
 def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) -> Submitter | None:
     sources = list(sources)
     has_runtime_env = any(b"runtime_env" in source for source in sources)  # The other word has many uses.
-    if not (sources := [source for source in sources if any(key.encode() in source for key in _KEYS)]):
+    keys = *_KEYS, *(["runtime_env"] if has_runtime_env else [])
+    if not (sources := [source for source in sources if any(key.encode() in source for key in keys)]):
         return None
     from upwell._core import archives
 
@@ -44,7 +50,26 @@ def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) 
                 if (key := (str(path := archives.path_of(text)), is_module, excludes)) not in submitter.packages:
                     submitter.packages[key] = environments.store(archives.build(path, is_module, excludes), attachment)
                     submitter.places[str(path)] = place_of(os.fspath(path))
+        for installer in INSTALLERS:
+            with contextlib.suppress(OSError, TypeError, ValueError):
+                if (file := file_in(fields.get(installer))) and os.path.isfile(file := os.path.expanduser(file)):
+                    pickled = pickle.dumps(parse(installer, file).unfolded(directory))
+                    key = os.path.abspath(file), False, _REQUIREMENTS
+                    submitter.packages[key] = environments.store(pickled, attachment)
     return submitter
+
+
+def requirements_in(file: str, program: Program) -> Requirements | None:
+    """As they were submitted, unless the script has written that file itself."""
+    from upwell._worker.replay import made
+
+    here, file = os.path.abspath(os.path.expanduser(file)), os.path.expanduser(file)
+    path = os.path.abspath(os.path.join(program.directory, file)) if process.stray_directory == os.getcwd() else here
+    package = program.submitter and program.submitter.packages.get((path, False, _REQUIREMENTS))
+    if not package or made.is_recent(here):
+        return None
+    sent: Requirements = pickle.loads(value_of(*attached().session.get([package.archive], None)))
+    return sent
 
 
 class Sent(NamedTuple):
@@ -147,7 +172,7 @@ def _fields(source: bytes) -> Iterator[dict[str, Any]]:
 def _literals(fields: Iterable[tuple[Any, ast.expr]]) -> dict[str, Any]:
     found = {}
     for name, value in fields:
-        if name in (*_KEYS, "excludes"):
+        if name in (*_KEYS, *INSTALLERS, "excludes"):
             found[name] = _COMPUTED
             with contextlib.suppress(ValueError, TypeError):
                 found[name] = ast.literal_eval(value)

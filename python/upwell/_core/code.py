@@ -16,7 +16,7 @@ from upwell._core.directories import planters
 from upwell._core.errors import value_of
 from upwell._core.process import Attachment, Program, process
 from upwell._core.serialization import VALUE_TAG, Pickler, dumps, loads, unpicklable
-from upwell._core.sources import importer, storing
+from upwell._core.sources import importer, ownership, storing
 from upwell._core.sources.collecting import text_of
 from upwell._core.submission import has_handles
 from upwell._native import ObjectRef, digest, stand_in
@@ -101,12 +101,10 @@ class Code:
         return self._fingerprint
 
     def fingerprint_in(self, attachment: Attachment) -> bytes:
-        """With the rest of what the code can see wherever it runs, but for folders, which a replay may find changed."""
+        """With the rest of what the code can see wherever it runs, but for files, which a replay may find changed."""
         program = attachment.program
         environment = program.environment
-        key = (
-            sorted(environment.env_vars.items()) if environment.working_dir or environment.modules else environment.key
-        )
+        key = sorted(environment.env_vars.items()) if any(environment[2:]) else environment.key
         return self.fingerprint() + f"{key} {program.namespace}".encode()
 
     def meaning(self) -> Any:
@@ -215,6 +213,8 @@ def _contents_of(parcel: Any) -> Any:
 def _parcel(contents: Any, program: Program, origin: object) -> Any:
     _, pieces, buffers, refs = contents
     path = environments.search_path(program)
+    if program.environment.interpreter:  # That has a library and packages of its own.
+        path = [entry for entry in path if not ownership.is_of_interpreter(entry) or ray_libraries.is_folder(entry)]
     owners = sorted(set().union(*map(planters, path)))
     _, header, _, packages = Pickler().payload((program, path, owners, origin, _FORMAT))
     return VALUE_TAG, header, [b"".join(pieces), *buffers], [*refs, *packages]

@@ -17,8 +17,8 @@ from upwell._core.recording import recall, record, replayed, site_of
 from upwell._core.serialization import dumps
 from upwell._native import Recorder, digest
 
-# `config` holds time limits for installers, of which there are none.
-_SUPPORTED = ("env_vars", "working_dir", "py_modules", "excludes", "config")
+_SUPPORTED = ("env_vars", "working_dir", "py_modules", "excludes", "config", "pip", "uv", "py_executable")
+SETUP_TIMEOUT_S = 600
 
 SourceOf = Callable[[str], bytes | None]
 Archives = dict[tuple[str, bool], bytes]
@@ -45,6 +45,23 @@ def check(keyword: str, runtime_env: Any) -> None:
         entries = given.get(key, [])
         if not isinstance(entries, list) or not all(isinstance(entry, kinds) for entry in entries):
             raise TypeError(f"`{key}` must be a list of strings, got {entries!r}.")
+    if not isinstance(command := given.get("py_executable", ""), str) or command.isspace():
+        raise TypeError(f"`py_executable` must be a command, as a string, got {command!r}.")
+    if not isinstance(config := given.get("config", {}), dict):
+        raise TypeError(f"runtime_env['config'] must be a dict, got {config!r}.")
+    timeout_s = config.get("setup_timeout_seconds", SETUP_TIMEOUT_S)
+    if not isinstance(timeout_s, int | float) or not (timeout_s > 0 or timeout_s == -1):
+        raise ValueError(f"setup_timeout_seconds must be a number above 0, or -1 for no limit, got {timeout_s!r}.")
+    if given.get("pip") and given.get("uv"):
+        raise ValueError("A runtime_env may have `pip` or `uv`, but not both.")
+    if installer := installer_in(given):
+        from upwell._installer import requirements  # Its imports are slow, and few programs need them.
+
+        requirements.parse(installer, given[installer])
+
+
+def installer_in(runtime_env: dict[str, Any]) -> str | None:
+    return "pip" if runtime_env.get("pip") else "uv" if runtime_env.get("uv") else None
 
 
 def with_full_paths(runtime_env: dict[str, Any]) -> dict[str, Any]:
@@ -55,7 +72,13 @@ def with_full_paths(runtime_env: dict[str, Any]) -> dict[str, Any]:
 
         return str(archives.path_of(source))
 
-    plain = {key: value for key, value in runtime_env.items() if value and key != "config"}
+    plain = {key: value for key, value in runtime_env.items() if value}
+    if installer := installer_in(plain):
+        from upwell._installer import requirements
+
+        plain[installer] = requirements.parse(installer, plain[installer]).unfolded(os.getcwd()).describe()
+    if "config" in plain:
+        plain["config"] = dict(plain["config"])
     if "working_dir" in plain:
         plain["working_dir"] = full(plain["working_dir"])
     return plain | {"py_modules": list(map(full, plain.get("py_modules", ())))}
@@ -78,18 +101,25 @@ def extend(
         working_dir = upload(runtime_env["working_dir"], is_module=False)
     if runtime_env.get("py_modules"):
         modules = tuple(upload(source, is_module=True) for source in runtime_env["py_modules"])
-    extended = Environment(parent.key, parent.env_vars | (runtime_env.get("env_vars") or {}), working_dir, modules)
-    if extended == parent:
-        return parent
-    return extended._replace(key=_key_of(sorted(extended.describe().items())))
+    variables = parent.env_vars | (runtime_env.get("env_vars") or {})
+    extended = parent._replace(env_vars=variables, working_dir=working_dir, modules=modules)
+    return parent if extended == parent else keyed(extended)
+
+
+def keyed(environment: Environment) -> Environment:
+    return environment._replace(key=_key_of(sorted(environment.describe().items())))
 
 
 def tenant_of(program: Program, *, keeps_gpus: bool = False) -> tuple[int, int]:
     """Which workers may run the program's code: those that have run no other's, and were started with its variables."""
-    variables = program.environment.env_vars
+    _, variables, working_dir, _, interpreter = program.environment
     traits = program.job, program.environment.key, program.mark, program.cores  # Libraries count their cores once.
     tenant = _key_of((*traits, program.edition) if program.edition else traits)
     tenant = _key_of((tenant, "keeps GPUs")) if keeps_gpus else tenant
+    if interpreter:
+        _, lock, command, _ = interpreter
+        place = command and (program.job, working_dir.first_digest if working_dir else program.directory)
+        return tenant, _key_of((sorted(variables.items()), lock and lock.digest, command, place))
     return tenant, _key_of(sorted(variables.items())) if variables else 0
 
 
@@ -169,7 +199,7 @@ def with_sources(attachment: Attachment, source_of: SourceOf) -> Environment:
             its_digest, ref = store(archive, attachment)
             _note_upload(key, Package(f"{package.first_digest}.{program.edition + 1}-{its_digest}", ref), archive)
             successors[package] = uploaded[key]
-    working_dir, modules = program.environment[2:]
+    working_dir, modules = program.environment[2:4]
     return program.environment._replace(
         working_dir=working_dir and successors.get(working_dir, working_dir),
         modules=tuple(successors.get(package, package) for package in modules),

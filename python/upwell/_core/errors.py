@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 _OUR_FILES = os.path.dirname(os.path.dirname(__file__)) + os.sep
 
 CONSTRUCTOR_RAISED = "its constructor raised an error. The actor died because of an error raised in its creation task"
+NO_ENVIRONMENT = "its runtime_env could not be set up"
 _INTERRUPT_TIMEOUT_S = 10.0
 """Its signal is on its way, but is put off during an import."""
 _OUT_OF_MEMORY = "out of memory at "
@@ -112,6 +113,8 @@ def _exception_of_failure(failure: Failure) -> RayError:
         return exceptions.TaskAbortedError(error_message=failure.message)
     if failure.kind == "WorkerCrashed" and _OUT_OF_MEMORY in failure.message:
         return exceptions.OutOfMemoryError(failure.message)
+    if failure.kind == "ActorDied" and NO_ENVIRONMENT in failure.message.partition("\n")[0]:
+        return exceptions.ActorEnvSetupError(failure.message)
     error = _FAILURES.get(failure.kind, RayError)(failure.message)
     if isinstance(error, exceptions.RayActorError):
         error.actor_init_failed = CONSTRUCTOR_RAISED in failure.message

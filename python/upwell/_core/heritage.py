@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import os
+import pickle
 import sys
 from typing import Any
 
@@ -104,16 +105,24 @@ def take_parents_refs(session: Session, address: str) -> None:
 def environment_in(heritage: dict[str, Any]) -> Environment:
     """With this session's refs to the files, which the parent is holding."""
     working_dir, *modules = (it and Package(it[0], ObjectRef.from_hex(it[1])) for it in heritage["packages"])
-    return Environment(0, heritage["env_vars"], working_dir, tuple(modules))
+    interpreter = None
+    if "interpreter" in heritage:
+        pickled, lock = heritage["interpreter"]
+        interpreter = pickle.loads(pickled)._replace(lock=lock and Package(lock[0], ObjectRef.from_hex(lock[1])))
+    return Environment(0, heritage["env_vars"], working_dir, tuple(modules), interpreter)
 
 
 def _describe(address: str, program: Program) -> dict[str, Any]:
-    _, env_vars, working_dir, modules = program.environment
-    return {
+    _, env_vars, working_dir, modules, interpreter = program.environment
+    described: dict[str, Any] = {
         "init": {"address": address, "namespace": program.namespace, "on_divergence": program.on_divergence},
         "env_vars": env_vars,
         "packages": [it and (it.digest, _id_of(it.archive)) for it in (working_dir, *modules)],
     }
+    if interpreter:
+        lock = interpreter.lock and (interpreter.lock.digest, _id_of(interpreter.lock.archive))
+        described["interpreter"] = pickle.dumps(interpreter._replace(lock=None)), lock
+    return described
 
 
 def _id_of(ref: ObjectRef[Any]) -> str:

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from types import FrameType
 
     from upwell._commands.script import Script
+    from upwell._installer.requirements import Requirements
     from upwell._native import ObjectRef, Run, Session
     from upwell._worker.run.actors import ActorInstance
     from upwell._worker.steps.mending import Mender
@@ -55,21 +56,39 @@ class Sources(NamedTuple):
     driver: str
 
 
+class Interpreter(NamedTuple):
+    """From `pip` or `uv`, and `py_executable`: see `interpreters`."""
+
+    requirements: Requirements | None = None
+    lock: Package | None = None
+    """The result of the task that locks them."""
+    command: str = ""
+    timeout_s: float | None = None
+
+
 class Environment(NamedTuple):
     key: int
     """0 for the driver's own, and otherwise a hash of the rest."""
     env_vars: dict[str, str]
     working_dir: Package | None = None
     modules: tuple[Package, ...] = ()
+    interpreter: Interpreter | None = None
 
     def describe(self) -> dict[str, Any]:
         """As a `runtime_env`."""
-        fields = {
+        fields: dict[str, Any] = {
             "env_vars": dict(sorted(self.env_vars.items())),
             "working_dir": self.working_dir and self.working_dir.uri,
             "py_modules": [package.uri for package in self.modules],
         }
+        if self.interpreter:
+            requirements, _, fields["py_executable"], _ = self.interpreter
+            fields |= {requirements.installer: requirements.describe()} if requirements else {}
         return {name: value for name, value in fields.items() if value}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """An image of format 37 knows of no interpreter."""
+        return Environment, self[: None if self.interpreter else -1]
 
 
 class Submitter(NamedTuple):
@@ -140,7 +159,8 @@ class Program(NamedTuple):
     def refs(self) -> list[ObjectRef[Any]]:
         """Those of its files."""
         layers, sent = self.sources.layers if self.sources else (), self.submitter.packages if self.submitter else {}
-        packages = self.environment.working_dir, *self.environment.modules, *layers, *sent.values()
+        _, _, working_dir, modules, interpreter = self.environment
+        packages = working_dir, *modules, *layers, *sent.values(), interpreter and interpreter.lock
         return [package.archive for package in packages if package]
 
 

@@ -13,5 +13,7 @@ keep_file: Callable[[bytes], object]
 """What to record in place of a file's bytes. From `_worker/replay/outside.py`, which whoever records has imported."""
 fetch_file: Callable[[Any], bytes | None]
 """The bytes again, if they were kept. From the same."""
+apart: Callable[[Callable[[], Any]], Any]
+"""Asks by a thread whose requests enter no history. From `_worker/replay/contents.py`."""
 note_escape: Callable[[str], None] = lambda _cause: None  # noqa: E731
 """From `_worker/replay/escapes.py`. A driver has none."""

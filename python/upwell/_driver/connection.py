@@ -11,7 +11,17 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from upwell._core import attached_segments, base, child_notes, environments, heritage, marks, node_labels, upcalls
+from upwell._core import (
+    attached_segments,
+    base,
+    child_notes,
+    environments,
+    heritage,
+    interpreters,
+    marks,
+    node_labels,
+    upcalls,
+)
 from upwell._core.directories import planters
 from upwell._core.process import Attachment, Environment, Program, attached, process
 from upwell._core.sources import importer, storing
@@ -187,7 +197,7 @@ def init(
         num_cpus, num_gpus, resources, labels, object_store_memory: what that one node has. By default, the machine's.
             They have no effect on a cluster that is running.
         namespace: where this program's actors have their names. By default, one of its own.
-        runtime_env: `env_vars` for the workers, and a `working_dir` and `py_modules` that are sent to them.
+        runtime_env: the workers' variables, files and packages. See docs/environments.md.
         ignore_reinit_error: do nothing, rather than raise, if already connected.
         log_to_driver: show what tasks and actors print.
         local_mode: for debugging, run every task and actor in this process, whatever the address. So does setting
@@ -244,7 +254,7 @@ def init(
                 driver._run_everything_here()
             session, program = driver.attachment
             archives = dict(others.get("_archives", {}))
-            environment = environments.extend(program.environment, runtime_env, driver.attachment, archives)
+            environment = interpreters.extend(program.environment, runtime_env, driver.attachment, archives)
             mark = marks.join_job(session, jobs_nodes) if found else 0
         except BaseException:
             driver._close()
@@ -372,7 +382,7 @@ def _connect_script(
         raise RuntimeError("This script asks not to run ahead of the log, but was submitted with --run-ahead.")
     while process.has_shut_down and process.leftovers:
         process.leftovers.pop()()  # A group goes after the actors in it.
-    environment = environments.extend(program.environment, runtime_env, attachment)
+    environment = interpreters.extend(program.environment, runtime_env, attachment)
     program = program.changed(
         namespace=namespace or program.namespace,
         environment=environment,

@@ -6,7 +6,7 @@ import types
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from upwell._core import environments, node_labels
+from upwell._core import interpreters, node_labels
 from upwell._core.code import name_of
 from upwell._core.node_labels import Constraint
 from upwell._core.process import Attachment, Membership, attached, process
@@ -89,7 +89,7 @@ def _place(label: str, options: dict[str, Any], attachment: Attachment, default_
     resources, required = node_labels.split_off_nodes(resources)
     if "accelerator_type" in options and not group:
         resources[f"accelerator_type:{options['accelerator_type']}"] = _ACCELERATOR_SHARE
-    environment = environments.extend(program.environment, options.get("runtime_env", {}), attachment)
+    environment = interpreters.extend(program.environment, options.get("runtime_env", {}), attachment)
     affinity = strategy if isinstance(strategy, NodeAffinitySchedulingStrategy) else None
     is_pinned = bool(affinity and not affinity.soft and not _follows_its_maker(affinity, attachment))
     wishes = Wishes(

@@ -87,6 +87,7 @@ def main() -> None:
                 surroundings.origin = origin
                 _become_worker(socket, reports, (node, server_pid), surroundings, niceness + _WORKER_NICENESS)
     if starter:  # Its workers would die with it.
+        sockets.socket(fileno=control).shutdown(sockets.SHUT_RDWR)
         with contextlib.suppress(ChildProcessError):
             while True:
                 os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
@@ -102,6 +103,8 @@ def _await_requests(
     watched = [control, *(each.fileno() for each in (others.sockets() if others else []))]
     if control not in select.select(watched, [], [], _SIGNAL_CHECK_S)[0]:
         return []
+    if not others and not os.path.exists(sys.executable):  # Its environment has been removed.
+        return None
     if surroundings.preloaded.are_outdated():
         _start_again(control, variables)
     with contextlib.suppress(ConnectionResetError):

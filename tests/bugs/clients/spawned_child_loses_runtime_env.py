@@ -1,6 +1,6 @@
 # Bug C1100: fixed.
-"""`init(runtime_env=)` gives `env_vars` to the program's workers (docs/placement.md), and a `multiprocessing` child of
-a driver joins its parent's cluster by itself. No fault.
+"""`init(runtime_env=)` gives `env_vars` to the program's workers (docs/environments.md), and a `multiprocessing` child
+of a driver joins its parent's cluster by itself. No fault.
 
 Tasks that a forked child submits have the variables. Those of a child made by "spawn" or "forkserver" (the default
 from Python 3.14) silently lack them, and so compute with other settings. The control forks."""

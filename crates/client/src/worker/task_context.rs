@@ -201,6 +201,10 @@ impl TaskContext<'_> {
         self.say(Op::Outdated)
     }
 
+    pub fn report_preparing(self) -> Result<(), Error> {
+        self.say_within_step(Op::Preparing)
+    }
+
     pub fn expect_farewell(self) -> Result<(), Error> {
         self.say(Op::ExpectFarewell)
     }

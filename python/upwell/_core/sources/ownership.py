@@ -36,6 +36,12 @@ def is_among_packages(path: str) -> bool:
     return any(folder in path for folder in _PACKAGE_FOLDERS)
 
 
+def is_of_interpreter(entry: str) -> bool:
+    """Whether this entry of a search path is a part of the standard library, or a folder of installed packages."""
+    archive = "python{}{}.zip".format(*sys.version_info)
+    return (entry + os.sep).startswith(STANDARD_FOLDER) or is_among_packages(entry + os.sep) or entry.endswith(archive)
+
+
 def is_unpacked(path: str) -> bool:
     """From a `runtime_env`, whose files are the same everywhere already."""
     return _UNPACKED.search(path) is not None

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
+from upwell._core import upcalls
 from upwell._core.errors import value_of
 from upwell._core.objects import get
 from upwell._core.recording import unrecorded
@@ -100,6 +101,9 @@ def apart(ask: Callable[[], T]) -> T:
     if errors:
         raise errors[0]
     return answers[0]
+
+
+upcalls.apart = apart
 
 
 def _digest(descriptor: int, size_bytes: int) -> bytes:

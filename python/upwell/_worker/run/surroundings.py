@@ -18,7 +18,7 @@ from upwell._native import TaskContext
 from upwell._worker.effects import gpus
 from upwell._worker.replay import children, own_modules
 from upwell._worker.run import cores, inherited_settings
-from upwell._worker.startup.fork_server import Origin, expand, is_set_later
+from upwell._worker.startup.fork_server import Origin, Start, expand, is_set_later
 from upwell._worker.startup.freshness import Preloaded
 from upwell.exceptions import RuntimeEnvSetupError
 
@@ -93,17 +93,21 @@ class Surroundings:
         if self.origin.has_failed:
             TaskContext(attachment.session).retire()
             names = ", ".join(environment.env_vars)
-            raise RuntimeEnvSetupError(f"Python does not start with the env_vars {names}. Its node's log says why.")
-        if self.origin.mailbox:
-            self.origin.report(environment.env_vars)
-        if self.origin.mailbox or self.preloaded.are_outdated():
+            given = "this runtime_env" if environment.interpreter else f"the env_vars {names}"
+            raise RuntimeEnvSetupError(f"Python does not start with {given}. Its node's log says why.")
+        if self.origin.mailbox and not environment.interpreter:
+            self.origin.report(Start(expand(environment.env_vars)))
+            raise Outdated
+        if self.preloaded.are_outdated():
             raise Outdated
         folders = _unpack([environment.working_dir, *environment.modules], attachment)
-        sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
         directory = folders[0] if environment.working_dir else program.directory
         with contextlib.suppress(OSError):
             process.stray_directory = os.getcwd()
         _enter_directory(directory, program)
+        if environment.interpreter:
+            self._enter_interpreter(attachment)
+        sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
         inherited_settings.note_folder()
         leading = self._set_variables(environment.env_vars, folders, directory)
         if program.mark:
@@ -115,6 +119,14 @@ class Surroundings:
         importlib.invalidate_caches()
         self._first, self.folders = attachment, list(map(Path, folders))
         return leading
+
+    def _enter_interpreter(self, attachment: Attachment) -> None:
+        from upwell._worker.startup import interpreters  # Its imports are slow, and few programs need them.
+
+        if self.origin.mailbox:
+            self.origin.report(interpreters.scout(attachment))
+        if self.origin.mailbox or not interpreters.enter(attachment, is_own_python=self.origin.has_variables):
+            raise Outdated
 
     def _set_variables(self, variables: dict[str, str], folders: list[str], directory: str) -> list[str]:
         """Those that the process was not started with. Returns the folders of PYTHONPATH, if that is among them."""

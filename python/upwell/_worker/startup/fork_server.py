@@ -1,4 +1,4 @@
-"""A fork server for each set of `env_vars`, since Python and its libraries read many variables as they start.
+"""A fork server for each interpreter and set of `env_vars`, since Python and its libraries read many as they start.
 
 A node knows such a set only by its hash. So the first worker that is asked for is a *scout*, a plain one, which finds
 the variables in the code that it is sent, hands them to the node's fork server, and gives way. That fork server then
@@ -16,7 +16,8 @@ import struct
 import sys
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from upwell._launch import FALLBACK_PATH
 from upwell._native import memory_file
@@ -47,6 +48,18 @@ def expand(variables: dict[str, str]) -> dict[str, str]:
     return {name: re.sub(r"\$\{[A-Z0-9_]+\}", "", os.path.expandvars(value)) for name, value in variables.items()}
 
 
+class Start(NamedTuple):
+    """How a fork server is started."""
+
+    variables: dict[str, str]
+    python: list[str] | None = None
+    """If not by the node's own. It may not last, so a scout sees to it again before each start."""
+    directory: str = "/"
+    """An empty or relative entry of a search path must not lead to the node's directory, where others may write."""
+    has_engine: bool = False
+    """Otherwise that Python is shown the node's packages, behind its own."""
+
+
 @dataclass
 class Origin:
     """How a worker was started."""
@@ -63,23 +76,27 @@ class Origin:
         if self.mailbox:
             self.mailbox.close()
 
-    def report(self, variables: dict[str, str]) -> None:
+    def report(self, start: Start) -> None:
         assert self.mailbox
         with open(memory_file("variables"), "w+") as file:
-            json.dump(expand(variables), file)
+            json.dump(start, file)
             file.seek(0)
             socket.send_fds(self.mailbox, [REQUEST.pack(self.key)], [file.fileno()])
 
 
 @dataclass
 class _ForkServer:
-    variables: dict[str, str]
+    start: Start
     link: socket.socket | None = None
     """It takes requests by this, and answers once when it is ready. After a hang-up it ends with its last worker."""
     is_ready: bool = False
     early_requests: int = 0
     failed_starts: int = 0
-    used_at: float = 0.0
+    used_at: float = field(default_factory=time.monotonic)
+    was_asked: bool = False
+
+    def has_ended(self) -> bool:
+        return not self.link and (self.was_asked or time.monotonic() > self.used_at + _IDLE_LIFETIME_S)
 
     def hang_up(self) -> None:
         if self.link:
@@ -112,7 +129,8 @@ class ForkServers:
         for place, fork_server in enumerate(reversed(idle)):
             if place >= _MAX_IDLE_FORK_SERVERS or time.monotonic() > fork_server.used_at + _IDLE_LIFETIME_S:
                 fork_server.hang_up()
-        for key in list(self._known)[:-_MAX_KNOWN]:
+        ended = [key for key, it in self._known.items() if it.start.python and it.has_ended()]
+        for key in {*list(self._known)[:-_MAX_KNOWN], *ended}:
             self._known.pop(key).hang_up()
         unserved, self._unserved = self._unserved, []
         return unserved
@@ -129,7 +147,7 @@ class ForkServers:
             while True:
                 key, (descriptor,), _, _ = socket.recv_fds(self._inbox, REQUEST.size, 1)
                 with open(descriptor) as file:
-                    self._known.setdefault(REQUEST.unpack(key)[0], _ForkServer(json.load(file)))
+                    self._known.setdefault(REQUEST.unpack(key)[0], _ForkServer(Start(*json.load(file))))
 
     def _hear(self, key: int, fork_server: _ForkServer) -> None:
         if not fork_server.link:
@@ -154,28 +172,30 @@ class ForkServers:
     def _request(self, key: int) -> None:
         if not (fork_server := self._known.pop(key, None)):
             return self._unserved.append(Origin(key, mailbox=self._mailbox if key else None))
-        self._known[key], fork_server.used_at = fork_server, time.monotonic()
+        self._known[key], fork_server.used_at, fork_server.was_asked = fork_server, time.monotonic(), True
         if not fork_server.link and fork_server.failed_starts < _MAX_FAILED_STARTS:
-            fork_server.link = self._start(fork_server.variables)
+            fork_server.link = self._start(fork_server.start)
         if not fork_server.link:
             return self._unserved.append(Origin(key, has_failed=True))
         fork_server.early_requests += not fork_server.is_ready
         with contextlib.suppress(OSError):  # The node asks again.
             fork_server.link.send(REQUEST.pack(key))
 
-    def _start(self, variables: dict[str, str]) -> socket.socket:
+    def _start(self, start: Start) -> socket.socket:
         """If it cannot be started, the link is found to have hung up."""
         link, theirs = socket.socketpair()
         link.setblocking(False)
-        early = {name: value for name, value in variables.items() if not is_set_later(name, value)}
+        early = {name: value for name, value in start.variables.items() if not is_set_later(name, value)}
         # A program may pass on all of its own variables, and so the socket of another node.
-        own = {name: self._variables[name] for name in NODES_VARIABLES} | {FALLBACK_PATH: os.pathsep.join(sys.path)}
+        own = {name: self._variables[name] for name in NODES_VARIABLES}
+        own[FALLBACK_PATH] = "" if start.has_engine else os.pathsep.join(sys.path)
+        command = [*(start.python or [sys.executable, "-u"]), *(it for it in sys.orig_argv[1:] if it != "-u")]
         actions = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
         os.set_inheritable(self._reports, True)
-        with theirs, _in_root() as directory:
+        with theirs, _within(start.directory) as directory:
             environment = self._variables | early | own | {VARIABLE: f"{os.getppid()} {self._reports} {directory}"}
             try:
-                os.posix_spawn(sys.executable, sys.orig_argv, environment, file_actions=actions)
+                os.posix_spawn(command[0], command, environment, file_actions=actions)
             except (OSError, ValueError) as error:
                 print(f"upwell: cannot start Python with a runtime_env's variables: {error}", file=sys.stderr)
         os.set_inheritable(self._reports, False)
@@ -183,12 +203,11 @@ class ForkServers:
 
 
 @contextlib.contextmanager
-def _in_root() -> Iterator[str]:
-    """An empty or relative entry of a search path must not lead to the node's directory, where others may write."""
+def _within(other: str) -> Iterator[str]:
     directory = "/"
     with contextlib.suppress(OSError):
         directory = os.getcwd()
-    os.chdir("/")
+    os.chdir(other if os.path.isdir(other) else "/")
     try:
         yield directory
     finally:

@@ -19,6 +19,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.errors import value_of
 from upwell._core.process import RELOADED, attached, process
+from upwell._installer import trees
 from upwell._native import Capturer, TaskContext, make_private_folder, scratch_folder
 from upwell._worker.startup import inventory, revisions
 from upwell.exceptions import RuntimeEnvSetupError
@@ -146,9 +147,9 @@ def _unpack(data: bytes, folder: Path) -> None:
                 path = archive.extract(info, draft)
                 if info.external_attr >> 16 & 0o100:
                     os.chmod(path, 0o700)
-        _sync(draft)
+        trees.sync(draft)
         names = [os.path.relpath(path, draft) for path in Path(draft).rglob("*")]
-        _move_missing(draft, str(folder))
+        trees.move_missing(draft, str(folder))
         inventory.write(folder, names)
     finally:
         shutil.rmtree(draft, ignore_errors=True)
@@ -159,28 +160,6 @@ def _reloaded_in(data: bytes) -> tuple[revisions.Modules, revisions.Modules]:
     with zipfile.ZipFile(io.BytesIO(data)) as archive:
         names = [name.removeprefix(RELOADED) for name in archive.namelist() if name.startswith(RELOADED)]
         return {name: archive.read(name) for name in names}, {name: archive.read(RELOADED + name) for name in names}
-
-
-def _move_missing(source: str, target: str) -> None:
-    try:
-        if not os.path.lexists(target):
-            return os.rename(source, target)
-    except OSError:
-        if not os.path.lexists(target):  # Or else another worker was quicker.
-            raise
-    for name in os.listdir(source) if os.path.isdir(source) and os.path.isdir(target) else ():
-        _move_missing(os.path.join(source, name), os.path.join(target, name))
-
-
-def _sync(tree: str) -> None:
-    """Or else, after a power cut, the folder could have its name and yet lack its contents."""
-    for folder, _, files in os.walk(tree):
-        for name in (*files, "."):
-            descriptor = os.open(os.path.join(folder, name), os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
 
 
 def _sweep(cache_folder: Path) -> None:

@@ -12,6 +12,7 @@ from upwell._core.recording import excused
 from upwell._native import TaskContext
 from upwell._worker.effects.processes import process_groups
 from upwell._worker.replay import disks, entropy
+from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
     from upwell._native import Outgoing, Run, Session
@@ -23,7 +24,7 @@ _GAP_S = 60.0
 _MAX_KINDS = 256
 _NAME_BYTES = 6
 _HINT = "To run {} again under a debugger: upwell replay {}"
-_LACKS_MODULE = 'Install it on node {}, or send it with init(runtime_env={{"py_modules": [...]}}).'
+_LACKS_MODULE = 'Install it on node {}, or name it in init(runtime_env=...), under "pip" or "py_modules".'
 _IS_RECORDED = os.environ.get("UPWELL_RECORD_FAILURES") != "0"
 
 _paid_until_s: dict[str, float] = {}
@@ -45,6 +46,8 @@ def payload_of(session: Session, run: Run, label: str, error: BaseException) -> 
 
 def cause_of_death(session: Session, run: Run, error: BaseException) -> str:
     """Of an actor whose constructor has raised."""
+    if isinstance(error, RuntimeEnvSetupError) and process.actor is None:
+        return f"{errors.NO_ENVIRONMENT}: {error}"
     process_groups.replay_if_member_is_lost(error)
     if run.finished or run.replaying:  # A cut in reserve may have what it made the first time.
         TaskContext(session).report_doubt()

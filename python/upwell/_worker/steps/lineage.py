@@ -65,7 +65,7 @@ def is_code_kept(program: Program) -> bool:
     if (verdict := _verdicts.get(program.sources)) is None:
         modules = ((name, ownership.file_of(module)) for name, module in sys.modules.copy().items())
         verdict = _verdicts[program.sources] = all(_is_kept(name, file, program) for name, file in modules if file)
-    return verdict and _has_base_of(program)
+    return verdict and _has_base_of(program) and not program.environment.interpreter
 
 
 def _is_kept(name: str, file: str, program: Program) -> bool:

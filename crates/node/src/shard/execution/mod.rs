@@ -21,6 +21,7 @@ mod matcher;
 mod memory_kills;
 mod outcome;
 mod pooling;
+mod preparations;
 mod read_ahead;
 pub(crate) mod recording;
 pub(crate) mod unwinding;

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import enum
+import json
 import os
 import re
 import shlex
@@ -15,6 +16,7 @@ from typing import Any
 
 from upwell import _launch
 from upwell._as_ray import absent, listings
+from upwell._core import environments
 
 __getattr__ = absent.names_of(__name__)
 
@@ -78,15 +80,13 @@ class JobSubmissionClient(absent.Partial):
         entrypoint_num_gpus: float | None = None,
         **others: Any,
     ) -> str:
-        environment = {key: value for key, value in (runtime_env or {}).items() if value and key != "config"}
+        environments.check("runtime_env", runtime_env or {})
         variables, words = _parse(entrypoint)
-        flags = [f"--env={name}={value}" for name, value in (environment.pop("env_vars", {}) | variables).items()]
-        if folder := environment.pop("working_dir", None):
-            flags += [f"--working-dir={folder}", *(f"--exclude={it}" for it in environment.pop("excludes", ()))]
-        environment.pop("excludes", None)
+        flags = [f"--env={name}={value}" for name, value in variables.items()]
+        flags.append(f"--runtime-env-json={json.dumps(environments.with_full_paths(runtime_env or {}))}")
         # A script holds no GPU, and so would not be shown the one that it had asked for.
         others["entrypoint_num_gpus"] = entrypoint_num_gpus
-        if refused := [f"runtime_env[{key!r}]" for key in environment] + [key for key, it in others.items() if it]:
+        if refused := [key for key, it in others.items() if it]:
             raise NotImplementedError(absent.lacking(f"{' and '.join(refused)} in submit_job"))
         name = submission_id or job_id or f"raysubmit_{os.urandom(8).hex()}"
         self._run("submit", f"--name={name}", *flags, *words)

@@ -44,7 +44,18 @@ def header_of(
         if lists_made
         else {}
     )
-    return Header(subject, program.job, archives, cache_folders, _outputs(), own, needed, wanted, files=files)
+    header = Header(subject, program.job, archives, cache_folders, _outputs(), own, needed, wanted, files=files)
+    return header._replace(interpreter=_interpreters().held.wanted) if _interpreters() else header
+
+
+def installed_files() -> list[str]:
+    return _interpreters().installed_files() if _interpreters() else []
+
+
+def _interpreters() -> Any:
+    """Only a worker that runs in a `runtime_env`'s Python has imported that."""
+    module = sys.modules.get("upwell._worker.startup.interpreters")
+    return module if module and module.held else None
 
 
 def is_task_or_script() -> bool:

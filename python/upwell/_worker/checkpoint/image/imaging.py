@@ -32,7 +32,13 @@ from upwell._native import (
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import memory, restoring, scratch, signals, substitutes
 from upwell._worker.checkpoint.image.cuts import Cuts
-from upwell._worker.checkpoint.image.headers import exclusions, header_of, is_task_or_script, note_streams
+from upwell._worker.checkpoint.image.headers import (
+    exclusions,
+    header_of,
+    installed_files,
+    is_task_or_script,
+    note_streams,
+)
 from upwell._worker.checkpoint.image.limits import Limits
 from upwell._worker.checkpoint.image.locked_files import LockedFiles
 from upwell._worker.checkpoint.image.machines import Needs
@@ -552,7 +558,8 @@ class Snapshotter:
             paths = made.by_this_work_item() + self.open_files.paths + self.locked_files.needed_in_place()
             carried = sorted(made.in_use().intersection(OwnFiles.carried())) if files else []
             carried += self.open_files.attached
-            needs = Needs(resources, own_files.not_carried(files, paths) + self.open_files.databases, carried)
+            uncarried = own_files.not_carried(files, paths) + self.open_files.databases
+            needs = Needs(resources, uncarried, carried, installed_files)
             wanted = substitutes.wanted(self.open_files.identities, self._large_inputs.paths, self.open_files.maps)
             needed = self._scratch.needed if self._is_for_nondeterminism else []
             header = header_of(subject, needed, wanted, lists_made=is_task_or_script(), files=files)

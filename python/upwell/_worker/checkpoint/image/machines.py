@@ -6,7 +6,7 @@ import functools
 import os
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _native
@@ -36,6 +36,8 @@ class Needs(NamedTuple):
     """Files and folders that it has made, and may come back to."""
     carried: list[str]
     """Those that it has open or mapped, and that a restore would put back."""
+    installed: Callable[[], list[str]] = list
+    """Gives those that a restore would install, with its `runtime_env`."""
 
 
 class _Agreement(NamedTuple):
@@ -90,6 +92,7 @@ class Machines:
         if self._agreed and self._agreed.covers(requirements, folders):
             return None
         _native.cache_libraries(requirements)
+        carried = [*needs.carried, *needs.installed()]
         others = self._one_node_of_each_other(needs.resources)
         wanted = min(len(others), _OTHER_COPIES + (len(others) + 1 >= _LARGE_CLUSTER_MACHINES))
         # A node's workers begin with the same machines, since each other one costs it a connection.
@@ -97,7 +100,7 @@ class Machines:
         unasked, objection = chooser.sample(sorted(others), min(len(others), _MAX_ASKED)), None
         while wanted and unasked:
             asked, unasked = unasked[:wanted], unasked[wanted:]
-            answers = [self._ask(others[machine], requirements, made, needs.carried) for machine in asked]
+            answers = [self._ask(others[machine], requirements, made, carried) for machine in asked]
             for machine, answer in zip(asked, answers, strict=True):
                 try:
                     lacks = get(answer, timeout=_TIMEOUT_S)

@@ -88,7 +88,7 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
         substitutes += [it for it in header.wanted.removed() if it[0] not in dict(substitutes)]
         substitutes = [*blanks.items(), *(it for it in substitutes if it[0] not in blanks)]
         lacks, fit_node = (lost, None) if lost else header.wanted.await_segments(session, warn_of_wait)
-        lacks = lacks or _native.image_lacks(header.requirements, substitutes)
+        lacks = lacks or _lacks_interpreter(session, header) or _native.image_lacks(header.requirements, substitutes)
         if lacks and not order.has_retained_log and (missing := header.wanted.missing()):
             substitutes += missing
             lacks = _native.image_lacks(header.requirements, substitutes)
@@ -124,6 +124,14 @@ def restore(session: Session, capturer: Capturer, order: Restore, checkpoint: An
             session.warn_once(order.driver, f"unfit:{header.subject}", warning)
         capturer.report_unfit(fit_node)
         time.sleep(_RECHECK_S)
+
+
+def _lacks_interpreter(session: Session, header: Header) -> list[str]:
+    if not header.interpreter:
+        return []
+    from upwell._worker.startup import interpreters  # Its imports are slow, and few programs need them.
+
+    return interpreters.lacks(header.interpreter, session)
 
 
 def _fetch(session: Session, header: Header) -> tuple[list[Any], list[Any], Origin | None]:

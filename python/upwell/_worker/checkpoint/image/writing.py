@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from upwell._worker.checkpoint.image.held_files import Expected
     from upwell._worker.checkpoint.image.substitutes import Wanted
     from upwell._worker.checkpoint.own_files import Saved
+    from upwell._worker.startup import interpreters
 
 TAG = 73
 """Of the payload, which tells it from a pickled checkpoint."""
@@ -66,6 +67,7 @@ class Header(NamedTuple):
     """Those that follow the base. An image of format 35 knows of none."""
     held: Expected | None = None
     """Of the files that a cut holds in place."""
+    interpreter: interpreters.Wanted | None = None
 
 
 class Forked(NamedTuple):

@@ -113,6 +113,9 @@ impl Executor {
         if self.worker_pool.is_fetching(id) || memory_kills::holds_back(cx.now, shard_log, self, work_item) {
             return false;
         }
+        if self.preparations.holds_back(tenant.variables, id) {
+            return self.worker_pool.put_off(shard_log, id);
+        }
         // It may have moved since, but several nodes' workers may be killed together.
         if work_item.crashes() > 0 {
             self.worker_pool.require_new_worker(cx.now, id);
@@ -174,6 +177,26 @@ impl Executor {
         self.worker_pool.end_wait(id);
         self.attempts.insert(id, attempt);
         self.running.insert(session, id);
+    }
+
+    /// Several tasks may have been given workers before any said this. All but the first wait without theirs.
+    pub fn handle_preparing(
+        &mut self,
+        cx: &mut Context,
+        shard_log: &ShardLog,
+        worker: SessionId,
+        step: Option<TaskId>,
+    ) {
+        let work_item = self.attempt(worker, step).and_then(|it| shard_log.tables().work_item(it.step.work_item));
+        let Some((step, work_item)) = step.zip(work_item) else { return };
+        let is_first = self.preparations.begin(work_item.demand().tenant.variables, step);
+        if work_item.actor.is_none() {
+            self.take_back(cx.now, shard_log, step);
+            match is_first {
+                true => self.block(worker, step),
+                false => cx.outbox.push(Output::Dismiss(worker)),
+            }
+        }
     }
 
     /// The attempt's process is about to be ended, and the next is to have a cold one.

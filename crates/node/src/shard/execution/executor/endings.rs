@@ -148,6 +148,7 @@ impl Executor {
     pub(super) fn remove_attempt(&mut self, shard_log: &mut ShardLog, task: TaskId) -> Attempt {
         let attempt = self.attempts.remove(&task).expect("only a running step ends");
         shard_log.private.remove_all(&attempt.private);
+        self.preparations.end(shard_log, task);
         if !self.instances.contains_key(&attempt.step.work_item) {
             self.running.remove(&attempt.session);
             if attempt.blocked > 0 {

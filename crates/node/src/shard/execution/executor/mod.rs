@@ -23,6 +23,7 @@ use super::lateness::Lateness;
 use super::lines::Lines;
 use super::memory_kills::MemoryKills;
 use super::pooling::Pooling;
+use super::preparations::Preparations;
 use super::unwinding;
 use super::worker_pool::WorkerPool;
 use crate::context::Context;
@@ -61,6 +62,7 @@ pub(crate) struct Executor {
     /// When each job was last seen to be parked.
     pub parked_at: Map<CallerId, Time>,
     favourites: Favourites,
+    preparations: Preparations,
     /// What each worker has said in an [`upwell_protocol::session::Op::Follow`], until its next submission.
     pub followed: Map<SessionId, TaskId>,
     /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
@@ -99,6 +101,7 @@ impl Executor {
             parked_at: Map::default(),
             lateness: Lateness::default(),
             favourites: Favourites::default(),
+            preparations: Preparations::default(),
             followed: Map::default(),
             redone: Map::default(),
             alarms: BTreeSet::new(),

@@ -223,6 +223,7 @@ impl RequestHandler<'_> {
             Op::ExpectFarewell => self.expect_actors_farewell(cx, asker),
             Op::Retire => self.interruptions.retire(self.executor, id.session),
             Op::Outdated => cx.outbox.push(Output::Dismiss(id.session)),
+            Op::Preparing => self.executor.handle_preparing(cx, self.shard_log, id.session, reader.task),
             Op::Decline => self.decline(cx, asker),
             Op::Checkpoint { state, took_us } => self.keep_checkpoint(cx, asker, state, took_us),
             Op::LetGo(actors) => self.executor.let_go(cx, self.shard_log, id.session, actors),
