@@ -13,12 +13,11 @@ verl did not import, and slime, OpenRLHF and NeMo RL submit jobs through Ray's c
 
 ## Rare differences
 
-Probes against Ray 2.61 found these. None has been matched.
+Probes against Ray 2.61 found these. To match them would only make Upwell refuse or warn more.
 
 - Ray refuses, and Upwell accepts: a default actor in a group that has no CPU; `remote()` with empty parentheses; a function that has captured 120 MB.
 - Ray warns, and Upwell does not: the runtime context's `job_id` property; `object_store_memory` in a bundle.
-- Missing: `RayTaskError.make_dual_exception_instance`; `empty` on a `Queue`'s actor; `RAY_JOB_ID` in workers; `DeathReason` in `nodes()`. `get_runtime_context()` alone does not connect.
-- With `num_gpus`, Ray picks from a `CUDA_VISIBLE_DEVICES` that is given in `env_vars`. Upwell ignores it.
+- `get_runtime_context()` connects only once it is asked something. A dead node's `DeathReason` is always 2, unexpected.
 
 | Feature | In Upwell |
 |---|---|

@@ -239,3 +239,16 @@ def test_options_are_as_they_were_when_they_were_given(on_cluster, kind):
         environment["env_vars"]["LEVEL"] = level
         variants.append(read.options(runtime_env=environment))
     assert upwell.get([variant.remote() for variant in variants]) == list("123")
+
+
+def test_the_small_things_that_rays_users_look_up_are_there():
+    from upwell.util.queue import Queue
+
+    upwell.init(num_cpus=1)
+    job = upwell.get(upwell.remote(lambda: os.environ["RAY_JOB_ID"]).remote())
+    assert job == upwell.get_runtime_context().get_job_id()
+    assert [(node["DeathReason"], node["DeathReasonMessage"]) for node in upwell.nodes()] == [(0, "")]
+    (queue := Queue(1)).put(1)
+    assert upwell.get([queue.actor.empty.remote(), queue.actor.full.remote()]) == [False, True]
+    error = upwell.exceptions.RayTaskError("f", "", KeyError("k")).make_dual_exception_instance()
+    assert isinstance(error, KeyError) and isinstance(error, upwell.exceptions.RayTaskError)

@@ -56,6 +56,10 @@ class RayTaskError(RayError):
         except Exception:
             return self
 
+    def make_dual_exception_instance(self) -> RayTaskError:
+        """As `as_instanceof_cause`, but it raises `TypeError` if the cause's class cannot be subclassed."""
+        return self if isinstance(self, _Blended) else _blend(self)
+
 
 def _is_signal(kind: type) -> bool:
     cancellation = getattr(sys.modules.get("asyncio.exceptions"), "CancelledError", ())  # It is slow to import.

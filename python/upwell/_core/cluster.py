@@ -9,6 +9,8 @@ from upwell._core.process import attached
 from upwell._core.recording import locate, replayed, site_of
 
 _NODES = site_of("nodes")
+_UNEXPECTED_TERMINATION = 2
+"""Among Ray's reasons for a node's death."""
 
 
 def nodes() -> list[dict[str, Any]]:
@@ -22,6 +24,8 @@ def _nodes() -> list[dict[str, Any]]:
             "NodeID": node["id"],
             "Alive": node["alive"],
             "alive": node["alive"],
+            "DeathReason": 0 if node["alive"] else _UNEXPECTED_TERMINATION,
+            "DeathReasonMessage": "" if node["alive"] else "It has left the cluster, or has stopped answering.",
             "NodeName": node["host"],
             "NodeManagerAddress": node["host"],
             "NodeManagerHostname": node["machine"],

@@ -194,6 +194,12 @@ class _QueueActor:
     async def qsize(self) -> int:
         return len(self._items)
 
+    async def empty(self) -> bool:
+        return not self._items
+
+    async def full(self) -> bool:
+        return not self._fits(1)
+
     async def await_item(self, timeout: float | None, deadline: float | None) -> float | None:
         return await _comes(self._has_item, timeout, deadline)
 

@@ -110,6 +110,7 @@ class Surroundings:
         sys.path[:] = dict.fromkeys([*folders, *path, *sys.path])
         inherited_settings.note_folder()
         leading = self._set_variables(environment.env_vars, folders, directory)
+        os.environ["RAY_JOB_ID"] = program.job
         if program.mark:
             Mark(program.mark, attachment.session)
             if program.sources:
