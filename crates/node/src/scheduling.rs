@@ -96,6 +96,7 @@ pub(crate) fn answer(
         }
         // These are for shards.
         PlacementMessage::Late { .. }
+        | PlacementMessage::Full(_)
         | PlacementMessage::Gauged { .. }
         | PlacementMessage::Prospects { .. }
         | PlacementMessage::ReportAll

@@ -256,12 +256,14 @@ pub enum PlacementMessage {
         shape: Shape,
         grants: Vec<(NodeId, u32)>,
     },
+    /// From a node that this shard has sent tasks, and whose own keep it busy: send no more without asking.
+    Full(ShardId),
 }
 
 /// Why a node has less to offer than its free resources say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strain {
-    /// Actors keep cores busy that they have not reserved.
+    /// Actors keep cores busy that they have not reserved, or its own stream of tasks does. It takes only overdue ones.
     pub is_crowded: bool,
     /// It has no worker to spare, and none comes.
     pub is_cold: bool,
