@@ -354,9 +354,8 @@ impl State {
     pub fn may_lead(&self, want: Want) -> bool {
         match want {
             Want::Order => self.session.work().is_idle(),
-            Want::Notice | Want::Heard(session::Want::Cut | session::Want::CutOrLapse | session::Want::Release) => {
-                false
-            }
+            Want::Heard(session::Want::Cut | session::Want::CutOrLapse) => false,
+            Want::Notice | Want::Heard(session::Want::Release | session::Want::Passed(_)) => false,
             _ => true,
         }
     }

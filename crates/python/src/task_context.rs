@@ -129,6 +129,10 @@ impl TaskContext {
 
     #[staticmethod]
     fn say_last_words() {
+        // A call that has returned must not die with the process for want of its cut.
+        if let Some(session) = crate::inputs::session().filter(|_| !client::is_checkpointing()) {
+            client::Worker(session).await_cut_for_lead(&crate::files::cutting::InSyscall, true);
+        }
         client::last_words::say();
     }
 

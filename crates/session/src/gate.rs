@@ -144,6 +144,10 @@ impl Gate {
         !self.held.is_empty()
     }
 
+    pub fn has_passed(&self, number: u64) -> bool {
+        self.held.front().is_none_or(|(request, _)| request.number > number)
+    }
+
     pub fn is_due(&self) -> bool {
         self.is_due && self.sealed.is_none()
     }
@@ -469,6 +473,7 @@ impl<I: RecordedInputs> Session<I> {
     pub fn uncover(&mut self) {
         self.gate.give_owed_notice();
         self.gate.changes += 1;
+        self.lead.note_change();
         if self.gate.position != Position::Open && self.gate.opens_to.is_none() {
             self.sort_outputs();
             self.gate.open(Position::Ajar);
@@ -510,6 +515,7 @@ impl<I: RecordedInputs> Session<I> {
     pub fn cut_for_change(&mut self, follows_up: bool, has_changes_ahead: bool) {
         self.gate.give_owed_notice();
         self.gate.changes += 1;
+        self.lead.note_change();
         let has_reserve = self.gate.is_in_reserve || (has_changes_ahead && !self.gate.has_chain);
         if follows_up && has_reserve { self.wish_for_cut() } else { _ = self.hurry_cut() }
     }
@@ -543,6 +549,11 @@ impl<I: RecordedInputs> Session<I> {
         self.gate.has_chain && self.gate.position == Position::Closed && self.gate.holds.is_some()
     }
 
+    /// The same, and a recovery would go on from that cut.
+    pub(crate) fn has_current_chain(&self) -> bool {
+        self.is_covered() && !self.gate.is_in_reserve
+    }
+
     pub fn is_gated(&self) -> bool {
         !self.gate.is_idle()
     }
@@ -553,7 +564,7 @@ impl<I: RecordedInputs> Session<I> {
     }
 
     /// Passes all that has been said through the gate, so that none of it is taken for what came later.
-    fn sort_outputs(&mut self) {
+    pub(crate) fn sort_outputs(&mut self) {
         let passed: Vec<_> = std::iter::from_fn(|| self.gate.poll(&mut self.outputs)).collect();
         self.gate.released.extend(passed);
     }

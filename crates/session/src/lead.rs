@@ -5,6 +5,9 @@
 //!
 //! A worker that *runs ahead* waits for no save as it submits or reads, since its output gate waits in their place. One
 //! that is *exposed* can show things with no call that a gate could hold, so it is told nothing until that is saved.
+//!
+//! A submission that is held for a cut has not reached the node, and [`Op::AwaitSave`] would overtake it. So the gate
+//! first waits for that cut.
 
 use std::collections::VecDeque;
 
@@ -19,12 +22,20 @@ use crate::{Delivery, Fault, RecordedInputs, Session, Urgency, Want};
 /// each record in memory.
 const MAX_UNAWAITED_BYTES: u64 = 32 << 20;
 
+/// After a change to the outside, so many submissions wait for their cuts. Such a cut finds its thread at rest, where a
+/// later one might find it in the middle of the next change, and have to be kept in reserve.
+const WAITS_AFTER_CHANGE: u32 = 8;
+
 #[derive(Clone, Default)]
 pub(crate) struct Lead {
     /// Covers its orders, and its batches. A program that has chosen to run ahead does not wait for this.
     known: u64,
     /// Covers what it has read or made by running ahead.
     ahead: u64,
+    /// The last submission that has not waited for its cut, until `ahead` covers it.
+    ahead_of_cut: Option<u64>,
+    /// How many have waited for theirs since the last change to the outside.
+    waits_for_cuts: u32,
     /// The last [`Op::AwaitSave`], and the last that has been answered.
     asked: u64,
     answered: u64,
@@ -60,6 +71,10 @@ impl Lead {
         self.unawaited_bytes = 0;
     }
 
+    pub fn note_change(&mut self) {
+        self.waits_for_cuts = 0;
+    }
+
     /// In a process that now speaks to another node, which will say again whatever it is to know.
     pub fn go_on_from_cut(&mut self) {
         (self.is_allowed, self.withholds_until, self.withheld) = Default::default();
@@ -79,9 +94,44 @@ impl<I: RecordedInputs> Session<I> {
         self.lead.is_exposed = is_exposed;
     }
 
-    /// Whether its submissions go on with no wait just now. One that waits for a cut could not be caught up with.
+    /// Whether it runs ahead just now, and its requests reach the node with no wait for a cut.
     pub fn runs_behind_gate(&self) -> bool {
-        self.lead.is_allowed && !self.must_not_lead() && !self.is_gated()
+        self.may_lead() && !self.is_gated()
+    }
+
+    fn may_lead(&self) -> bool {
+        self.lead.is_allowed && !self.must_not_lead()
+    }
+
+    /// Whether the maker of a submission goes on with no wait.
+    pub(crate) fn admit_ahead(&mut self) -> bool {
+        if !self.is_gated() {
+            return self.may_lead();
+        }
+        let is_steady = self.lead.waits_for_cuts == WAITS_AFTER_CHANGE;
+        self.lead.waits_for_cuts += u32::from(!is_steady);
+        is_steady && self.may_lead() && self.has_current_chain()
+    }
+
+    /// The process is about to change the outside.
+    pub fn note_change(&mut self) {
+        self.lead.note_change();
+    }
+
+    /// If a submission has run ahead of its cut, has that taken, and returns what to wait for. Then call
+    /// [`Session::note_cut_for_lead`], and catch up.
+    pub fn hurry_cut_for_lead(&mut self) -> Option<Want> {
+        let want = Want::Passed(self.lead.ahead_of_cut?);
+        self.sort_outputs();
+        if !self.is_met(want) {
+            self.hurry_cut();
+        }
+        Some(want)
+    }
+
+    pub fn note_cut_for_lead(&mut self, met: Want) {
+        self.lead.ahead = self.requests.last_number + 1;
+        self.lead.ahead_of_cut.take_if(|number| Want::Passed(*number) == met);
     }
 
     /// The workers of a program that has chosen to run ahead have no gate.
@@ -137,6 +187,9 @@ impl<I: RecordedInputs> Session<I> {
     /// The same, if it is by running ahead that nobody waits for that.
     pub(crate) fn note_ahead_to(&mut self, number: u64) {
         self.lead.ahead = self.lead.ahead.max(number);
+        if self.is_gated() {
+            self.lead.ahead_of_cut = Some(number);
+        }
     }
 
     pub(crate) fn is_saved_as_of(&self, number: u64) -> bool {

@@ -63,6 +63,8 @@ pub enum Want {
     CutOrLapse,
     /// No output is held.
     Release,
+    /// None up to this request is.
+    Passed(u64),
     /// The node has said whether it keeps the last cut.
     Verdict,
     /// It has said of each request of a replay whether there are more to repeat.

@@ -110,6 +110,7 @@ impl<I: RecordedInputs> Session<I> {
             Want::Cut => self.gate.is_due(),
             Want::CutOrLapse => self.gate.is_due() || self.gate.has_lapsed(),
             Want::Release => self.gate.is_settled(),
+            Want::Passed(number) => self.gate.has_passed(number),
             Want::Verdict => self.gate.has_verdict(),
             Want::Identities => self.has_identities(),
             Want::Notice => !self.notices.is_empty(),

@@ -228,7 +228,7 @@ impl<I: RecordedInputs> Session<I> {
         let is_owed_save = self.saves && purpose == Purpose::Shown && !is_excused;
         // What no step makes may be refused, and its maker is told that. Declared code has rules of its own.
         let is_plain_step = step.is_some_and(|step| !step.deterministic);
-        let is_ahead = self.lead.has_room_for(&op) && is_owed_save && is_plain_step && self.runs_behind_gate();
+        let is_ahead = self.lead.has_room_for(&op) && is_owed_save && is_plain_step && self.admit_ahead();
         let needs_save = is_owed_save && !is_ahead;
         let (within, is_replaying) = (step.map(|step| step.id), step.is_some_and(|step| step.replaying));
         let is_call = matches!(&op, Op::Submit { spec, .. } if spec.callee().is_some());

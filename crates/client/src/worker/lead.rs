@@ -58,6 +58,18 @@ impl<'a> Worker<'a> {
         }
     }
 
+    /// Returns once every submission that has been made so far has left with its cut. A thread that `will_change` the
+    /// outside has the next few wait for theirs.
+    pub fn await_cut_for_lead(self, host: &impl Host, will_change: bool) {
+        let exchange = &self.0.submitter.exchange;
+        let Some(mut state) = exchange.lock().ok().filter(|state| !state.pool.is_suspended) else { return };
+        will_change.then(|| state.session.note_change());
+        let Some(want) = state.session.hurry_cut_for_lead() else { return };
+        drop(state);
+        self.await_log(host, Some(want));
+        _ = exchange.lock().map(|mut state| state.session.note_cut_for_lead(want));
+    }
+
     /// Returns once all that the process has been told is saved. It needs no cut, and so no other thread.
     pub fn catch_up(self) {
         self.await_log(&Plain, self.behind_gate().and_then(|mut state| state.session.catch_up()));

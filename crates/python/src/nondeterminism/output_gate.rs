@@ -128,6 +128,10 @@ pub fn hold_for_lead(showing: Showing) {
     if matches!(showing, Showing::Print | Showing::Send) && worker.has_news_for_lone_node() {
         worker.send_news();
     }
+    // The threads that save the process would wait for themselves, and a handler cannot give up the interpreter.
+    if !upwell_client::is_checkpointing() && !upwell_interpose::is_in_handler() {
+        worker.await_cut_for_lead(&cutting::InSyscall, showing != Showing::Print);
+    }
     match showing {
         Showing::Early => {}
         _ if upwell_client::is_checkpointing() => worker.catch_up(),

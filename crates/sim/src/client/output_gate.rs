@@ -41,9 +41,20 @@ pub struct OutputGate {
 /// It shows all that its process knew when it came to the gate.
 #[derive(Clone, Debug)]
 pub struct Act {
-    pub want: Option<Want>,
+    want: Option<Want>,
     shows: Knowledge,
     exposes: bool,
+}
+
+impl Act {
+    /// What it has still to wait for.
+    pub fn poll(&mut self, session: &mut Session) -> Option<Want> {
+        if let Some(met @ Want::Passed(_)) = self.want.filter(|want| session.is_met(*want)) {
+            session.note_cut_for_lead(met);
+            self.want = session.catch_up_ahead();
+        }
+        self.want.filter(|want| !session.is_met(*want))
+    }
 }
 
 impl OutputGate {
@@ -92,7 +103,8 @@ impl OutputGate {
         };
         session.set_exposed(self.exposure != Exposure::None);
         let exposes = before == Exposure::None && self.exposure == Exposure::Coming;
-        Some(Act { want: session.catch_up_ahead(), shows: mem::take(&mut self.unshown), exposes })
+        let want = session.hurry_cut_for_lead().or_else(|| session.catch_up_ahead());
+        Some(Act { want, shows: mem::take(&mut self.unshown), exposes })
     }
 
     pub fn end_act(&mut self, act: &mut Act, shard: ShardId, cx: &mut Context) {

@@ -313,8 +313,10 @@ impl Thread {
                 true => judge(cx.logs.passed(*line), cx),
                 false => Progress::Pending(Want::Replicated(*number), None),
             },
-            Awaited::Act(Act { want: Some(want), .. }) if !session.is_met(*want) => Progress::Pending(*want, None),
             Awaited::Act(act) => {
+                if let Some(want) = act.poll(session) {
+                    return Progress::Pending(want, None);
+                }
                 caller.gate.end_act(act, session.caller.shard, cx);
                 Progress::Ready(Ok(()))
             }
