@@ -17,7 +17,7 @@ The bugs that brought cuts (L6, R65, G159, R804, K13) each have an escape. The g
 |---|---|
 | A preemption, or a callback from a thread that has no turn | End |
 | An unrecorded operation, or any `unrecorded()` | End, once no thread is in such a block |
-| A use of a file, a command or the network | End |
+| A change to a file, a read that is not recorded whole, a command or the network | End |
 | The collector runs the user's finalizer, closes an async generator or changes a weak container | End |
 | A replay that had a preemption, left out a call or went another way | End |
 | No image for 5 s of processor time, and for three times as long as one should take to earn | End |
@@ -94,4 +94,4 @@ That is from reading, and was not reproduced. The writer that was kept reads no 
 - **That cuts could be made cheap.** An empty async call still compares 1,160 pages and changes 340, and pauses 5.2 ms, or 9.1 with PyTorch.
 - **That tqdm's monitor was the cost.** It was the script's prints.
 - **That to begin without cuts would do.** Real programs have one odd event at their start, so cuts must be able to end.
-- **Tasks still have cuts beside a thread** (F258, R804). Turns belong to an actor, in the node and in the worker, and they change every lock in the process for good. A task's worker goes on to other tasks.
+- **That these turns would serve tasks.** They belong to an actor, in the node and in the worker, and they change every lock in the process for good. So tasks have [their own](task-turns.md).

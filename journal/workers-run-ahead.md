@@ -49,7 +49,7 @@ The trial had reached 64%. Running ahead alone was not timed on it again: in the
 | A blocked write sends what its buffer holds later | It is exposed while any write to others is under way |
 | Handlers that cannot be postponed | A native one for `SIGPROF` or `SIGURG` exposes it. That of a fault tries for the session's lock for a second, as its last words do, and then waits like any thread |
 | A change that the save depends on waits for good | `AwaitSave` waits only for the log as it was when that worker last added to it, or was told anything. It used to wait for the log's end |
-| A submission that is held for a cut, which `AwaitSave` overtakes | While outputs wait for cuts, submissions wait as before. Reads still run ahead |
+| A submission that is held for a cut, which `AwaitSave` overtakes | The gate [first waits for that cut](task-turns.md#running-ahead-of-a-cut) |
 | An image of an older engine | A restored worker is taken for one until it says `KnowsLead`. The node holds its reads, and any call that a worker has gone on from |
 | An observer of files makes a change itself, before the gate is asked | The lead is awaited ahead of the observer too |
 | A program with `--run-ahead` has no gate | It is sent no other program's unsaved call. A warm worker still waits for what its earlier tasks have learnt |

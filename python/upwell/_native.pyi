@@ -1017,9 +1017,9 @@ class Nondeterminism:
         """A call of `id` is nondeterminism from now on, if it is from a file of which this is true."""
 
     @staticmethod
-    def after_threads(listener: Callable[[bool, bool], object], /) -> None:
+    def after_threads(listener: Callable[[bool, bool, bool], object], /) -> None:
         """It is called ahead of an output, if another thread has run or a file is mapped. It is told whether that is a
-        reply and whether Python's threads have raced, and returns whether it has acted."""
+        reply, whether Python's threads have raced and whether there is another cause. It says whether it has acted."""
 
     @staticmethod
     def look_at_threads() -> None:
@@ -1153,6 +1153,55 @@ class Nondeterminism:
     @staticmethod
     def look_at_results(results: Sequence[Outgoing | Failure]) -> tuple[bytes, bytes] | None:
         """Notes their addresses. If anything looks like one, returns their digests, with all such and without."""
+
+@final
+class TaskTurns:
+    """One of a task's threads at a time runs its code, in an order that its input log has."""
+
+    @staticmethod
+    def are_on() -> bool: ...
+    @staticmethod
+    def begin(site: int, on_end: Callable[[], object]) -> None:
+        """For the calling thread's step. Each thread joins at its next point."""
+
+    @staticmethod
+    def end() -> None: ...
+    @staticmethod
+    def forget() -> None:
+        """For a fork."""
+
+    @staticmethod
+    def leave() -> None:
+        """Ahead of a sleep."""
+
+    @staticmethod
+    def take() -> None:
+        """Waits for the thread's next turn, if there are turns."""
+
+    @staticmethod
+    def is_waiting() -> bool: ...
+    @staticmethod
+    def freeze() -> bool:
+        """No turn begins until `thaw`. False if the calling thread could go on without one."""
+
+    @staticmethod
+    def at_rest() -> list[int] | None:
+        """The threads that wait for a turn. None if another than the calling one has it."""
+
+    @staticmethod
+    def thaw() -> None: ...
+
+@final
+class WaitMethod:
+    """Stands for a lock's `acquire` or a queue's `get`. A wait that `is_programs` is a point of `TaskTurns`."""
+
+    def __new__(
+        cls, take: Any, is_busy: Any, empty: type[Exception] | None, is_programs: Callable[[], bool]
+    ) -> WaitMethod: ...
+    def __get__(self, thing: object, kind: type | None = None, /) -> Any: ...
+    def __call__(self, /, *args: Any, **keywords: Any) -> Any: ...
+    def retire(self) -> None:
+        """Its task has ended."""
 
 @final
 class LockOrder:
@@ -1574,6 +1623,9 @@ class Capturer:
 
     def on_long_step(self, listener: Callable[[], None]) -> None:
         """It is called between two of the main thread's bytecodes, now and then, while an undeclared step is long."""
+
+    def remind(self) -> None:
+        """Has the main thread call the listener of `on_long_step` soon."""
 
     def put_off_reminders(self, seconds: float) -> None:
         """Those calls, for the step that is running."""

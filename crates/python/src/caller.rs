@@ -49,7 +49,9 @@ impl Caller {
         self.client().consume(self.task_of(result)?, count.unwrap_or(u32::MAX)).or_raise()
     }
 
-    fn begin_get(&self, object: &ObjectRef) -> PyResult<u64> {
+    fn begin_get(&self, py: Python, object: &ObjectRef) -> PyResult<u64> {
+        // The thread that hears of it takes none.
+        crate::task_turns::TaskTurns::end(py)?;
         let id = self.0.get().client.id_of(&object.0).or_raise()?;
         Ok(self.client().begin_get(id).or_raise()?.0)
     }

@@ -61,6 +61,10 @@ impl Capturer {
         self.client().on_long_step(ask_main_thread).or_raise()
     }
 
+    fn remind(&self) {
+        ask_main_thread();
+    }
+
     fn put_off_reminders(&self, seconds: f64) -> PyResult<()> {
         self.client().put_off_reminders(std::time::Duration::from_secs_f64(seconds)).or_raise()
     }

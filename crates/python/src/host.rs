@@ -47,7 +47,7 @@ impl<'a> Interpreter<'a> {
 impl Host for Interpreter<'_> {
     fn block<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         self.permit.get_or_init(Permit::begin);
-        self.py.detach(work)
+        crate::task_turns::around_sleep(self.py, || self.py.detach(work))
     }
 
     /// Python runs signal handlers on its main thread alone.

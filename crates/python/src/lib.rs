@@ -32,6 +32,7 @@ mod sets;
 mod simple;
 mod spotter;
 mod task_context;
+mod task_turns;
 mod text;
 mod title;
 mod tracing;
@@ -96,6 +97,7 @@ mod _native {
         simple::{pickle_simple, unpickle_all, unpickle_simple},
         spotter::{Spotter, address_of, past_scalars},
         task_context::TaskContext,
+        task_turns::{TaskTurns, waits::WaitMethod},
         tracing::Tracer,
     };
 

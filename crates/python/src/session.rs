@@ -15,7 +15,7 @@ use crate::host::{Interpreter, OrRaise, call_or_stay};
 use crate::payload::{self, Failure, Source};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{batch, inputs, nondeterminism, order, recipe::Recipe, title};
+use crate::{batch, inputs, nondeterminism, order, recipe::Recipe, task_turns, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -118,6 +118,7 @@ impl Session {
         reaches_actors: bool,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = args.py();
+        task_turns::before_call(py)?;
         nondeterminism::note_request();
         nondeterminism::save_ahead_of(args)?;
         let needs = if needs.is_empty()? { Refs::default() } else { Refs::new(&self.client, needs.try_iter()?)? };
@@ -161,7 +162,8 @@ impl Session {
 
     fn get<'py>(&self, refs: &Bound<'py, PyList>, timeout_s: Option<f64>) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
         let (py, refs) = (refs.py(), Refs::new(&self.client, refs.iter().map(Ok))?);
-        let outcomes = self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise()?;
+        let get = || self.client.get(&self.host(py), &refs.ids, timeout_from(timeout_s)).or_raise();
+        let outcomes = task_turns::around_read(py, get)?;
         self.client.let_warnings_pass(&self.host(py));
         inputs::reclaim_generators(py)?;
         outcomes.is_some().then(maps::pass_result);
@@ -170,7 +172,7 @@ impl Session {
 
     fn get_one<'py>(&self, py: Python<'py>, object: &ObjectRef) -> PyResult<Bound<'py, PyAny>> {
         let id = self.client.id_of(&object.0).or_raise()?;
-        let outcome = self.client.get_one(&self.host(py), id).or_raise()?;
+        let outcome = task_turns::around_read(py, || self.client.get_one(&self.host(py), id).or_raise())?;
         self.client.let_warnings_pass(&self.host(py));
         inputs::reclaim_generators(py)?;
         maps::pass_result();
@@ -188,7 +190,8 @@ impl Session {
         if !ids.is_sorted_by(|a, b| a < b) && ids.iter().collect::<Set<_>>().len() < ids.len() {
             return Err(PyValueError::new_err("Wait requires a list of unique object refs."));
         }
-        let indices = self.client.wait(&self.host(py), &ids, count, timeout_from(timeout_s)).or_raise()?;
+        let wait = || self.client.wait(&self.host(py), &ids, count, timeout_from(timeout_s)).or_raise();
+        let indices = task_turns::around_read(py, wait)?;
         inputs::reclaim_generators(py)?;
         (!indices.is_empty()).then(maps::pass_result);
         let (mut indices, mut positions) = (indices.into_iter().peekable(), 0..);

@@ -129,6 +129,21 @@ impl<'a> Recorder<'a> {
         true
     }
 
+    /// Adds to such an order, on behalf of any thread.
+    pub fn record_turn_of(self, step: TaskId, site: Site, name: u64) {
+        if let Some(mut state) = self.state() {
+            state.session.inputs.open(step).input_log.record((site.0, site), |it| it.record_number(name.cast_signed()));
+        }
+    }
+
+    /// What an earlier attempt had added next.
+    pub fn recall_turn(self, step: TaskId, site: Site) -> Option<u64> {
+        let mut state = self.state()?;
+        let input_log = &mut state.session.inputs.steps.get_mut(&step)?.input_log;
+        input_log.has_past((site.0, site)).then_some(())?;
+        input_log.recall((site.0, site), Track::recall_number).map(i64::cast_unsigned)
+    }
+
     /// Whether an earlier attempt has come further in that order.
     pub fn has_past_turns(self, step: TaskId, site: Site) -> bool {
         let Some(mut state) = self.state() else { return false };

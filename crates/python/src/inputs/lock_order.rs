@@ -119,7 +119,8 @@ impl Turn {
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, order) = (args.py(), self.order.get());
         let method = self.method.bind(py);
-        if self.is_lock && !(args.is_empty() && keywords.is_none_or(|it| it.is_empty())) {
+        let may_fail = self.is_lock && !(args.is_empty() && keywords.is_none_or(|it| it.is_empty()));
+        if may_fail || crate::task_turns::are_on() {
             return call_or_stay(method, args, keywords);
         }
         if order.is_behind.load(Relaxed) || recorder().is_some_and(|it| it.has_past_turns(order.step, order.site)) {

@@ -34,9 +34,9 @@ pub fn look_at_threads(py: Python, is_reply: bool) -> PyResult<()> {
         super::IS_NOTED.store(true, Relaxed);
     }
     let has_raced = super::races::Races::take();
-    let is_due = upwell_interpose::take_threads() || has_raced || mapped::has_unrecorded(is_reply);
-    let listener = listener_in(&AFTER_THREADS).filter(|_| is_due);
-    if listener.map_or(Ok(false), |listener| listener.call1(py, (is_reply, has_raced))?.is_truthy(py))? {
+    let is_native = upwell_interpose::take_threads() || mapped::has_unrecorded(is_reply);
+    let listener = listener_in(&AFTER_THREADS).filter(|_| has_raced || is_native);
+    if listener.map_or(Ok(false), |listener| listener.call1(py, (is_reply, has_raced, is_native))?.is_truthy(py))? {
         mapped::forget_unrecorded();
     }
     Ok(())

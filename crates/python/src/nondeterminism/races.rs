@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
+use crate::task_turns;
+
 type CpuTime = (libc::time_t, libc::c_long);
 
 static HAS_RACED: AtomicBool = AtomicBool::new(false);
@@ -48,7 +50,7 @@ pub struct Races;
 #[pymethods]
 impl Races {
     #[staticmethod]
-    fn note() {
+    pub fn note() {
         HAS_RACED.store(true, Relaxed);
     }
 
@@ -74,7 +76,7 @@ impl Races {
     }
 
     #[staticmethod]
-    fn is_collecting() -> bool {
+    pub fn is_collecting() -> bool {
         super::IS_COLLECTING.get()
     }
 
@@ -82,7 +84,7 @@ impl Races {
     fn end_thread() {
         // SAFETY: it has no preconditions.
         THREADS.lock().remove(&unsafe { libc::pthread_self() });
-        Self::note();
+        (!task_turns::are_on()).then(Self::note);
     }
 
     #[staticmethod]
@@ -93,7 +95,7 @@ impl Races {
     #[staticmethod]
     pub fn take() -> bool {
         let mut has_raced = HAS_RACED.load(Relaxed) && HAS_RACED.swap(false, Relaxed);
-        for (thread, before) in THREADS.lock().iter_mut() {
+        for (thread, before) in THREADS.lock().iter_mut().take_while(|_| !task_turns::are_on()) {
             let now = upwell_interpose::exempt(|| time_at_rest(*thread));
             has_raced |= std::mem::replace(before, now) != now || now.is_none();
         }

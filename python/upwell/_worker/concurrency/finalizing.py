@@ -14,7 +14,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core import ref_futures
-from upwell._core.process import thread
+from upwell._core.process import process, thread
 from upwell._core.serialization import dumps
 from upwell._native import Recorder, Session, digest
 from upwell._worker.concurrency.schedule import FINALIZED
@@ -45,6 +45,8 @@ def _look_at_finalizer(frame: FrameType, event: str, _argument: object) -> None:
         return
     if origins[code.co_filename] is Origin.USER or code.co_name == "_asyncgen_finalizer_hook":
         escapes.note("the collector runs its finalizers")
+    elif code.co_name == "weakref_cb" and process.actor is None:
+        escapes.note("the collector ends its executor")
     elif code.co_filename in _WEAK_FILES and "selfref" in code.co_varnames and _may_be_users(frame):
         escapes.note("the collector changes its weak containers")
 

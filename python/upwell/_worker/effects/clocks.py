@@ -13,10 +13,11 @@ from typing import Any
 
 from upwell._core.process import thread
 from upwell._core.recording import replayed
-from upwell._native import ClockReader, Recorder
+from upwell._native import ClockReader, Recorder, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.patching.sites import Author
+from upwell._worker.replay import locks
 
 _CLOCKS = {
     "time": time.CLOCK_REALTIME,
@@ -149,6 +150,10 @@ def _record_datetime() -> None:
     set_attributes(datetime.datetime, {it.__name__: _ClassMethod(it, real[it.__name__]) for it in (now, utcnow)})
 
 
+def is_programs_sleep(top: FrameType) -> bool:
+    return top.f_globals is globals() and top.f_code.co_name == "sleep" and locks.is_programs(top.f_back)
+
+
 def _watch_sleep() -> None:
     real = time.sleep
 
@@ -156,7 +161,13 @@ def _watch_sleep() -> None:
         global slept_s
         before_sleep()
         if not (sleep_instead and sleep_instead(seconds)):
-            real(seconds)
+            if TaskTurns.are_on() and is_programs_sleep(sys._getframe()):
+                TaskTurns.leave()
+            try:
+                real(seconds)
+            finally:
+                if TaskTurns.are_on() and is_programs_sleep(sys._getframe()):
+                    TaskTurns.take()
             slept_s += seconds if thread.run else 0
 
     sites.replace(time, "sleep", sleep)

@@ -15,7 +15,7 @@ from typing import Any
 
 from upwell._core.process import process
 from upwell._core.recording import recall, record
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import Nondeterminism, Recorder, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.patching.sites import Author
@@ -68,11 +68,11 @@ def _split(futures: list[Any], done: list[int]) -> tuple[_OrderedSet, _OrderedSe
 
 
 def _site(frame: Any, *what: object) -> int | None:
-    """The standard library's own waits, and those of an actor's threads that take turns, are left alone."""
+    """The standard library's own waits, and those of threads that take turns, are left alone."""
     is_recorded = (
         frame
         and not sites.is_by(frame, Author.STANDARD_LIBRARY)
-        and not here.logical_thread
+        and not (here.logical_thread or TaskTurns.are_on())
         and Recorder.input_stream()
     )
     return sites.at(frame, *what) if is_recorded else None
@@ -158,7 +158,7 @@ def _record_pools(module: Any) -> None:
     real_init, real_set, real_next = (getattr(module.IMapUnorderedIterator, it) for it in ("__init__", "_set", "next"))
 
     def begin(self: Any, *args: Any) -> None:
-        input_stream = None if here.logical_thread else input_streams.start("imap_unordered")
+        input_stream = None if here.logical_thread or TaskTurns.are_on() else input_streams.start("imap_unordered")
         self.upwell_site, self.upwell_arrived = input_stream and input_stream.id, {}
         real_init(self, *args)
 

@@ -54,10 +54,10 @@ def look_at_replay() -> None:
         _listener.look_at_replay()
 
 
-def _leave_in_fork() -> None:
+def stop_listening() -> None:
     global _listener
     _listener = None
 
 
 upcalls.note_escape = note
-os.register_at_fork(after_in_child=_leave_in_fork)
+os.register_at_fork(after_in_child=stop_listening)

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
 from upwell._core.recording import site_of
-from upwell._native import Recorder
+from upwell._native import Recorder, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay import appends, locks, races, spawning, thread_names
@@ -112,7 +112,7 @@ def _follow_threads() -> None:
         if isinstance(self, threading.Timer) and races.is_librarys(starter):  # Most are cancelled, as JAX's is.
             self.function = functools.partial(_run_thread, races.begin_late, self.function)
         elif not (races.is_harmless(self) or spawning.takes_turns(self)):
-            preludes[id(self)] = races.prelude(starter, is_daemon=self.daemon)
+            preludes[id(self)] = races.prelude(starter, is_daemon=self.daemon, takes_turns=id(self) in input_streams)
         try:
             real_start(self)
         finally:
@@ -121,6 +121,7 @@ def _follow_threads() -> None:
 
     def run(self: threading.Thread) -> None:
         Recorder.enter(input_stream := input_streams.get(id(self)))
+        TaskTurns.take()
         _run_thread(preludes.get(id(self)), real_run, self)
         if input_stream:
             _note_end(input_stream)

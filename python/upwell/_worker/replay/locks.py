@@ -1,6 +1,8 @@
 """The order in which a task's threads took the user's locks, and put items in a `SimpleQueue`.
 
 It is recorded from when the task starts its first thread. A replay that cannot keep to it lets its threads race again.
+
+Their waits are followed too, so that they can begin to take turns: see `checkpoint/image/task_turns.py`.
 """
 
 from __future__ import annotations
@@ -10,14 +12,14 @@ import _thread
 import functools
 import itertools
 import os
+import sys
 import time
-from collections.abc import Callable
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from upwell._core.process import process
 from upwell._core.recording import site_of
-from upwell._native import LockOrder, Recorder
+from upwell._native import LockOrder, Recorder, WaitMethod
 from upwell._worker.patching import sites
 from upwell._worker.patching.native_types import set_attributes
 from upwell._worker.replay.timeouts import WakingClock
@@ -31,6 +33,9 @@ _ORDERED = {
     _thread.RLock: ("acquire", "__enter__"),
     _queue.SimpleQueue: ("put", "put_nowait"),
 }
+_REAL = {kind: dict(vars(kind)) for kind in _ORDERED}
+_PASSING_ON = tuple(f"upwell._worker.replay.{it}" for it in ("input_streams", "queues", "completions"))
+"""These stand between the program and the standard library."""
 _MAX_ENTRIES = 100_000
 """Of one task, so that a lock in a hot loop neither fills its input log nor slows it for long."""
 _TIMEOUT_S = 10.0
@@ -81,6 +86,7 @@ class _Order:
 
 
 current: _Order | None = None
+waits: dict[type, WaitMethod] = {}
 
 
 def _is_users(filename: str) -> bool:
@@ -115,21 +121,55 @@ def begin(frame: FrameType | None) -> None:
     while frame and sites.is_by(frame, sites.Author.STANDARD_LIBRARY):
         frame = frame.f_back
     if frame and sites.is_by(frame, sites.Author.USER):
-        end()
-        order = current = _Order(input_stream)
-        _replace(lambda kind, method: order.turns.follow(method, kind is not _queue.SimpleQueue))
+        current = _Order(input_stream)
+        _replace()
+
+
+def follow_waits() -> None:
+    """The task has a thread that may race."""
+    if not (waits or process.actor) and Recorder.input_stream():
+        lock, reentrant, items = (_REAL[kind] for kind in _ORDERED)
+        waits[_thread.LockType] = WaitMethod(lock["acquire"], lock["locked"], None, _is_programs_wait)
+        waits[_thread.RLock] = WaitMethod(reentrant["acquire"], reentrant["__repr__"], None, _is_programs_wait)
+        waits[_queue.SimpleQueue] = WaitMethod(items["get"], items["empty"], _queue.Empty, _is_programs_wait)
+        _replace()
+
+
+def past_wrappers(frame: FrameType | None) -> FrameType | None:
+    """The innermost frame that is neither the standard library's nor a stand-in's for that."""
+    while frame and (
+        sites.is_by(frame, sites.Author.STANDARD_LIBRARY) or frame.f_globals.get("__name__") in _PASSING_ON
+    ):
+        frame = frame.f_back
+    return frame
+
+
+def is_programs(frame: FrameType | None) -> bool:
+    """The engine's own waits come at other moments in a replay."""
+    return not (asker := past_wrappers(frame)) or not sites.is_by(asker, sites.Author.ENGINE)
+
+
+def _is_programs_wait() -> bool:
+    return is_programs(sys._getframe().f_back)
 
 
 def end() -> None:
     global current
-    if current:
+    if current or waits:
         current = None
-        _replace(lambda _, method: method.real)
+        while waits:
+            waits.popitem()[1].retire()
+        _replace()
 
 
-def _replace(convert: Callable[[type, Any], Any]) -> None:
+def _replace() -> None:
     for kind, names in _ORDERED.items():
-        set_attributes(kind, {name: convert(kind, vars(kind)[name]) for name in names})
+        is_lock = kind is not _queue.SimpleQueue
+        methods = {name: waits.get(kind) or _REAL[kind][name] for name in (names if is_lock else ["get"])}
+        for name in names:
+            method = methods.get(name, _REAL[kind][name])
+            methods[name] = current.turns.follow(method, is_lock) if current else method
+        set_attributes(kind, methods)
 
 
 os.register_at_fork(after_in_child=end)

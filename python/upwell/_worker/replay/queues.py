@@ -1,6 +1,6 @@
 """Which item each of a task's threads took from a `queue.Queue`, and whether it found an event set or a thread alive.
 
-An actor's threads record their turns instead.
+Threads that take turns record those instead.
 """
 
 from __future__ import annotations
@@ -15,7 +15,7 @@ from typing import Any
 
 from upwell._core.process import process
 from upwell._core.recording import recall, record, replayed
-from upwell._native import Recorder
+from upwell._native import Recorder, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.import_hooks import when_imported
 from upwell._worker.replay.timeouts import WakingClock
@@ -41,7 +41,7 @@ def uninstall() -> None:
 
 
 def _is_recorded(frame: Any) -> bool:
-    return bool(frame) and sites.is_by(frame, sites.Author.USER)
+    return bool(frame) and sites.is_by(frame, sites.Author.USER) and not TaskTurns.are_on()
 
 
 def _record_queues(module: Any) -> None:

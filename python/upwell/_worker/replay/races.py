@@ -21,9 +21,10 @@ from typing import Any
 from upwell._core import objects
 from upwell._core.process import attached, process
 from upwell._core.recording import recall, record, site_of
-from upwell._native import Races, Recorder, TaskContext
+from upwell._native import Races, Recorder, TaskContext, TaskTurns
 from upwell._worker.patching import sites
 from upwell._worker.patching.sites import Author
+from upwell._worker.replay import locks
 from upwell._worker.replay.spawning import here
 
 _WAITS = objects.get.__code__, objects.wait.__code__
@@ -60,15 +61,18 @@ def is_harmless(thread: threading.Thread) -> bool:
     return thread.name.startswith(("upwell", "QueueFeederThread")) or type(thread).__module__ == "tqdm._monitor"
 
 
-def prelude(starter: FrameType | None, *, is_daemon: bool) -> Callable[[], None] | None:
+def prelude(starter: FrameType | None, *, is_daemon: bool, takes_turns: bool = False) -> Callable[[], None] | None:
     """What a thread that is being started must do first, if anything. It must then call `end_thread` last."""
     if not _is_programs():
         return None
+    if takes_turns and TaskTurns.are_on():
+        return _begin_racer
     is_traced = threading.gettrace() or threading.getprofile()
     if is_daemon and process.actor is None and starter and sites.is_by(starter, Author.USER) and not is_traced:
         note_waiters()
         return _Trial().begin
     Races.note()
+    locks.follow_waits()
     return _begin_racer
 
 
@@ -150,6 +154,7 @@ class _Trial:
         sys.settrace(None)
         sys.setprofile(None)
         if not (is_waiting and self._takes and _has_lock_to_release(frame)):
+            locks.follow_waits()
             return Races.follow_thread()
         waiters.add(threading.get_ident())
         return Races.begin_waiter()

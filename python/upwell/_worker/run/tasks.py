@@ -86,16 +86,18 @@ class Tasks:
         _repeat_reads()
         if self._snapshots.cuts.task and (has_inherited or self._library.inherits_deeper(loaded)):
             nondeterminism.trace("Noise: what earlier tasks may have left in this worker")
-            self._snapshots.cuts.begin(is_needed=True)
+            self._snapshots.cuts.begin(is_needed=True, lasts=False)
             races.note_inheritance()
 
     def end(self, run: Run) -> None:
         if self.left_open or buffers.references or leftovers.has_started or _written() or "shelve" in sys.modules:
             self._note_open_files(run)
+        if self._snapshots.gatherer.calls:
+            self._snapshots.gatherer.end_task()
         self._snapshots.cuts.end_task()
         randomness.end_task()
         _take_nondeterminism()
-        if locks.current:
+        if locks.current or locks.waits:
             locks.end()
         owned.end_task()
         if leftovers.has_started:
@@ -113,6 +115,7 @@ class Tasks:
         """A cancellation has come just before a task's own code, or just after."""
         thread.run = thread.attachment = thread.classes_named = self._captures = None
         unwinding.end()
+        self._snapshots.gatherer.end_task()
         self._snapshots.cuts.end_task()
         randomness.end_task()
         locks.end()

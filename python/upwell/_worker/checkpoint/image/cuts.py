@@ -38,6 +38,7 @@ from upwell._native import (
     Resumed,
     SessionLost,
     TaskContext,
+    TaskTurns,
     current_frames,
 )
 from upwell._worker.checkpoint import own_files
@@ -165,13 +166,16 @@ class Cuts:
         process.end_cuts, process.resume_cuts, process.has_cuts = self.end_script, self._arm_again, self.have_begun
         maps.has_cuts, maps.may_have_cuts = self.cover_outputs, self._is_allowed
 
-    def begin(self, *, is_needed: bool = False, is_precaution: bool = False, lasts: bool = True) -> None:
+    def begin(
+        self, *, is_needed: bool = False, is_precaution: bool = False, lasts: bool = True, is_race: bool = False
+    ) -> None:
         """From now on the outputs of this process's work item wait for cuts, if it may have any. Unless that
         `is_needed`, a task that has read clocks in `unrecorded` keeps them in reserve. One that has read more always
         does.
 
         It is only a precaution for as long as a replay would be exact. The work item then does without them rather than
         fail for an obstacle, or for lack of room. A cause that `lasts` may recur unnoticed, so no image ends them.
+        One that `is_race` of a task's threads goes once those take turns.
         """
         with self._switch:
             self._is_optional &= is_precaution
@@ -179,7 +183,7 @@ class Cuts:
             if is_needed and not self._is_for_life:
                 self.overhead.cause = None
             self._is_for_life |= lasts
-            if self._calm:
+            if self._calm and not is_race:
                 self._calm.note_cause(has_cuts=self._attachment is not None)
             if self._attachment is None and self._is_allowed():
                 self._attachment = attached()
@@ -189,7 +193,7 @@ class Cuts:
                 self.gate.arm()
 
     def await_escapes(self) -> None:
-        """For an actor that begins to take turns. Without the net, most would go unnoticed."""
+        """For an actor that begins to take turns, or a task that may. Without the net, most would go unnoticed."""
         self._calm = Calm()
         escapes.listen(self)
         if not Nondeterminism.has_net():
@@ -220,6 +224,12 @@ class Cuts:
 
     def may_end(self) -> bool:
         """Whether an image at rest would leave them with no cause."""
+        return self.is_calm() and (self.task is None or TaskTurns.are_on())
+
+    def are_for_life(self) -> bool:
+        return self._is_for_life
+
+    def is_calm(self) -> bool:
         if self._attachment is None or self._calm is None or self._is_for_life or recording.open_blocks:
             return False
         return self._calm.has_lasted() and not Nondeterminism.is_noted()
@@ -294,6 +304,10 @@ class Cuts:
                 self._obstacles, self.is_refused, self._has_unlogged_draw = Obstacles(), False, False
                 if self._stored is None:
                     self._cutter.end()
+        if self.task:
+            if self._calm:
+                escapes.stop_listening()
+            self._calm, self._is_for_life = None, False
         self.task, self._is_needed, self._is_optional, self.overhead.cause = None, False, True, None
         Nondeterminism.forget_spelt_addresses()
 

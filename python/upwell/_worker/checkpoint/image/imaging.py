@@ -28,6 +28,7 @@ from upwell._native import (
     Recorder,
     SessionLost,
     TaskContext,
+    TaskTurns,
 )
 from upwell._worker.checkpoint import own_files
 from upwell._worker.checkpoint.image import memory, restoring, scratch, signals, substitutes
@@ -46,6 +47,7 @@ from upwell._worker.checkpoint.image.open_files import OpenFiles
 from upwell._worker.checkpoint.image.own_process import OwnProcess
 from upwell._worker.checkpoint.image.pace import VARIABLE, Pace, chosen_interval_s, sleep_while
 from upwell._worker.checkpoint.image.shared_files import SharedFiles
+from upwell._worker.checkpoint.image.task_turns import Gatherer
 from upwell._worker.checkpoint.image.writing import Declined, Forked, Header, Writing
 from upwell._worker.concurrency.frames import NotAtRestError
 from upwell._worker.effects import nondeterminism
@@ -53,7 +55,7 @@ from upwell._worker.effects.files import changes, large_files
 from upwell._worker.effects.identity import locations, thread_ids
 from upwell._worker.effects.network import conversations, drawn_sends
 from upwell._worker.effects.processes import child_maps, commands, leftovers, wandb_runs
-from upwell._worker.replay import contents, made, moments, native_races, native_reads
+from upwell._worker.replay import contents, locks, made, moments, native_races, native_reads
 from upwell._worker.replay.contents import NO_STEP
 from upwell._worker.replay.spawning import pinned
 
@@ -110,6 +112,7 @@ class Snapshotter:
         at_rest = self.open_files, SharedFiles(self.locked_files), self.locked_files, self._large_inputs
         process.snapshot_hooks += *at_rest, Limits(), OwnProcess()
         self.cuts = Cuts(session, self.obstacle, at_rest)
+        self.gatherer = Gatherer(self.cuts, self.capturer)
         if self.capturer.saves:
             self.capturer.on_long_step(self._consider_step)
             large_files.take_savepoint = self._take_if_small
@@ -301,15 +304,18 @@ class Snapshotter:
         if not self._is_capturing and threading.current_thread() is threading.main_thread() and files.has_lost_map():
             moments.at_next(frame, take)
 
-    def _consider_threads(self, is_reply: bool, has_raced: bool) -> bool:
+    def _consider_threads(self, is_reply: bool, has_raced: bool, is_native: bool) -> bool:
         """A constructor's native ones only set things up, as MuJoCo's do its model. A task's result needs no cut."""
         is_constructing = thread.run is not None and thread.run.kind == "constructor" and not has_raced
         if is_constructing or (self._is_capturing and not has_raced) or (is_reply and process.actor is None):
             return False
-        self.cuts.begin()
+        is_tasks_race = process.actor is None and not is_native
+        self.cuts.begin(lasts=not is_tasks_race, is_race=is_tasks_race and not TaskTurns.are_on())
         if self.cuts.have_begun():
             self.cuts.overhead.cause = "it has threads whose order is not recorded, or a mapped file"
             native_races.note_threads()
+            if is_tasks_race:
+                self.gatherer.note_call()
         return True
 
     def _take_for_nondeterminism(self) -> None:
@@ -324,19 +330,20 @@ class Snapshotter:
             return self.cuts.begin()
         if actor and Nondeterminism.has_drawn() and not Recorder.is_replaying():
             actor.allow_cuts_for_call()
-        if actor and actor.background:
+        if (actor and actor.background) or self.gatherer.is_interested:
             self.cuts.begin(is_needed=True, lasts=False)
-            if self.cuts.have_begun() and not actor.uses_pickles():
+            if self.cuts.have_begun() and not (actor and actor.uses_pickles()):
                 Nondeterminism.take()  # This output's cut has it. It would otherwise be a cause again at the next.
             return None
         if not is_main:
-            return None if self._is_capturing or self.capturer.is_under_way() else self.cuts.begin(is_needed=True)
+            is_busy = self._is_capturing or self.capturer.is_under_way()
+            return None if is_busy else self.cuts.begin(is_needed=True, lasts=task is None)
         if run is None or run.deterministic or run.finished or (actor and not hasattr(actor, "settings")):
             return None
         if self.obstacle() or Recorder.is_replaying():
             return None
         if self.cuts.cover_outputs():
-            return self.cuts.begin(is_needed=True)
+            return self.cuts.begin(is_needed=True, lasts=task is None)
         if time.monotonic() < self._nondeterminism_waits_until_s or (actor and not actor.has_images_with_replies()):
             return self.cuts.begin()
         if is_task_or_script() and Nondeterminism.must_read_afresh():
@@ -443,13 +450,34 @@ class Snapshotter:
         first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
         with _unwatched(), signals.deferred(), unrecorded():
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
-            is_due = is_due or (process.is_script and self._would_end_cuts())
+            is_due = is_due or ((process.is_script or not actor) and self._would_end_cuts())
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
+        if TaskTurns.are_on():
+            return self._consider_turns(run, sys._getframe().f_back, is_due=is_due)
         if not (is_due or actor) and (early_s := self._pace.take_earliness_s()):
             self.capturer.put_off_reminders(early_s)
         if is_due and not leftovers.may_be_starting_up():
             moments.at_next(sys._getframe().f_back, lambda: self._interrupt(run))
+
+    def _consider_turns(self, run: Run, frame: FrameType | None, *, is_due: bool) -> None:
+        """For a task whose threads take turns. Those are of no use unless savepoints can end its cuts."""
+
+        def take() -> None:
+            if thread.run is run and TaskTurns.are_on():
+                with self.gatherer.frozen() as is_at_rest:
+                    if is_at_rest:
+                        return self._interrupt(run)
+                self._pace.note_failure()
+
+        if self.cuts.have_begun() and (self.cuts.are_for_life() or self._pace.failures):
+            self._pace.failures = 0
+            return TaskTurns.end()
+        if not Recorder.is_replaying():
+            self.cuts.look_at_replay()
+            if is_due:
+                moments.at_next(locks.past_wrappers(frame) if TaskTurns.is_waiting() else frame, take)
+        return None
 
     def _interrupt(self, run: Run) -> None:
         if thread.run is run:
@@ -587,7 +615,9 @@ class Snapshotter:
 
     def _busy_thread(self, tops: dict[int, FrameType] | None = None) -> str | None:
         turns = process.actor.background.turns if process.actor and process.actor.background else None
-        parked = [turns.monitor, *(it.ident for it in turns.logical_threads.values())] if turns else []
+        parked = (
+            [turns.monitor, *(it.ident for it in turns.logical_threads.values())] if turns else self.gatherer.parked
+        )
         return moments.busy_thread([*parked, self.cuts.ident], tops)
 
     def _check_threads(self) -> None:

@@ -1,0 +1,122 @@
+"""Ends the cuts of a task that keeps making calls beside its threads.
+
+Its threads begin to take recorded turns (`crates/python/src/task_turns`), and it takes a savepoint once they all wait.
+A replay begins there, in the very same process, and follows the turns. From then on it is as an actor: it has cuts only
+from an escape until its next savepoint.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import os
+import queue
+import sys
+import threading
+import time
+import types
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+from upwell._core import ref_futures
+from upwell._core.recording import site_of, unrecorded
+from upwell._native import Recorder, TaskTurns, current_frames
+from upwell._worker.checkpoint.image.pace import sleep_while
+from upwell._worker.concurrency import finalizing
+from upwell._worker.effects import clocks
+from upwell._worker.replay import escapes, locks
+
+if TYPE_CHECKING:
+    from upwell._native import Capturer
+    from upwell._worker.checkpoint.image.cuts import Cuts
+
+_LEAST_CALLS, _BACKOFF = 8, 4
+"""So many calls have cuts first. Each time that the turns end, that is multiplied."""
+_REST_TIMEOUT_S = 0.3
+"""For the threads' turns, and for their `get`s, to end."""
+_TIMEOUTS = site_of("timeout of a thread that takes turns")
+
+os.register_at_fork(after_in_child=TaskTurns.forget)
+
+
+class Gatherer:
+    def __init__(self, cuts: Cuts, capturer: Capturer) -> None:
+        self._cuts, self._capturer = cuts, capturer
+        self.calls, self._needed_calls, self._eras = 0, _LEAST_CALLS, 0
+        self._in_use = threading.Lock()
+        self._clocks: list[tuple[Any, str, Any]] = []
+        """The standard library's, while others are in their place."""
+        self.parked: list[int] = []
+        """The threads that a savepoint can hold just now."""
+
+    @property
+    def is_interested(self) -> bool:
+        return self.calls >= _LEAST_CALLS
+
+    def note_call(self) -> None:
+        """It needs a cut, for the sake of the task's threads."""
+        self.calls += 1
+        if self.calls == _LEAST_CALLS:
+            self._cuts.await_escapes()
+        is_due = self.calls >= self._needed_calls and locks.waits and Recorder.input_stream()
+        if not (is_due and self._cuts.is_calm() and self._cuts.cover_outputs()):
+            return
+        if not (_has_futures() or Recorder.is_replaying()) and self._in_use.acquire(blocking=False):
+            self._eras += 1
+            self._record_timeouts()
+            gc.callbacks.append(finalizing.note_phase)
+            TaskTurns.begin(site_of("turns", self._eras), self._note_end)
+            self._capturer.remind()
+
+    def _record_timeouts(self) -> None:
+        """Or else a replay's would run out after other waits."""
+        self._clocks = [(threading, "_time", vars(threading)["_time"]), (queue, "time", vars(queue)["time"])]
+        if futures := sys.modules.get("concurrent.futures._base"):
+            self._clocks.append((futures, "time", time))
+        for module, name, real in self._clocks:
+            setattr(module, name, types.SimpleNamespace(monotonic=_timeout_clock) if real is time else _timeout_clock)
+
+    def _note_end(self) -> None:
+        self._needed_calls = _BACKOFF * self.calls
+        if self.is_interested:
+            escapes.note("its threads' turns have ended")
+        gc.callbacks.remove(finalizing.note_phase)
+        while self._clocks:
+            setattr(*self._clocks.pop())
+        self._in_use.release()
+
+    def end_task(self) -> None:
+        self.calls = 0
+        TaskTurns.end()
+        self._needed_calls = _LEAST_CALLS
+
+    @contextlib.contextmanager
+    def frozen(self) -> Iterator[bool]:
+        """For the main thread. Gives whether all the others have come to rest."""
+        try:
+            if is_frozen := TaskTurns.freeze():
+                with unrecorded():
+                    sleep_while(lambda: not self._is_at_rest(), _REST_TIMEOUT_S)
+            yield is_frozen and self._is_at_rest()
+        finally:
+            self.parked = []
+            TaskTurns.thaw()
+
+    def _is_at_rest(self) -> bool:
+        """A thread that sleeps will ask for a turn as it wakes."""
+        tops = current_frames()
+        del tops[threading.get_ident()]
+        if (waiting := TaskTurns.at_rest()) is None:
+            return False
+        self.parked = waiting + [ident for ident, top in tops.items() if clocks.is_programs_sleep(top)]
+        return not _has_futures() and tops.keys() <= {*self.parked, self._cuts.ident}
+
+
+def _has_futures() -> bool:
+    """The thread that completes those takes no turns."""
+    return ref_futures.are_any_awaited()
+
+
+def _timeout_clock() -> float:
+    is_recorded = locks.is_programs(sys._getframe(1))
+    return time.monotonic.at(_TIMEOUTS) if is_recorded else time.monotonic()  # type: ignore[attr-defined]

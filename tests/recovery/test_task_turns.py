@@ -1,0 +1,168 @@
+"""A task that keeps making calls beside its threads needs no cuts, and its races are replayed as they first went."""
+
+import contextlib
+import hashlib
+import queue
+import random
+import threading
+import time
+from concurrent import futures
+
+import numpy as np
+import psutil
+import pytest
+
+import upwell
+from recovery.test_escapes import assert_whole, trace  # noqa: F401
+from support import until
+from upwell import get, remote
+
+KILLS = 3
+THREADS = 4
+
+
+@remote(num_cpus=0)
+def echo(value):
+    return value
+
+
+class Race:
+    """No lock guards its chain, and a ticker goes into each link."""
+
+    def __init__(self, book):
+        self.book, self.count, self.value, self.ticks, self.order = book, 0, "", 0, None
+
+    def link(self, what):
+        self.count, before = self.count + 1, self.value
+        order, self.order = self.order, self.order if self.is_over else None
+        address = id(object()) if order == "escape" else 0
+        parts = before, what, self.ticks, time.time_ns(), random.random(), address
+        self.value = hashlib.sha1(repr(parts).encode()).hexdigest()[:12]
+        row = self.count, before, self.value
+        if order == "spin":  # Only a thread that does not wait for this one's turn to end could end this.
+            ticks = self.ticks
+            while self.ticks == ticks:
+                pass
+        self.order = get(self.book.add.remote(row)) or self.order
+
+    @property
+    def is_over(self):
+        return self.order == "stop"
+
+
+def by_queue(race):
+    def read(name):
+        while not race.is_over:
+            with contextlib.suppress(queue.Empty):
+                race.link((name, get(refs.get(timeout=0.002))[0], refs.qsize()))
+
+    refs = queue.Queue(8)
+    readers = [threading.Thread(target=read, args=(it,), daemon=True) for it in range(THREADS)]
+    for reader in readers:
+        reader.start()
+    while not race.is_over:
+        with contextlib.suppress(queue.Full):
+            refs.put(echo.remote(np.full(20_000 if race.count % 8 == 0 else 1, race.ticks)), timeout=0.01)
+    for reader in readers:
+        reader.join()
+
+
+def by_pool(race):
+    def call(name):
+        while not race.is_over:
+            if is_mine := lock.acquire(timeout=0.001):
+                get(echo.remote(name))
+                lock.release()
+            race.link((name, is_mine))
+
+    lock = threading.RLock()
+    with futures.ThreadPoolExecutor(THREADS) as pool:
+        list(pool.map(call, range(THREADS)))
+
+
+def by_brief_threads(race):
+    def call(name):
+        race.link(get(echo.remote(name)))
+        return name
+
+    while not race.is_over:
+        (lone := threading.Thread(target=call, args=("lone",))).start()
+        with futures.ThreadPoolExecutor(THREADS) as pool:
+            calls = [pool.submit(call, it) for it in range(2 * THREADS)]
+            race.link([it.result() for it in futures.as_completed(calls, timeout=600)])
+        race.link(lone.is_alive())
+        lone.join()
+
+
+@remote(num_cpus=0)
+def run_race(style, book):
+    def tick():
+        while not is_done.wait(0.002):
+            time.sleep(0.001)
+            race.ticks += 1
+
+    race, is_done = Race(book), threading.Event()
+    (ticker := threading.Thread(target=tick)).start()
+    style(race)
+    is_done.set()
+    ticker.join()
+    return race.count, race.value
+
+
+@remote(num_cpus=0)
+class Referee:
+    def __init__(self):
+        self.rows, self.order = [], None
+
+    def add(self, row):
+        self.rows.append(row)
+        order, self.order = self.order, self.order if self.order == "stop" else None
+        return order
+
+    def give(self, order):
+        self.order = order
+
+    def count(self):
+        return len(self.rows)
+
+    def read(self):
+        return self.rows
+
+
+def kill_racer(cluster):
+    def workers():
+        for process in (it for node in cluster.nodes() for it in psutil.Process(node["pid"]).children(recursive=True)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if "run_race" in " ".join(process.cmdline()):
+                    process.kill()
+                    yield process
+
+    until(lambda: list(workers()))
+
+
+@pytest.mark.parametrize("style", [by_queue, by_pool, by_brief_threads])
+def test_no_row_is_lost_or_repeated_through_kills_without_cuts(trace, own_cluster, style):  # noqa: F811
+    def await_rows(more):
+        enough = get(referee.count.remote()) + more
+        until(lambda: get(referee.count.remote()) >= enough or upwell.wait([done], timeout=0)[0])
+
+    def await_end_of_cuts(earlier):
+        until(lambda: trace().count("Cuts end") > earlier or upwell.wait([done], timeout=0)[0])
+
+    referee = Referee.remote()
+    done = run_race.options(max_retries=-1).remote(style, referee)
+    await_end_of_cuts(0)
+    for order in None, "escape", "spin":
+        if order:
+            ends = trace().count("Cuts end")
+            referee.give.remote(order)
+            await_rows(20)
+            kill_racer(own_cluster)
+            await_end_of_cuts(ends)
+        for _ in range(KILLS):
+            await_rows(random.randrange(50, 300))
+            kill_racer(own_cluster)
+    referee.give.remote("stop")
+    last, rows = get(done), get(referee.read.remote())
+    assert_whole(rows)
+    assert max(rows)[::2] == last
