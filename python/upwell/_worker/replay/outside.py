@@ -158,7 +158,7 @@ class Request:
     ) -> None:
         """If it is about just one `path`, it `asks` what is there, or `changes` that, or both."""
         AppendRun.revoke_permits()  # The next append may end a marker.
-        touch(is_for_append=may_be_deferred)
+        touch(is_for_append=may_be_deferred, only_reads=asks and not (changes or appends))
         self._site, self._path = site, path
         if (changes or appends) and not asks:
             Recorder.note_change_site(site)
@@ -498,11 +498,12 @@ def describe(argument: Any) -> object:
     return argument if isinstance(argument, str | bytes | int | float | None) else type(argument).__name__
 
 
-def touch(read_bytes: int = 0, *, is_for_append: bool = False) -> None:
-    """`read_bytes` are those that the kernel has counted, and that a replay will be given."""
+def touch(read_bytes: int = 0, *, is_for_append: bool = False, only_reads: bool = False) -> None:
+    """`read_bytes` are those that the kernel has counted, and that a replay will be given. One that `only_reads` has
+    all that it needs in the log."""
     global _bytes_read
     _bytes_read += read_bytes
-    if Recorder.is_recording():  # A replay may find the outside changed.
+    if not only_reads and Recorder.is_recording():  # A replay may find the outside changed.
         escapes.note("it uses files, commands or the network")
     if process.actor and process.actor.background and len(_askers) < 2:
         _askers.add(input_stream.step if (input_stream := Recorder.input_stream()) else None)

@@ -390,7 +390,7 @@ class Handle:
             else:
                 entry = outside.keep(data, is_file=not self._is_writable)
             record(site, (position, entry))
-        outside.touch(len(data))
+        outside.touch(len(data), only_reads=not (self._is_writable or self._is_exposed))
         return data
 
     def readall(self) -> bytes:
@@ -452,7 +452,7 @@ class Handle:
             record(site, outside.keep(_read_at(self.descriptor, size_bytes, 0), is_file=not self._is_writable))
             self._kept = None if self._is_writable else version
             rewrites.note_read(self._name)
-            outside.touch(size_bytes)
+            outside.touch(size_bytes, only_reads=not (self._is_writable or self._is_exposed))
 
     def _look_again(self, entry: int | bytes | Summary | _Sighting) -> None:
         if isinstance(entry, int):
