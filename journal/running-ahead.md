@@ -104,3 +104,19 @@ The channel raised utilisation in all six pairs. The tasks' p99 was worse in all
 
 **Nothing was deleted.** We looked for a path that the switch makes needless. But `batch()`, exclusive sessions, private children and
 chains each remove a wait while keeping every promise, which this does not.
+
+## A gate for the driver
+
+A driver that ran ahead could print an ID, or note in a file that a task was submitted, and die before that was saved. Under `upwell run` it now has [the workers' net](the-net.md) with no recorder, and a call that could show anything first waits for its submissions (`python/src/driver_gate.rs`).
+The net must be up before the script's first thread, so `init(run_ahead=True)` under plain `python` cannot have it.
+
+One run each, on three nodes of a crowded machine, in microseconds of the driver's processor time and of the clock.
+
+| | Default | `--run-ahead`, with the gate |
+|---|---|---|
+| A loop of `remote()` | 329; 5,027 | 14; 50 |
+| The same with a write in each round | 353; 5,375 | 411; 5,857 |
+| `os.stat` | 2.7; 2.7 | 6.8; 14 |
+
+So a loop that writes in each round gains nothing now, as it would not in a worker. What passes the gate: shared memory, and native signal handlers, which may have interrupted the thread that reads the node's answers. A Ctrl-C is acted on only once the wait has ended.
+For those reasons it is not the default. That would need the worker's exposure and its postponed handlers in every driver.

@@ -12,7 +12,7 @@ import time
 import pytest
 
 import upwell
-from support import PATIENCE_S, Counter, attempt, crash, echo, here, on_node, run_upwell, script, until
+from support import PATIENCE_S, UPWELL, Counter, attempt, crash, echo, here, on_node, run_upwell, script, until
 from upwell import get, remote
 from upwell.exceptions import GetTimeoutError
 
@@ -183,6 +183,56 @@ def test_a_driver_that_ends_waits_for_its_provisional_calls(cluster, tmp_path):
             os.kill(own["pid"], signal.SIGKILL)
         assert driver.wait(PATIENCE_S) == 0
     assert get(counter.add.remote()) == 8
+
+
+SHOWINGS = {
+    "write": "(folder / 'shown').touch()",
+    "print": "print('shown', flush=True)",
+    "command": "subprocess.run(['touch', folder / 'shown'])",
+    "native": "ctypes.CDLL(None).mkdir(bytes(folder / 'shown'), 0o700)",
+    "fork": "multiprocessing.get_context('fork').Process(target=(folder / 'shown').touch).start()",
+    "early thread": "jobs.submit((folder / 'shown').touch).result()",
+}
+
+
+@pytest.mark.parametrize("showing", SHOWINGS)
+def test_a_script_of_upwell_run_shows_nothing_until_its_calls_are_saved(cluster, tmp_path, showing):
+    (tmp_path / "driver.py").write_text(
+        textwrap.dedent(f"""
+        import concurrent.futures, ctypes, multiprocessing, pathlib, subprocess, sys, time, numpy
+        (jobs := concurrent.futures.ThreadPoolExecutor(1)).submit(int).result()
+        import ray
+        folder = pathlib.Path(sys.argv[1])
+        ray.init(namespace="ahead")
+        assert ray.get_runtime_context().runs_ahead
+        counter = ray.get_actor("counter")
+        (folder / "ready").touch()
+        while not (folder / "go").exists():
+            time.sleep(0.01)
+        for _ in range(5):
+            counter.add.remote()
+        {SHOWINGS[showing]}
+        time.sleep(600)
+        """)
+    )
+
+    def is_shown():
+        return (tmp_path / "shown").exists() or (tmp_path / "output").read_text()
+
+    counter = Counter.options(name="counter", **on_node(here(), soft=True)).remote()
+    command = [*UPWELL, "run", "--run-ahead", "--address", cluster.address, tmp_path / "driver.py", tmp_path]
+    with open(tmp_path / "output", "w") as output, subprocess.Popen(command, stdout=output) as driver:
+        try:
+            until((tmp_path / "ready").exists)
+            with nothing_saved(cluster) as own:
+                (tmp_path / "go").touch()
+                time.sleep(2 * GRACE_S)
+                assert not is_shown()
+                os.kill(own["pid"], signal.SIGKILL)
+            until(is_shown)
+        finally:
+            driver.kill()
+    assert get(counter.add.remote()) == 6
 
 
 @pytest.mark.parametrize(

@@ -48,6 +48,9 @@ def current_frames() -> dict[int, FrameType]:
 def make_private_folder(folder: str) -> None:
     """Raises `OSError` if another user has any control of it."""
 
+def start_driver_gate() -> None:
+    """From now on, what could show anything waits for the submissions of a driver that runs ahead."""
+
 def scratch_folder(shared: str, kind: str) -> str:
     """Makes `upwell-KIND-UID` in `shared`, for this user alone. If another has taken that, it is `~/.upwell/KIND`."""
 

@@ -494,6 +494,14 @@ impl Session {
         self.submitter.exchange.wait(host, Want::Heard(session::Want::Replicated(number)), None).map(drop)
     }
 
+    /// The same for what a driver has made by running ahead. It costs nothing once that is known to be saved.
+    pub fn await_provisional(&self, host: &impl Host) -> Result<(), Error> {
+        let mut state = self.submitter.exchange.open()?;
+        let Some(want) = state.session.confirm_provisional() else { return Ok(()) };
+        drop(state);
+        self.submitter.exchange.wait(host, Want::Heard(want), None).map(drop)
+    }
+
     pub fn notify(&self, driver: CallerId, notice: Notice) -> Result<(), Error> {
         self.submitter.exchange.open()?.speak().tell(None, Op::Notify { driver, notice });
         Ok(())

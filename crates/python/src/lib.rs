@@ -5,6 +5,7 @@ mod caller;
 mod capturer;
 mod claims;
 mod cuts;
+mod driver_gate;
 mod files;
 mod frames;
 mod gate;
@@ -61,6 +62,7 @@ mod _native {
         capturer::{Capturer, Holdings},
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
         cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
+        driver_gate::start_driver_gate,
         files::{
             ChildChanges, ChildMaps, CoveredChanges, FileEntry, OwnFiles, descriptors::inode_of, loans::Borrowing,
             mapped::ProtectedMaps,

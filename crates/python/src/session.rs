@@ -287,6 +287,7 @@ impl Session {
     }
 
     fn run_ahead(&self) -> PyResult<()> {
+        crate::driver_gate::guard(&self.client);
         self.client.run_ahead().or_raise()
     }
 

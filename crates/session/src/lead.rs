@@ -211,6 +211,15 @@ impl<I: RecordedInputs> Session<I> {
         self.await_save(self.lead.ahead)
     }
 
+    /// The same for a driver, which asks in a way that outlasts its node.
+    pub fn confirm_provisional(&mut self) -> Option<Want> {
+        let number = self.lead.ahead;
+        (self.saves && !self.is_saved_as_of(number)).then(|| {
+            self.ask_confirmation(number);
+            Want::Replicated(number)
+        })
+    }
+
     /// The same as the first, and for the inputs that have been sent, unless they wait for a cut.
     pub fn catch_up_with_inputs(&mut self) -> Option<Want> {
         self.await_save(self.lead.known.max(self.lead.ahead).max(self.requests.last_inputs))

@@ -237,7 +237,7 @@ impl<I: RecordedInputs> Session<I> {
         }
         let confirm = needs_save && !is_replaying && context.open_batches == 0;
         let number = self.send(within, confirm, op, blobs);
-        if is_ahead {
+        if is_ahead || (is_excused && purpose == Purpose::Shown && self.role != Role::Worker) {
             self.note_ahead_to(number);
         } else if confirm {
             self.lead.note_awaited();

@@ -32,7 +32,7 @@ _REQUIREMENTS = ("<requirements>",)
 def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) -> Submitter | None:
     sources = list(sources)
     has_runtime_env = any(b"runtime_env" in source for source in sources)  # The other word has many uses.
-    keys = *_KEYS, *(["runtime_env"] if has_runtime_env else [])
+    keys = [*_KEYS, *(INSTALLERS if has_runtime_env else ())]
     if not (sources := [source for source in sources if any(key.encode() in source for key in keys)]):
         return None
     from upwell._core import archives
@@ -56,7 +56,8 @@ def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) 
                     pickled = pickle.dumps(parse(installer, file).unfolded(directory))
                     key = os.path.abspath(file), False, _REQUIREMENTS
                     submitter.packages[key] = environments.store(pickled, attachment)
-    return submitter
+    names_folders = any(key.encode() in source for source in sources for key in _KEYS)
+    return submitter if names_folders else submitter._replace(places={})
 
 
 def requirements_in(file: str, program: Program) -> Requirements | None:

@@ -1,7 +1,7 @@
-"""Has a script of `upwell run` count monotonic time as its cluster does, from before its first line.
+"""What a script of `upwell run` needs from before its first line. This folder is on its path only if it needs either.
 
-At `init()` that would be too late, since the script may hold deadlines by then. This folder is on the path only where
-the machine's clock is not the cluster's.
+It counts monotonic time as its cluster does, since it may hold deadlines by its `init()`. And if it runs ahead, it has
+an output gate, which sees only the threads that are started later.
 """
 
 import contextlib
@@ -45,3 +45,5 @@ def _give_way() -> None:
 
 _follow_cluster()
 _give_way()
+if os.environ.pop("UPWELL_GATE", None):  # Its children do not run ahead of anything of its.
+    importlib.import_module("upwell._native").start_driver_gate()
