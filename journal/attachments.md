@@ -38,7 +38,8 @@ for large ones. So only a blob that has been *pushed* to every backup is attache
 are waiting for saves, the primary first writes its own file. The backups have then had as long by the time that the record reaches them.
 
 At first every pushed blob was attached. In a trace of the main job on one machine, a file of 100 kB took 1.2 to 1.7 ms and the round trip 0.2, so the others lost
-more than the writer gained. With `disk` durability a blob is now attached only where saves take 1 ms. The effect of that alone was not measured.
+more than the writer gained. So with `disk` durability a blob was attached only where saves took 1 ms.
+That rule has gone, since workers no longer wait for saves: an attached result reaches its local readers at once. With no attachments the main job's batches waited a median of 4.3 ms more for their files, and its saves take about 1 ms, so a quicker disk would have made it slower.
 
 A small awaited blob is also written in one piece, where it took one for each 256 kB. With both changes a `put` of 1 MB behind a round trip of 20.9 ms went
 from 26.3 to 25.4 ms, on one machine.

@@ -2,7 +2,7 @@
 //! them.
 
 use upwell_protocol::watch::{Subject, What};
-use upwell_protocol::{Blob, BlobId, Body, CallerId, Durability, Duration, Failure, Lsn, Map, Need, Purpose, Value};
+use upwell_protocol::{Blob, BlobId, Body, CallerId, Failure, Lsn, Map, Need, Purpose, Value};
 use upwell_store::tables::{Record, RecoverySource};
 
 use super::pricing::MAX_EXCESS_RATIO;
@@ -11,9 +11,6 @@ use super::shared_inputs::SharedInputs;
 use crate::Output;
 use crate::context::Context;
 use crate::shard::log::{Deferred, Mark, ProvisionalBlobs, ShardLog, Visibility, Waiter};
-
-/// Writing a blob's file takes about this long. Where saves are quicker, others would lose more than its writer gained.
-const QUICKEST_SAVE_TO_ATTACH: Duration = Duration::from_millis(1);
 
 pub(crate) struct BlobReplicator {
     /// Blobs on their way to the shard's copies that no record names yet, and whether one may.
@@ -53,9 +50,7 @@ impl BlobReplicator {
     /// waits for the blob too, so this is only for one that is on its way. If others are waiting for saves, it is left
     /// until this node has written the blob: the copies will have had as long by the time that the record reaches them.
     fn attach(&mut self, cx: &mut Context, shard_log: &ShardLog, blob: &Blob) -> bool {
-        let spares_workers_the_disk = cx.view.cluster_config.durability == Durability::Memory;
-        let is_attached = (spares_workers_the_disk || shard_log.stopwatch.mean() >= QUICKEST_SAVE_TO_ATTACH)
-            && cx.blobs.is_pushed(blob.id)
+        let is_attached = cx.blobs.is_pushed(blob.id)
             && (shard_log.awaited().is_none() || cx.blobs.is_written(blob.id))
             && !cx.disks.may_lack(blob.size_bytes)
             && cx.copies.attach_blob(cx.now, blob.id);
