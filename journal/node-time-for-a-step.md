@@ -1,46 +1,60 @@
 # The node's processor time for a step
 
-**Problem.** With workers running ahead and [appends deferred](node-appends.md), the main job kept 54% useful. Its target allows the nodes' loops 250 µs for a step and its reward.
+**Problem.** With workers running ahead and [appends deferred](node-appends.md), the main job's machine was full. Its target allows the nodes' loops 250 µs for a step and its reward. They took 630, and their other threads 220.
 
-**Outcome.** They take 630, and nothing here has lowered that. No one cost stands out, and the workers' share is three times as large.
-
-Four nodes on a quiet machine of 32 cores, from `/proc/PID/task/*/schedstat` over 5 s. Each is the median of three runs, for one step and its reward.
-
-| | Running, µs | Waiting for a core, µs | Times scheduled |
-|---|---|---|---|
-| The nodes' loops | 629 | 143 | 4.0 |
-| Their other threads, mostly for blobs | 218 | 115 | 1.3 |
-| All other processes but the simulators | 1,871 | 1,788 | 9.8 |
-| Simulators, with 6,000 of work | 6,482 | 1,090 | 2.8 |
+All figures are of four nodes on a quiet machine of 32 cores, for one step and its reward. Its host's other tenants moved the same build between 54% and 60% useful within five minutes, so whole runs show only large gains.
 
 ## Where a loop's time goes
 
-From `perf` on a busy machine, in percent of the node's process, so only the proportions mean anything.
+A step brings 9.6 requests in 7.5 reads, 4.1 writes to workers, 6.7 turns and 0.16 saves. From `perf`, before any change below:
+
+| | % |
+|---|---|
+| Serving requests | 20 |
+| Polling every part after each turn, and finding the next deadline | 17 |
+| Saves: packets with TLS, frames, and starting the log's writes | 15 |
+| Writes to workers, nearly all in waking them | 18 |
+| Waiting in `epoll`, with the switch | 11 |
+| Reading and decoding requests | 8 |
+
+The node's own code takes about 400 µs here, and about 25 for two tasks in a batch. So nearly all of it is cache misses, and what counts is how much code and data a turn touches.
+
+## Rounds
+
+A shard has 22 parts with timers, and a turn polled them all. Now *routine* requests are followed by a poll of the three parts that they pass through, and all are polled in a *round* (`shard/rounds.rs`). One follows any other input at once, and otherwise comes every 4 ms, or within 16 once the shard falls quiet.
+
+*A flag on each part, set by whatever touches it,* was not built. Most parts read the tables, which every request changes, so each would need its own rule, and a forgotten one would be a hang. With rounds a forgotten one is 16 ms of delay.
+
+A step now has 1.7 rounds for 6.7. In runs with about the same utilisation the loops took 570 and 549 µs, against 616 and 594: **about 7% less.**
+
+The new timings made two old faults show in the simulator. An evicted task could not leave a full node, and a download's first pieces gave up their room too soon.
+
+## A call between nodes
+
+Timestamps in the nodes, in one run that kept 58%. These are medians and 90th percentiles, in ms.
 
 | | |
 |---|---|
-| Polling every part after each turn, and finding the next deadline | 22 |
-| Serving requests | 6 |
-| Writing to peers and reading from them, with TLS | 9 |
-| Waiting in `epoll`, with the switch | 8 |
-| Reading from sessions and writing to them | 4 |
-| Starting the log's writes | 3 |
-| Encoding watermarks | 0.8 |
+| One write of a log, with its sync | 0.44; 0.84 |
+| One that grows the file, or is large: 8% of them | 0.96; 1.85 |
+| A save, on three copies that share the disk | 1.29; 2.6 |
+| Then the deferred appends before the message, which are part of its save | 0.19; 0.39 |
+| An offer: from its caller's node to its actor | 1.69; 2.9 |
+| In the actor's worker | 0.78; 3.2 |
+| Back to its caller's node | 1.80; 3.7 |
+| A batch: in its node, both ways | 0.13 |
+| In its worker, with 2 of work | 6.0; 9.1 |
 
-## What was tried
+So a call's two saves are 3 ms of its 5, and neither can go without a rollback across nodes. A batch mostly waits for a core.
+
+## What gained nothing
 
 | | The loops, µs | Useful, % |
 |---|---|---|
-| As it is | 629 | 54.3 (51.5 to 54.7) |
+| As it was | 629 | 54.3 (51.5 to 54.7) |
 | Loops never spin | 645 | 54.0 (52.6 to 54.4) |
 | That, and two of a step's writes ride on others | 588 | 54.5 (52.0 to 55.0) |
 
-On a full machine the loops hardly spin in any case. And about eight writes to the node wake it only four times, so sparing two saves about 50 µs.
-
-## What was not built
-
-- **Pushing small results** would spare two more writes, the two `get`s. By the row above that is worth about as little.
-- **One watermark a turn** could save under 1% of the node's time.
-- **The hand-off from worker to worker** has holes that were not closed: who may send to a worker's socket, and a wrong hint that shows on stderr.
-
-The next step is to poll only the parts that a turn's inputs have touched. In the worker, a deferred append is still about 110 calls in Python and 42 µs, on a step's critical path, and could be one native call.
+- **Huge pages for the node's heap, and for its code too,** were the first guess at those misses. Three runs had 714, 608 and 584 µs, between runs of 616, 623, 626 and 549 with none.
+- **One watermark a turn** could save under 1% of the node's time, and **replies before the poll** about 12 µs of a hop of 190.
+- **A ring in shared memory** for workers' requests was not built. A worker's map is read-only, since a writable one would be a way past its output gate.
