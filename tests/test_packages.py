@@ -1,5 +1,6 @@
 """A `runtime_env`'s `pip`, `uv` and `py_executable`."""
 
+import hashlib
 import importlib
 import json
 import multiprocessing
@@ -17,10 +18,11 @@ from uv import find_uv_bin
 
 import upwell
 from packaging_tools import Index, Machines, make_sdist, make_wheel, sources_of
-from support import echo, here, on_node, until, write_files
+from support import attempt, echo, here, on_node, until, write_files
 from upwell._installer import shelf
 from upwell.exceptions import ActorDiedError, RuntimeEnvSetupError
 from upwell.runtime_env import RuntimeEnv
+from upwell.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
 pytestmark = pytest.mark.usefixtures("disconnected")
 
@@ -186,6 +188,9 @@ def test_what_cannot_be_installed_is_an_error_for_each_task_and_actor_and_is_tri
     assert isinstance(caught.value, ActorDiedError)
     with pytest.raises(RuntimeEnvSetupError, match="walker"):
         versions_with({"pip": {"packages": ["walker"], "pip_check": True, "pip_install_options": ["--no-deps"]}})
+    index.add("cloudpickle", "2.0")
+    with pytest.raises(RuntimeEnvSetupError, match="Upwell needs 3"):
+        versions_with({"pip": ["cloudpickle<3"]})
     assert versions_with({"pip": ["walker"]}, "legs") == ["1.0"]
 
 
@@ -453,3 +458,84 @@ def test_a_failed_task_is_replayed_with_its_packages(own_cluster, index):
         upwell.get(stumble.remote())
     replayed = own_cluster.run("replay", str(caught.value).split()[-1], stdin=subprocess.DEVNULL)
     assert "fell with walker 1.0" in replayed.stdout + replayed.stderr
+
+
+def test_a_detached_actor_keeps_its_packages_after_its_driver_and_its_machine_have_gone(machines, index):
+    with upwell.init(machines.address, namespace="lab", runtime_env={"pip": ["walker"]}):
+        actor = near(machines, 2, Simulator, name="kept", lifetime="detached").remote("walker")
+        assert upwell.get(actor.step.remote())[0] == 1
+    index.add("walker", "2.0", needs=["legs"]), index.add("legs", "2.0")
+    for folder in [*machines.shelf(1), *machines.shelf(3)]:
+        shutil.rmtree(folder)
+    machines.kill(2)
+    upwell.init(machines.address, namespace="lab")
+    assert upwell.get(upwell.get_actor("kept").step.remote("legs")) == (2, ["1.0"], ["1.0"])
+
+
+def test_a_task_that_names_packages_is_replayed_with_no_difference(machines, index, tmp_path):
+    @upwell.remote
+    def parent():
+        before = versions_with({"pip": ["arms"]}, "arms")
+        if attempt(tmp_path / "attempts") == 1:
+            time.sleep(600)
+        return before, upwell.get(Simulator.options(runtime_env={"pip": ["arms"]}).remote("arms").step.remote())
+
+    upwell.init(machines.address.split(",")[0])
+    ref = near(machines, 2, parent).remote()
+    until((tmp_path / "attempts").exists)
+    index.add("arms", "2.0")
+    machines.kill(2)
+    assert upwell.get(ref) == (["1.0"], (1, ["1.0"], []))
+
+
+def test_declared_tasks_generators_groups_and_coroutines_can_have_packages(index):
+    @upwell.remote
+    class Server:
+        async def ask(self):
+            return await versions.options(runtime_env={"pip": ["legs"]}).remote("legs")
+
+    def stream():
+        yield from look("arms")
+
+    upwell.init(num_cpus=2, num_gpus=1)
+    arms = {"runtime_env": {"pip": ["arms"]}}
+    within = PlacementGroupSchedulingStrategy(upwell.util.placement_group([{"CPU": 1, "GPU": 1}]))
+    refs = [versions.options(**arms, num_gpus=1, scheduling_strategy=within).remote("arms") for _ in range(3)]
+    refs += [upwell.remote(**arms, deterministic=True)(look).remote("arms"), Server.remote().ask.remote()]
+    assert upwell.get(refs) == [["1.0"]] * 5
+    assert upwell.get(list(upwell.remote(**arms)(stream).remote())) == ["1.0"]
+
+
+def test_hashes_and_urls_hold_on_every_machine(machines, index, tmp_path):
+    def line_for(name):
+        digest = hashlib.sha256(next(index.folder.glob(f"{name}-*")).read_bytes()).hexdigest()
+        return f"{name}==1.0 \\\n    --hash=sha256:{digest}\n    # via lab\n"
+
+    (tmp_path / "good.txt").write_text("--require-hashes\n" + line_for("walker") + line_for("legs"))
+    url = index.url.replace("simple", f"files/{index.add('eyes', '3.0').name}")
+    upwell.init(machines.address)
+    for pip, name, version in (str(tmp_path / "good.txt"), "legs", "1.0"), ([url], "eyes", "3.0"):
+        refs = [near(machines, it, versions, runtime_env={"pip": pip}).remote(name) for it in machines.NUMBERS]
+        assert upwell.get(refs) == [[version]] * 3
+    assert "/simple/eyes/" not in index.asked
+    (tmp_path / "bad.txt").write_text(f"arms==1.0 --hash=sha256:{'0' * 64}")
+    with pytest.raises(RuntimeEnvSetupError, match=r"(?i)hash mismatch"):
+        versions_with({"pip": str(tmp_path / "bad.txt")})
+
+
+def test_rays_client_submits_a_job_with_packages_and_a_bad_python_fails_its_job(machines, tmp_path):
+    client = """
+        import time
+        from ray.job_submission import JobSubmissionClient
+
+        client = JobSubmissionClient()
+        for runtime_env in {"pip": "requirements.txt", "working_dir": "."}, {"py_executable": "/no/python"}:
+            job = client.submit_job(entrypoint="python train.py", runtime_env=runtime_env)
+            while not client.get_job_status(job).is_terminal():
+                time.sleep(0.1)
+            print(client.get_job_status(job), client.get_job_logs(job).strip())
+        """
+    files = {"client.py": client, "train.py": "import legs; legs.main()", "requirements.txt": "walker"}
+    ran = machines.run("run", "client.py", cwd=write_files(tmp_path / "laptop", files))
+    good, bad = ran.stdout.split("\n", 1)
+    assert good == "SUCCEEDED 1.0" and bad.startswith("FAILED") and "no program /no/python" in bad, ran

@@ -16,8 +16,8 @@ from upwell._installer import drafts, shelf
 from upwell._installer.drafts import Distribution, Draft
 from upwell._installer.requirements import Requirements, option_in
 from upwell._installer.tools import Shell
+from upwell.exceptions import RuntimeEnvSetupError
 
-_ENGINES_NEEDS = ("cloudpickle>=3,<4", "threadpoolctl>=3.5")
 _NO_SOURCES = "", "--requirement", "--constraint", "--require-hashes"
 
 
@@ -47,11 +47,13 @@ def make(
     """
     pins = [f"{name}=={version}" for name, version in (earlier.versions if earlier else {}).items()]
     engine = drafts.nodes_packages().get("upwell")
-    constraints = *requirements.constraints, *pins, *_ENGINES_NEEDS, *([f"upwell=={engine.version}"] if engine else [])
+    constraints = *requirements.constraints, *pins, *([f"upwell=={engine.version}"] if engine else [])
     draft.add_stubs()
     draft.install(requirements._replace(constraints=constraints), "--exact")  # Only the stubs that are needed stay.
     needed = draft.distributions()
     installed = {name: it for name, it in needed.items() if not it.is_stub}
+    if (pickler := installed.get("cloudpickle")) and not pickler.version.startswith("3."):
+        raise RuntimeEnvSetupError(f"{drafts.FAILURE}: they need cloudpickle {pickler.version}, and Upwell needs 3.")
     if requirements.checks:
         draft.add_stubs()
         draft.check()

@@ -96,12 +96,12 @@ def scout(attachment: Attachment) -> Start:
             return _prepare(wanted, lock, session)[0]
         except RuntimeEnvSetupError as error:
             text = f"On node {session.node_id}: {error}"
+        if program.sources and (is_recovering or program.mark):  # A job's script may have no caller to raise it in.
+            waits = "Work that is being recovered waits for its runtime_env, which is tried again. " * is_recovering
+            session.warn_once(program.sources.driver, f"environment:{session.node_id}:{is_recovering}", waits + text)
         if not is_recovering:
             _failure = time.monotonic() + _FAILURE_LIFETIME_S, text
             raise RuntimeEnvSetupError(text)
-        if program.sources:
-            warning = f"Work that is being recovered waits for its runtime_env, which is tried again. {text}"
-            session.warn_once(program.sources.driver, f"environment:{session.node_id}", warning)
         Capturer(session).report_unfit()
         time.sleep(_RETRY_S)
 
