@@ -133,6 +133,10 @@ class Leftovers:
         """As `release_all_but`, of those that no longer descend from this worker."""
 
     @staticmethod
+    def reaped_faults() -> int:
+        """It changes when a child has been waited for, unless that was one which made or tried a snapshot."""
+
+    @staticmethod
     def is_tree_whole() -> bool: ...
     @staticmethod
     def mark_restored(known_pid: int, number: int) -> None: ...
@@ -2064,7 +2068,10 @@ class Cutter:
 
     def __new__(cls, *, compares_all: bool = False) -> Cutter: ...
     def begin(self, indexes: Sequence[Buffer]) -> None:
-        """At the first of these images, however long ago that was captured. The rest are its `needs`."""
+        """At the first of these images, however long ago that was captured. The rest are its `needs`.
+
+        It may be a sibling's. Given more than the index of a whole one, the first delta has differences from it.
+        """
 
     def cut(self, attachment: bytes = b"", **options: Any) -> Delta | Resumed:
         """Finds what has changed since the last. It returns again in each process that is restored from that.

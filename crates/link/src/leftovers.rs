@@ -186,7 +186,8 @@ pub fn sweep(doomed: Option<Pid>) {
     };
     repeat(|pid, mark| {
         // A worker's mark in another namespace has a PID that means nothing here.
-        if is_alive(mark) || !is_running(pid) || !is_in_this_namespace(pid) || is_janitor(pid) {
+        let is_worker = doomed.is_none() && mark.worker() == Some(pid);
+        if is_worker || is_alive(mark) || !is_running(pid) || !is_in_this_namespace(pid) || is_janitor(pid) {
             return false;
         }
         kill_if(pid, |pid| Mark::of(pid) == Some(mark))

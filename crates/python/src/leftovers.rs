@@ -55,6 +55,11 @@ impl Leftovers {
     }
 
     #[staticmethod]
+    fn reaped_faults() -> i64 {
+        upwell_snapshot::faults_of_other_children()
+    }
+
+    #[staticmethod]
     fn is_tree_whole() -> bool {
         upwell_interpose::exempt(leftovers::is_tree_whole)
     }

@@ -44,6 +44,7 @@ pub use image::{Chain, ImageId, Index, LibraryCache, Requirements};
 pub use pause::{ON_RESTORE, incarnation, take_turn};
 pub use posix_timers::VALUE_OF_ENGINES_TIMERS;
 pub use restore::{Trial, restore, try_restore};
+pub use sys::faults_of_other_children;
 pub use threads::{ON_RESTORED_THREAD, RESUME_WAIT, ids as thread_ids};
 pub use tree::{
     Hold, ids, mark_change, release_children, remapping,

@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_long};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 use std::{io, ptr, str};
 
@@ -74,6 +75,18 @@ pub unsafe fn run_with_own_descriptors(stack: &mut [MaybeUninit<u8>], work: &mut
     }
 }
 
+static REAPED_FAULTS: AtomicI64 = AtomicI64::new(0);
+
+/// It changes when a child has been waited for, unless that was one which made or tried a snapshot.
+pub fn faults_of_other_children() -> i64 {
+    let mut usage = MaybeUninit::<libc::rusage>::zeroed();
+    // SAFETY: it is a valid place to write, and holds only numbers.
+    unsafe {
+        _ = syscall(libc::SYS_getrusage, [libc::RUSAGE_CHILDREN as usize, address_mut(&mut usage)]);
+        usage.assume_init().ru_minflt - REAPED_FAULTS.load(Relaxed)
+    }
+}
+
 /// Waits for a child to end. Gives its status, and the processor time that it and its own children took.
 pub fn reap(child: libc::pid_t) -> io::Result<(i32, Duration)> {
     let (mut status, mut usage) = (0, MaybeUninit::<libc::rusage>::zeroed());
@@ -86,6 +99,7 @@ pub fn reap(child: libc::pid_t) -> io::Result<(i32, Duration)> {
     }
     // SAFETY: it holds only numbers.
     let usage = unsafe { usage.assume_init() };
+    REAPED_FAULTS.fetch_add(usage.ru_minflt, Relaxed);
     let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
     Ok((status, duration(usage.ru_utime) + duration(usage.ru_stime)))
 }

@@ -11,7 +11,6 @@ import functools
 import itertools
 import os
 import posix
-import resource
 import sys
 import time
 import weakref
@@ -61,6 +60,8 @@ def install() -> None:
 
 
 def begin_worker() -> None:
+    global has_started, _reaped
+    has_started, _reaped = False, Leftovers.reaped_faults()  # Its own fork has counted as a start.
     Leftovers.begin_worker()
     process.snapshot_hooks.append(_Snapshots())
 
@@ -74,7 +75,7 @@ def end_task() -> None:
 def pass_checkpoint(release: Callable[[list[int]], None] = Leftovers.release_all_but) -> None:
     """Native code starts processes too, of which the only sign is a child that is there or has been waited for."""
     global _reaped
-    before, _reaped = _reaped, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+    before, _reaped = _reaped, Leftovers.reaped_faults()
     if has_started or _reaped != before or has_children():
         _release_unkept(release)
 
