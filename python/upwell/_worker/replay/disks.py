@@ -37,6 +37,7 @@ REPLAY_VARIABLE = "UPWELL_REPLAY"
 
 _MOVABLE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
 """Such a volume keeps its ID on another machine. But so does a clone of it."""
+_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _LOCAL = *_MOVABLE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
 _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _MAX_CREATIONS = 4096
@@ -131,13 +132,16 @@ def _sources() -> dict[str, int]:
 
 def _mount_table() -> list[tuple[str, str, str]]:
     """The root, the mount point and the kind of each."""
-
-    def unescape(field: bytes) -> str:
-        return os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda it: bytes([int(it[1], 8)]), field))
-
     with unrecorded(), native_reads.unseen():
-        table = read_without_yielding("/proc/self/mountinfo").splitlines()
-    rows = [(line.split(), line.partition(b" - ")[2].split()[0]) for line in table]
+        return _parse_mounts(read_without_yielding("/proc/self/mountinfo"))
+
+
+@functools.lru_cache(1)
+def _parse_mounts(table: bytes) -> list[tuple[str, str, str]]:
+    def unescape(field: bytes) -> str:
+        return os.fsdecode(_ESCAPE.sub(lambda it: bytes([int(it[1], 8)]), field))
+
+    rows = [(line.split(), line.partition(b" - ")[2].split()[0]) for line in table.splitlines()]
     return [(unescape(fields[3]), unescape(fields[4]), os.fsdecode(kind)) for fields, kind in rows]
 
 

@@ -8,16 +8,18 @@ from __future__ import annotations
 
 import contextlib
 import os
+import re
 from collections.abc import Callable, Iterable
 from typing import Any
 
 from upwell._core.process import process, thread
-from upwell._native import OwnFiles
+from upwell._native import OwnFiles, open_descriptors, read_without_yielding
 from upwell._worker.replay import notices
 
 _MAX_FOLDERS = 64
 _MAX_PATHS = 8
 """Of one folder. Whatever else is there is on the same disk."""
+_PATH = re.compile(rb"/.*")
 
 _latest: dict[str, dict[str, bytes | None]] = {}
 """By folder, each with the task that made it."""
@@ -79,16 +81,11 @@ def by_this_work_item() -> list[str]:
 
 def in_use() -> set[str]:
     """What is open or mapped."""
-    with open("/proc/self/maps", "rb") as table:
-        return _open_paths() | {os.fsdecode(line[line.find(b"/") : -1]) for line in table}
+    return _open_paths() | set(map(os.fsdecode, set(_PATH.findall(read_without_yielding("/proc/self/maps")))))
 
 
 def _open_paths() -> set[str]:
-    paths = set()
-    for descriptor in os.listdir("/proc/self/fd"):
-        with contextlib.suppress(OSError):  # Another thread may close it meanwhile.
-            paths.add(os.readlink(f"/proc/self/fd/{descriptor}"))
-    return paths
+    return {it.path for it in open_descriptors()}
 
 
 def note_open(paths: Iterable[str]) -> None:

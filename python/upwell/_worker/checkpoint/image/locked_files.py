@@ -23,6 +23,7 @@ import struct
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping
+from os import stat as real_stat
 from typing import TYPE_CHECKING, NamedTuple
 
 from upwell._core.process import attached, process, thread
@@ -169,10 +170,14 @@ def locks_of(descriptor: int) -> list[Lock]:
 
 def _unrecorded_files() -> list[File]:
     files = []
-    for descriptor in (it.number for it in open_descriptors() if it.is_file):
+    listed = [it for it in open_descriptors() if it.is_file and it.number > 2 and not it.path.startswith("/proc/")]
+    for descriptor in (it.number for it in listed):
         with contextlib.suppress(OSError):
-            status = os.fstat(descriptor)
-            if descriptor > 2 and stat.S_ISREG(status.st_mode) and status.st_nlink and not handles.find(descriptor):
+            if (
+                not handles.find(descriptor)
+                and stat.S_ISREG((status := os.fstat(descriptor)).st_mode)
+                and status.st_nlink
+            ):
                 path, flags = os.readlink(f"/proc/self/fd/{descriptor}"), fcntl.fcntl(descriptor, fcntl.F_GETFL)
                 position, is_inheritable = os.lseek(descriptor, 0, os.SEEK_CUR), os.get_inheritable(descriptor)
                 files.append(File(descriptor, path, status, flags, position, is_inheritable, locks_of(descriptor)))
@@ -213,7 +218,7 @@ def _holdable_now() -> list[File]:
 
 
 def _count_descriptors() -> int:
-    return os.stat("/proc/self/fd").st_size or len(os.listdir("/proc/self/fd"))  # Older kernels give no size.
+    return real_stat("/proc/self/fd").st_size or len(os.listdir("/proc/self/fd"))  # Older kernels give no size.
 
 
 class LockedFiles:

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from upwell._core.attached_segments import Maker, machine_of
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
-from upwell._native import Session, memory_file
+from upwell._native import Session, memory_file, open_descriptors
 from upwell._worker.checkpoint.image.locked_files import MAX_CARRIED_BYTES, Identity
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.effects.files import handles
@@ -158,10 +158,7 @@ class LargeInputs:
 
 def _large_inputs() -> Iterator[_Input]:
     """Those that the process reads by one `Handle` alone."""
-    paths = {}
-    for number in os.listdir("/proc/self/fd"):
-        with contextlib.suppress(OSError):
-            paths[int(number)] = os.readlink(f"/proc/self/fd/{number}")
+    paths = {it.number: it.path for it in open_descriptors()}
     for descriptor, path in paths.items():
         if (handle := handles.find(descriptor)) and handle.has_only_recorded_reads():
             status = os.fstat(descriptor)
