@@ -203,28 +203,41 @@ def test_rollouts_whose_node_dies_are_replayed_beside_their_actors(testbed):
 
 
 def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed, tmp_path):
-    def note_base(_self, path):
-        with upwell.unrecorded():
-            bases = [it.base for it in gc.get_objects() if isinstance(it, writing.Writing) and it.base]
-            path.write_text(str(bases[0].image.size if bases else 0))
+    class World:
+        def __init__(self, seed):
+            sign(tmp_path)
+            self.cells = bytearray(random.Random(seed).randbytes(self.size_bytes))
 
-    def base_bytes(sibling):
-        replies[sibling].append(upwell.get(sibling.step.remote()))
-        upwell.get(sibling.__ray_call__.remote(note_base, tmp_path / "size"))
-        return int((tmp_path / "size").read_text())
+        def step(self):
+            self.cells[self.cells[0]] ^= 1
+            return hashlib.sha256(self.cells).digest()
 
-    placed = Simulator.options(checkpoint="snapshot", **on_node(node := testbed.cluster.other_node()["id"], soft=True))
-    replies = {(first := placed.remote(tmp_path)): []}
-    whole_bytes = until(lambda: base_bytes(first))
-    replies |= {placed.remote(tmp_path): [] for _ in range(2)}
-    sizes = {sibling: until(lambda sibling=sibling: base_bytes(sibling)) for sibling in list(replies)[1:]}
-    assert all(size < whole_bytes / 5 for size in sizes.values())
-    upwell.kill(first)
+        def note_base(self, path):
+            own = sys.modules["upwell._core.process"].process.actor._stage.snapshots._writing
+            with upwell.unrecorded():
+                path.write_text(f"{own.base.ref.hex()} {own._deltas._first_bytes / own.base.image.size}")
+
+    node, replies = testbed.cluster.other_node()["id"], {}
+    options = {"num_cpus": 0, "checkpoint": "snapshot", "runtime_env": NOT_YET, **on_node(node, soft=True)}
+    small, other, large = (
+        type(name, (World,), {"size_bytes": size}) for name, size in [("A", 10**5), ("B", 10**5), ("C", 2 * 10**7)]
+    )
+    for seed, kind in enumerate([small, small, other, large, large]):
+        actor = upwell.remote(**options)(kind).remote(seed)
+        replies[actor] = kind, seed
+        upwell.get(actor.step.remote())
+        until(lambda: all(row["restores_from"] == "snapshot" for row in testbed.list("actors")))
+    upwell.get([actor.note_base.remote(tmp_path / str(seed)) for actor, (_, seed) in replies.items()])
+    bases, shares = zip(*((tmp_path / str(seed)).read_text().split() for seed in range(5)), strict=True)
+    assert all(0 < float(share) < 0.2 for share in shares[1:3])
+    assert bases[0] == bases[1] == bases[2] != bases[3] == bases[4]
+    upwell.kill(next(iter(replies)))
     testbed.kill_node(node)
-    for sibling in sizes:
-        replies[sibling] += upwell.get([sibling.step.remote() for _ in range(5)])
-        assert replies[sibling] == twin_steps(len(replies[sibling]))
-    assert beginnings(tmp_path) == 3
+    later = {actor: upwell.get(actor.step.remote()) for actor in list(replies)[1:]}
+    assert beginnings(tmp_path) == 5
+    for actor, reply in later.items():
+        twin = replies[actor][0](replies[actor][1])
+        assert reply == [twin.step(), twin.step()][1]
 
 
 def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_their_node(idle_testbed):

@@ -1,6 +1,7 @@
 //! A *cut* stops a process's threads wherever they are, writes down what has changed since the last, and lets them go.
 
 pub mod arena;
+mod base_pages;
 mod layout;
 mod packer;
 mod page_index;
@@ -14,6 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
 use self::arena::Arena;
+use self::base_pages::BasePages;
 use self::packer::Packer;
 use self::page_index::PageIndex;
 use self::pages::Pass;
@@ -27,7 +29,7 @@ use crate::pause::{self, Moment, incarnation};
 use crate::restore::Handover;
 use crate::threads::{Rseq, Stopped};
 use crate::tree::Tree;
-use crate::{Declined, Options, Resumed, arch, maps, process, sys};
+use crate::{Declined, Options, Refused, Resumed, arch, maps, process, sys};
 
 const STACK_BYTES: usize = 256 << 10;
 /// The buffers of a larger delta are not kept for the next.
@@ -104,17 +106,20 @@ impl Cutter {
         Cutter { wanted: tracking, chain: None }
     }
 
-    /// Begins a chain at an image of this process, however long ago that was captured, and ends the last one. The
-    /// first index is the image's, and the others must include those that it needs.
-    pub fn begin(&mut self, indexes: &[&[u8]]) -> Result<(), Declined> {
-        self.open(|| {
-            let indexes = indexes.iter().map(|index| Index::read(index)).collect::<Result<Vec<_>, _>>();
-            let tip = indexes.and_then(|indexes| Tip::of_base(&indexes));
-            tip.map_err(|error| Declined::Failed(format!("of its base, {error}")))
-        })
+    /// Begins a chain at an image of this process or of a sibling, however long ago that was captured, and ends the last
+    /// one. The first index is the image's, and the others must include those that it needs. If all of a whole image
+    /// is given for its index, the first delta has differences from its pages.
+    pub fn begin(&mut self, images: &[&[u8]]) -> Result<(), Declined> {
+        process::trim_heap();
+        let find = || -> Result<_, Refused> {
+            let indexes = images.iter().map(|image| Index::read(image)).collect::<Result<Vec<_>, _>>()?;
+            let base = indexes.first().filter(|index| index.image_bytes() == images[0].len());
+            Ok((Tip::of_base(&indexes)?, base.and_then(|index| BasePages::of(index, images[0]))))
+        };
+        self.open(|| find().map_err(|error| Declined::Failed(format!("of its base, {error}"))))
     }
 
-    fn open(&mut self, find: impl FnOnce() -> Result<Tip, Declined>) -> Result<(), Declined> {
+    fn open(&mut self, find: impl FnOnce() -> Result<(Tip, Option<BasePages>), Declined>) -> Result<(), Declined> {
         self.end();
         if let Some(shortcoming) = process::shortcoming() {
             return Err(Declined::Platform(shortcoming.into()));
@@ -122,13 +127,13 @@ impl Cutter {
         Rseq::find();
         let (mut arena, wanted) = (Arena::map()?, self.wanted);
         let build = || -> Result<_, Declined> {
-            let (tip, requirements) = (find()?, Requirements::here(false, Vec::new(), Vec::new())?);
+            let ((tip, base), requirements) = (find()?, Requirements::here(false, Vec::new(), Vec::new())?);
             Ok(Box::leak(Box::new(State {
                 vdso: maps::vdso(&maps::own()?),
                 tracking: watch::start(wanted),
                 link: tip.link,
                 chain_bytes: tip.chain_bytes,
-                page_index: PageIndex::new(&tip.pages),
+                page_index: PageIndex::new(&tip.pages, base),
                 surveyor: Surveyor::new(tip.files, requirements),
                 items: Items::default(),
                 stack: Box::new_uninit_slice(STACK_BYTES),
@@ -227,7 +232,7 @@ impl Cutter {
             let (attachments, tip): (Vec<&[u8]>, _) =
                 postcard::take_from_bytes(Handover::sequel(handover)).expect("a restore wrote them");
             let attachments = attachments.into_iter().map(<[u8]>::to_vec).collect();
-            _ = self.open(|| postcard::from_bytes(tip).map_err(|error| Declined::Failed(error.to_string())));
+            _ = self.open(|| Ok((postcard::from_bytes(tip).map_err(std::io::Error::other)?, None)));
             Resumed { attachments, ..Handover::take(handover) }
         }
     }

@@ -1,4 +1,4 @@
-//! Compresses a delta without the C library's allocator, whose lock a waiting thread may hold.
+//! Compresses and decompresses without the C library's allocator, whose lock a waiting thread may hold.
 
 use std::ffi::c_void;
 
@@ -41,3 +41,28 @@ impl Packer {
 unsafe impl Send for Packer {}
 // SAFETY: nothing is done with it through a shared reference.
 unsafe impl Sync for Packer {}
+
+pub struct Unpacker(Vec<u64>);
+
+impl Unpacker {
+    pub fn new() -> Self {
+        // SAFETY: it only computes.
+        Unpacker(Vec::with_capacity(unsafe { zstd_sys::ZSTD_estimateDCtxSize() }.div_ceil(8)))
+    }
+
+    /// The caller must check what comes out, since a damaged frame leaves anything there.
+    pub fn unpack(&mut self, frame: &[u8], out: &mut [u8]) {
+        // SAFETY: the workspace is as large and as aligned as the library asks. It reads and writes within the three.
+        unsafe {
+            let context = zstd_sys::ZSTD_initStaticDCtx(self.0.as_mut_ptr().cast(), self.0.capacity() * 8);
+            assert!(!context.is_null());
+            zstd_sys::ZSTD_decompressDCtx(
+                context,
+                out.as_mut_ptr().cast(),
+                out.len(),
+                frame.as_ptr().cast(),
+                frame.len(),
+            );
+        }
+    }
+}

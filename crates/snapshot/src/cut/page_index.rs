@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
+use super::base_pages::BasePages;
 use crate::image::changes::{Changes, Page, ZEROS};
 use crate::image::{Digest, digest};
 use crate::sys::PAGE_BYTES;
@@ -13,6 +14,8 @@ use crate::sys::PAGE_BYTES;
 /// Beyond these, copies are dropped once their pages have not changed for `COLD_CUTS`.
 const USUAL_COPIES: usize = 1024;
 const MAX_COPIES: usize = 8192;
+/// A page that differs from the base's by less has mostly had a count of references changed once, and gets no copy.
+const SLIGHT_BYTES: usize = 64;
 const COLD_CUTS: u32 = 32;
 /// A fault and the protection before it cost about as much as this many comparisons.
 const WORTH_CUTS: u32 = 16;
@@ -26,6 +29,8 @@ pub struct PageIndex {
     /// The numbers of those that have copies.
     copied: Vec<usize>,
     cuts: u32,
+    /// Until the first cut has ended.
+    base: Option<BasePages>,
 }
 
 struct Record {
@@ -49,11 +54,11 @@ impl Record {
 
 impl PageIndex {
     /// From the pages' addresses, in order, and their digests.
-    pub fn new(digests: &[(usize, Digest)]) -> Self {
+    pub fn new(digests: &[(usize, Digest)], base: Option<BasePages>) -> Self {
         let mut held = Vec::new();
         digests.iter().for_each(|&(address, _)| extend(&mut held, address..address + PAGE_BYTES));
         let pages = digests.iter().map(|&(address, it)| (address / PAGE_BYTES, Record::new(Contents::Digest(it))));
-        PageIndex { pages: pages.collect(), held, copied: Vec::new(), cuts: 0 }
+        PageIndex { pages: pages.collect(), held, copied: Vec::new(), cuts: 0, base }
     }
 
     /// Until then nothing is known about what has been written.
@@ -100,12 +105,13 @@ impl PageIndex {
                 changes.add(address, Some(copy), &now);
                 **copy = now;
             }
-            Contents::Digest(_) => {
-                let now = Box::new(*live);
-                changes.add(address, None, &now);
-                record.contents = match self.copied.len() < MAX_COPIES {
-                    true => (self.copied.push(number), Contents::Copy(now)).1,
-                    false => Contents::Digest(digest(&*now)),
+            Contents::Digest(known) => {
+                let (now, before) = (*live, changes.bytes.len());
+                changes.add(address, self.base.as_mut().and_then(|base| base.at(address, *known)), &now);
+                let is_likely_cold = changes.bytes.len() - before < SLIGHT_BYTES;
+                record.contents = match self.copied.len() < MAX_COPIES && !is_likely_cold {
+                    true => (self.copied.push(number), Contents::Copy(Box::new(now))).1,
+                    false => Contents::Digest(digest(&now)),
                 };
             }
         }
@@ -130,7 +136,7 @@ impl PageIndex {
                 }
             }
         }
-        (self.held, self.cuts) = (held, self.cuts + 1);
+        (self.held, self.cuts, self.base) = (held, self.cuts + 1, None);
         if self.cuts.is_multiple_of(COLD_CUTS) && self.copied.len() > USUAL_COPIES {
             self.drop_cold_copies();
         }

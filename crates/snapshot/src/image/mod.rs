@@ -25,7 +25,7 @@ pub use self::chain::{Chain, Place};
 pub use self::files::{FileCatalog, FileId, NeededFile, OpenedFile, SHARED_STAND_IN, is_stand_in};
 pub use self::library_cache::LibraryCache;
 use self::pages::Likenesses;
-pub use self::pages::{PageWriter, read_pages};
+pub use self::pages::{BLOCK_PAGES, Location, PageWriter, read_pages};
 pub use self::requirements::Requirements;
 use crate::Refused;
 use crate::arch::Context;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,16 @@ impl PageTable {
     pub fn addresses(&self) -> impl Iterator<Item = usize> {
         self.runs.iter().flat_map(|run| (run.address..).step_by(PAGE_BYTES).take(run.pages))
     }
+
+    /// Each page's address, and its place among those of the image that holds it.
+    pub fn places(&self) -> impl Iterator<Item = (usize, u32)> {
+        self.addresses().zip(self.runs.iter().flat_map(|run| (run.first.page..).take(run.pages)))
+    }
+
+    /// Where each is in the image.
+    pub fn blocks(&self) -> impl Iterator<Item = Range<usize>> {
+        self.block_lengths.iter().scan(0, |end, length| Some(std::mem::replace(end, *end + length)..*end))
+    }
 }
 
 pub struct PageWriter<'a, W> {
@@ -120,10 +131,9 @@ impl<'a, W: Write> PageWriter<'a, W> {
     pub fn lean_on(&mut self, image: &'a [u8]) -> Result<(), Refused> {
         let index = self.earlier.first().filter(|index| index.needs().is_empty());
         let index = index.ok_or_else(|| Refused::Failed("a reference must be whole".into()))?;
-        let pages = index.manifest.pages.runs.iter().flat_map(|run| (run.first.page..).take(run.pages));
         self.reference = Some(Reference {
             blocks: Blocks::alone(index, image)?,
-            pages: index.manifest.pages.addresses().zip(pages).collect(),
+            pages: index.manifest.pages.places().collect(),
             likenesses: Likenesses { reference: index.id, pages: Vec::new() },
             block: Vec::with_capacity(BLOCK_PAGES),
             encoded: Vec::new(),

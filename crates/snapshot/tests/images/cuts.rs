@@ -76,6 +76,31 @@ impl Churn {
 }
 
 #[test]
+fn a_chain_that_begins_at_a_siblings_image_has_only_what_differs() {
+    alone(|folder| {
+        let memory = map(2000 * PAGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1);
+        memory.copy_from_slice(&nondeterminism(1, memory.len()));
+        let sibling = || {
+            memory[..1500 * PAGE].iter_mut().step_by(PAGE).for_each(|byte| *byte ^= 1);
+            let only_its_own = black_box(nondeterminism(2, 100 * PAGE));
+            capture(&folder.join("base"), &options(), |_| drop(only_its_own)).unwrap();
+        };
+        assert_eq!(in_fork(sibling), 0);
+        memory[500 * PAGE + 9..].iter_mut().step_by(PAGE).for_each(|byte| *byte ^= 2);
+        let mut chain = Chain { cutter: Cutter::default(), folder, count: 0, options: options() };
+        chain.cutter.begin(&[&fs::read(folder.join("base")).unwrap()]).unwrap();
+        for round in 0..3 {
+            let expected = xxh3_64(memory);
+            assert!(chain.cut(|| assert_eq!(xxh3_64(memory), expected)).changed_pages >= 2000);
+            // The first keeps no copies of pages that differ so little, so the second has them whole.
+            assert_eq!(chain.cutter.last_delta().len() < 200 * PAGE, round != 1, "{round}");
+            chain.assert_resumes();
+            memory.iter_mut().step_by(PAGE).for_each(|byte| *byte ^= 4);
+        }
+    });
+}
+
+#[test]
 fn every_start_of_a_chain_folds_to_the_memory_that_there_was() {
     alone(|folder| {
         for way in WAYS {

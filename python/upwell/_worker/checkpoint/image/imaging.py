@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 
 from upwell import _native
 from upwell._core import recording
-from upwell._core.process import process, thread
+from upwell._core.process import attached, process, thread
 from upwell._core.recording import excused, unrecorded
 from upwell._native import (
     Borrowing,
@@ -56,8 +56,10 @@ from upwell._worker.effects.identity import locations, thread_ids
 from upwell._worker.effects.network import conversations, drawn_sends
 from upwell._worker.effects.processes import child_maps, commands, leftovers, wandb_runs
 from upwell._worker.replay import contents, locks, made, moments, native_races, native_reads
+from upwell._worker.replay.children import has_children
 from upwell._worker.replay.contents import NO_STEP
 from upwell._worker.replay.spawning import pinned
+from upwell.exceptions import RayError
 
 if TYPE_CHECKING:
     from collections.abc import Iterator
@@ -182,10 +184,23 @@ class Snapshotter:
         is_last_chance = (order.is_leaving or has_other_files) and not self._is_busy()
         is_due = is_last_chance or self._would_end_cuts()
         if is_due or self._is_due(first_after_s, has_history=True, is_pressing=order.is_pressing):
-            return self._has_lull() and self._take(None)
+            return (self._prepare_delta() or is_due) and self._has_lull() and self._take(None)
         # It may be long until one is worth its cost, but if it has no pickle either its owner should hear so now.
         is_news &= process.actor.uses_pickles() and not process.actor.background
         return is_news and not self._is_busy() and self._take(None, is_rehearsal=True)
+
+    def _prepare_delta(self, *, is_awaited: bool = False) -> bool:
+        """For an actor that runs alone. False if the snapshot is better put off, and is not awaited."""
+        if not (actor := process.actor) or actor.background or process.is_script or self.cuts.ident or has_children():
+            return True
+        with native_reads.unseen(), contextlib.suppress(RayError, _native.SnapshotDeclined):
+            if self._writing.awaits_sibling(attached().program.job, actor.cls.__name__, is_awaited=is_awaited):
+                return False
+            with self.cuts.spare_cutter() as cutter:
+                if cutter:
+                    self._has_borrowed_cutter = True
+                    self._writing.begin_chain(cutter)
+        return True
 
     def _would_end_cuts(self) -> bool:
         return self.cuts.may_end() and not self._pace.failures and not self._is_busy()
@@ -226,6 +241,8 @@ class Snapshotter:
             if process.actor and process.actor.is_replying:
                 _await_threads(self.cuts.ident)
             self.is_in_use = self._has_no_pickle = True
+            if not self.obstacle():
+                self._prepare_delta(is_awaited=True)
             for _ in range(_TRIES):  # A machine that was asked may just have died.
                 failures = self._pace.failures
                 if self._take(run):
@@ -584,7 +601,7 @@ class Snapshotter:
             is_unrepeatable = bool(actor and (actor.is_replying or ends_actors_cuts) and not self.open_files.maps)
             resources = process.actor.resources if process.actor else run.resources if run else {}
             paths = made.by_this_work_item() + self.open_files.paths + self.locked_files.needed_in_place()
-            carried = sorted(made.in_use().intersection(OwnFiles.carried())) if files else []
+            carried = sorted(made.in_use().intersection(own)) if files and (own := OwnFiles.carried()) else []
             carried += self.open_files.attached
             uncarried = own_files.not_carried(files, paths) + self.open_files.databases
             needs = Needs(resources, uncarried, carried, installed_files)

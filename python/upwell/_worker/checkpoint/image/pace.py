@@ -6,9 +6,8 @@ import math
 import os
 import time
 from collections.abc import Callable
-from pathlib import Path
 
-from upwell._native import Checkpoint
+from upwell._native import Checkpoint, read_without_yielding
 from upwell._worker.checkpoint.image.memory import own_bytes
 from upwell._worker.effects import clocks
 
@@ -37,6 +36,8 @@ _RETRY_WORK_S = 5.0
 _MAX_DOUBLINGS = 6
 _LEAST_TICK_S, _TICK_SHARE, _MAX_TICK_S = 0.0001, 0.2, 0.1
 """The share is of the time that has been waited so far."""
+_LEISURELY_TICK_S = 0.01
+"""Each look takes the interpreter from the work item's own code."""
 
 
 def chosen_interval_s() -> float | None:
@@ -54,16 +55,19 @@ def first_image_after_s() -> float:
     return _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
 
 
-def sleep_while(is_pending: Callable[[], object], max_wait_s: float = math.inf) -> None:
+def sleep_while(is_pending: Callable[[], object], max_wait_s: float = math.inf, *, is_urgent: bool = True) -> bool:
+    """Returns whether it still is."""
     began_s = time.monotonic()
-    while is_pending() and (waited_s := time.monotonic() - began_s) < max_wait_s:
-        time.sleep(min(max(_LEAST_TICK_S, _TICK_SHARE * waited_s), _MAX_TICK_S))
+    while (is_still := bool(is_pending())) and (waited_s := time.monotonic() - began_s) < max_wait_s:
+        tick_s = max(_LEAST_TICK_S, _TICK_SHARE * waited_s) if is_urgent else max(_LEISURELY_TICK_S, waited_s)
+        time.sleep(min(tick_s, _MAX_TICK_S))
+    return is_still
 
 
 def _queued_s() -> float:
     """How long this thread has waited for a core, in all."""
     try:
-        return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+        return int(read_without_yielding("/proc/thread-self/schedstat").split()[1]) / 1e9
     except OSError:
         return 0.0
 

@@ -25,6 +25,8 @@ _MAX_BYTES = 256 << 20
 """A larger one is mostly its own process's data."""
 _READ_TIMEOUT_S = 1.0
 _CHAIN_TIMEOUT_S = 1.0
+ANY_CODE = ""
+"""For a class that has no reference, another's often does as well."""
 
 _T = TypeVar("_T")
 
@@ -38,22 +40,26 @@ class Stored(NamedTuple):
 
 def find(session: Session, job: str, subject: str, own: ObjectRef[Any], max_wait_s: float) -> ObjectRef[Any] | None:
     """If there is none, later siblings are given `own`. It waits for one that a sibling is making."""
-    # Only forks of one template have their objects at the same addresses. No program is given another's memory.
-    code = process.actor.cls.__name__ if process.actor else subject
-    kind = hashlib.blake2b(repr((id(sys.modules), job, code)).encode(), digest_size=16).digest()
-    capturer, found = _native.Capturer(session), None
+    found, code = None, process.actor.cls.__name__ if process.actor else subject
 
     def is_being_made() -> bool:
         nonlocal found
-        return (found := capturer.find_reference(kind, own)) is None
+        return (found := ask(session, job, code, own)) is None
 
     sleep_while(is_being_made, max_wait_s)
     return None if found == own else found
 
 
+def ask(session: Session, job: str, code: str, own: ObjectRef[Any]) -> ObjectRef[Any] | None:
+    """`own` if there is none, and None while a sibling is making it."""
+    # Only forks of one template have their objects at the same addresses. No program is given another's memory.
+    kind = hashlib.blake2b(repr((id(sys.modules), job, code)).encode(), digest_size=16).digest()
+    return _native.Capturer(session).find_reference(kind, own)
+
+
 def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Stored | None:
     """None if it has gone since it was found. Otherwise it is held for as long as the result is."""
-    if (image := _image_at(session, ref)) is None:
+    if (image := image_at(session, ref)) is None:
         return None
     written = _native.image_index(image)
     if written.needs or written.size > _MAX_BYTES:
@@ -62,7 +68,7 @@ def give(session: Session, ref: ObjectRef[Any], writer: ImageWriter) -> Stored |
     return Stored(ref, written)
 
 
-def _image_at(session: Session, ref: ObjectRef[Any]) -> Any:
+def image_at(session: Session, ref: ObjectRef[Any]) -> Any:
     values: Any = session.get([ref], _READ_TIMEOUT_S)
     buffers = None if values is None or errors.is_error(values[0]) else sealing.unsealed(values[0][2])
     return buffers[0] if buffers else None
@@ -93,7 +99,7 @@ class ChainBases:
         def put() -> ObjectRef[Any] | None:
             with sealing.sealed([image], is_secret=is_secret) as buffers:
                 ref = self._session.put((0, [b""], buffers, []))
-            if _image_at(self._session, ref) is None:
+            if image_at(self._session, ref) is None:
                 return None
             if siblings:
                 find(self._session, *siblings, ref, 0)

@@ -6,18 +6,20 @@ import contextlib
 import mmap
 import os
 import pickle
+import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from upwell import _native
 from upwell._core import errors
-from upwell._worker.checkpoint.image import references, sealing
+from upwell._worker.checkpoint.image import memory, references, sealing
 from upwell._worker.checkpoint.image.deltas import Deltas, Taken
 from upwell._worker.checkpoint.image.machines import Machines, Needs
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.references import Stored
 from upwell._worker.effects.processes.leftovers import Forks
 from upwell._worker.replay import made
+from upwell._worker.replay.contents import apart
 
 if TYPE_CHECKING:
     from upwell._native import Capturer, Cutter, ImageWriter, ObjectRef, Resumed, Session
@@ -37,6 +39,8 @@ _REBASE_RATIO = 0.5
 """A new base is begun once the changes come to this much of the old."""
 _MAX_OWN_REFERENCE_BYTES = 64 << 20
 """Much of a smaller image is the interpreter and the engine, which do not change."""
+_MAX_SIBLING_BYTES = 128 << 20
+"""A process stands still while it is compared with a base, so a larger one leaves that to a writer."""
 _SIBLING_TIMEOUT_S, _HASTY_TIMEOUT_S = 20.0, 2.0
 """How long an image waits for the reference that a sibling is making, and how long if an output waits for it."""
 
@@ -102,6 +106,9 @@ class Writing:
         self._reference: Stored | None = None
         self._deltas, self._forks = Deltas([]), Forks()
         self._is_first = True
+        self._is_base_foreign = False
+        """It is an image of another class, which may yet prove too unlike this one."""
+        self._awaits_sibling_since_s: float | None = None
         self._is_sent = False
         self._tried = b""
         """The requirements of the last image that was tried, here or by a sibling."""
@@ -112,19 +119,52 @@ class Writing:
         self._deltas, self._is_first = Deltas([_native.adopt(name) for name in origin.deltas]), False
         self._tried = origin.requirements
 
+    def awaits_sibling(self, job: str, code: str, *, is_awaited: bool) -> bool:
+        """Ahead of a first snapshot, which then is only a delta from a sibling's image. That may be in the making."""
+        if self.base or not self._is_first or memory.own_bytes() > _MAX_SIBLING_BYTES:
+            return False
+        self._awaits_sibling_since_s = since_s = self._awaits_sibling_since_s or time.monotonic()
+        is_being_made = apart(lambda: sleep_while(lambda: self._adopt(job, code), _HASTY_TIMEOUT_S * is_awaited))
+        return is_being_made and time.monotonic() - since_s < _SIBLING_TIMEOUT_S
+
+    def _adopt(self, job: str, code: str) -> bool:
+        """True if it is to be tried again."""
+        own = self._capturer.name_base()
+        if is_foreign := (found := references.ask(self._session, job, code, own)) is None or found == own:
+            found = references.ask(self._session, job, references.ANY_CODE, own)
+        if found and found != own and (image := references.image_at(self._session, found)) is not None:
+            written = _native.image_index(image)
+            if not written.needs and written.memory_bytes <= _MAX_SIBLING_BYTES:
+                self.base, self._is_base_foreign = Stored(found, written), is_foreign
+                self._trust_trial_of(self.base)
+        return found is None
+
+    def begin_chain(self, cutter: Cutter) -> None:
+        """If the next delta is a chain's first. A long chain begins again at a base from which it has not strayed."""
+        if not (base := self.base) or base.image.needs or base.image.memory_bytes > _MAX_SIBLING_BYTES:
+            return
+        is_first = self._deltas.is_time_to_begin(cutter, base.image)
+        if is_first and (image := apart(lambda: references.image_at(self._session, base.ref))) is not None:
+            self._deltas.begin(cutter, image)
+
     def capture(
         self, cutter: Cutter | None, options: Any, *, may_await_reference: bool, is_on_disk: bool
     ) -> Forked | Taken | Resumed:
         """Takes a delta if it can. `options` are those of `capture_image`."""
         has_forked = self._forks.call_for_base()
         if cutter is None:  # Cuts have it, so it will not go on from these.
-            self._deltas.kept = []
+            self._deltas.forget()
         if cutter and self.base and (has_forked or self._deltas.have_outgrown(cutter, self.base.image)):
             cutter.end()
             self._give_up_base(self.base)
         earlier = [it.image for it in (self.base, self._reference) if it] if self.base else []
         if cutter and earlier and (delta := self._deltas.take(cutter, earlier, self._tried, options)):
-            return delta
+            if not isinstance(delta, Taken) or not self._is_base_foreign or self._deltas.began_near(earlier[0]):
+                return delta
+            os.close(delta.file)
+            cutter.end()
+        if self._is_first:  # Its base is a sibling's, if it has any.
+            self.base, self._is_base_foreign, earlier = None, False, []
         if is_on_disk:  # There would be no room to read another image, either to lean on or for its trial.
             self.base = self._reference = None
             earlier, may_await_reference = [], False
@@ -158,9 +198,11 @@ class Writing:
     ) -> tuple[float, bool]:
         """Returns what it has cost beyond this process's own time, and whether it was whole."""
         if isinstance(captured, Taken):
-            return self._finish_delta(captured, header, refs, needs, unsynced), False
+            is_first, cost_s = self._is_first, self._finish_delta(captured, header, refs, needs, unsynced, is_awaited)
+            self._is_first = self._is_base_foreign = False
+            return cost_s, is_first
         (writer, file, written), base = captured, self.base
-        with self._until_kept(file, unsynced):
+        with self._until_kept(file, unsynced, is_awaited):
             name = base.ref if base else self._name_base(writer, header, is_awaited)
             written = written or writer.wait()
             is_whole, base = base is None, base or Stored(name, written)
@@ -178,9 +220,15 @@ class Writing:
         return cost_s, is_whole
 
     def _finish_delta(
-        self, delta: Taken, header: Header, refs: list[ObjectRef[Any]], needs: Needs, unsynced: set[str]
+        self,
+        delta: Taken,
+        header: Header,
+        refs: list[ObjectRef[Any]],
+        needs: Needs,
+        unsynced: set[str],
+        is_awaited: bool,
     ) -> float:
-        with self._until_kept(delta.file, unsynced):
+        with self._until_kept(delta.file, unsynced, is_awaited):
             assert self.base
             name, header = self._capturer.name_base(), header._replace(requirements=delta.requirements)
             with mmap.mmap(delta.file, delta.size_bytes, prot=mmap.PROT_READ) as changes:
@@ -189,7 +237,7 @@ class Writing:
         return delta.size_bytes * COPY_COST_S_PER_BYTE
 
     @contextlib.contextmanager
-    def _until_kept(self, file: int, unsynced: set[str]) -> Iterator[None]:
+    def _until_kept(self, file: int, unsynced: set[str], is_awaited: bool) -> Iterator[None]:
         """The node is told if nothing has been sent."""
         self._is_sent = False
         try:
@@ -200,7 +248,7 @@ class Writing:
             if not self._is_sent:
                 self._capturer.end(None, None)
             # A thread that waited on the socket would have to pass on every other's answers.
-            sleep_while(self._capturer.is_under_way)
+            sleep_while(self._capturer.is_under_way, is_urgent=is_awaited)
         if not self._capturer.was_kept():
             raise RuntimeError(NOT_KEPT)
 
@@ -232,7 +280,8 @@ class Writing:
             self._reference = base if base.image.size <= _MAX_OWN_REFERENCE_BYTES else None
         elif base.image.size >= _REBASE_RATIO * self._whole_bytes(base):
             self._reference = None
-        self.base, self._deltas.kept = None, []
+        self.base = None
+        self._deltas.forget()
 
     def _name_base(self, writer: ImageWriter, header: Header, is_awaited: bool) -> ObjectRef[Any]:
         """Gives the writer a reference, if there is one."""
@@ -240,13 +289,20 @@ class Writing:
         if not writer.awaits_reference:
             found = None
         elif self._is_first:
-            max_wait_s = _HASTY_TIMEOUT_S if is_awaited else _SIBLING_TIMEOUT_S
+            waited_s = time.monotonic() - (self._awaits_sibling_since_s or time.monotonic())
+            max_wait_s = (_HASTY_TIMEOUT_S if is_awaited else _SIBLING_TIMEOUT_S) - waited_s
             found = references.find(self._session, header.job, header.subject, name, max_wait_s)
+            if not found and memory.own_bytes() <= _MAX_SIBLING_BYTES:
+                references.ask(self._session, header.job, references.ANY_CODE, name)
         self._reference = references.give(self._session, found, writer) if found else None
-        if self._reference and not self._tried:
-            self._tried = self._reference.image.requirements
-            self.machines.note_agreement(self._tried, set())
+        if self._reference:
+            self._trust_trial_of(self._reference)
         return name
+
+    def _trust_trial_of(self, sibling: Stored) -> None:
+        if not self._tried:
+            self._tried = sibling.image.requirements
+            self.machines.note_agreement(self._tried, set())
 
 
 def images_of(session: Session, bases: list[ObjectRef[Any]]) -> list[Any]:

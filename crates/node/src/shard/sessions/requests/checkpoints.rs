@@ -8,6 +8,7 @@ use super::{Asker, RequestHandler};
 use crate::context::Context;
 use crate::shard::execution::{captures, lead};
 use crate::shard::sessions::background;
+use crate::{Favour, Output};
 
 impl RequestHandler<'_> {
     pub(super) fn fail_obstructed(&mut self, cx: &mut Context, asker: Asker, reason: String) {
@@ -71,6 +72,10 @@ impl RequestHandler<'_> {
             kind,
             (proposed, id.session),
         );
+        if found == Some(proposed) {
+            // Its siblings will wait for its writer, which inherits this.
+            cx.outbox.push(Output::Favour(id.session, Favour::Awaited));
+        }
         let identity = found.map(|id| Reply::Identity { number, id, replaying: false });
         cx.reply(id.session, identity.unwrap_or(Reply::Ready { number, indices: Vec::new() }));
     }
