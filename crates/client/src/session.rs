@@ -36,6 +36,7 @@ use crate::transport::dial;
 use crate::transport::dial::Dialled;
 use crate::values::lease::Lease;
 use crate::values::payload::ARGS_ELSEWHERE;
+use crate::worker::hand_off;
 use crate::{Delivery, Ending, Error, Host, Incoming, Outcome, Outgoing, Plain, Recipe, Ref};
 
 /// Long enough for a whole cluster to be restarted.
@@ -316,21 +317,23 @@ impl Session {
             let get = |part: &[ObjectId], timeout| self.fetch(host, part, Some(timeout));
             return get_in_parts(objects, self.budget(timeout), |it: &Delivery| it.is_error, get);
         }
-        let mut state = self.submitter.exchange.open()?;
-        if let ([object], Role::Worker) = (objects, self.submitter.role) {
-            state.place(|affinity, map| affinity.handle_get(map, *object));
+        let (exchange, context) = (&self.submitter.exchange, self.submitter.contexts.get());
+        let (mut state, mut get) = (exchange.open()?, Get::new(context, objects, timeout));
+        if let (&[object], Role::Worker) = (objects, self.submitter.role) {
+            state.place(|affinity, map| affinity.handle_get(map, object));
+            let followed = state.core_map().and_then(|map| state.pool.affinity.followed(map, object));
+            if let Some(followed) = followed.filter(|_| timeout.is_none() && state.session.may_take_hint(context)) {
+                state = match hand_off::receive(exchange, host, state, followed, &mut get)? {
+                    (_, Some(delivery)) => return Ok(Some(vec![delivery])),
+                    (state, None) => state,
+                };
+            }
         }
-        Ok(
-            match self.submitter.exchange.drive(
-                host,
-                state,
-                Get::new(self.submitter.contexts.get(), objects, timeout),
-            )?? {
-                Got::All(deliveries) => Some(deliveries),
-                Got::Error(_, delivery) => Some(vec![delivery]),
-                Got::TimedOut => None,
-            },
-        )
+        Ok(match exchange.drive(host, state, get)?? {
+            Got::All(deliveries) => Some(deliveries),
+            Got::Error(_, delivery) => Some(vec![delivery]),
+            Got::TimedOut => None,
+        })
     }
 
     fn budget(&self, timeout: Option<Duration>) -> Budget {

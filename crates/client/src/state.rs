@@ -169,6 +169,10 @@ impl State {
         self.connection.as_ref()?.memory.clone()
     }
 
+    pub fn core_map(&self) -> Option<&CoreMap> {
+        self.connection.as_ref()?.memory.as_ref()?.core_map()
+    }
+
     /// Lets a worker's thread move to the core that suits what it is about to wait for.
     pub fn place(&mut self, choose: impl FnOnce(&mut Affinity, &CoreMap) -> Option<Duration>) {
         let memory = self.connection.as_ref().and_then(|it| it.memory.as_deref());

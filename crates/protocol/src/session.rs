@@ -287,6 +287,12 @@ pub enum Op {
     /// another or fail the step. Until then the step needs no core, and tasks with its [`Variables`](crate::Variables)
     /// need no worker.
     Preparing,
+    /// The worker has gone on from a result with these bytes, which its actor has handed it directly. Nothing after this
+    /// is served until the result has come. If it is any other, the worker is ended, at no cost in retries.
+    Hinted {
+        object: ObjectId,
+        digest: Digest,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -415,7 +421,7 @@ impl Op {
             Op::Submit { spec, .. } => spec.holds().for_each(visit),
             Op::Put { value, .. } | Op::Checkpoint { state: Some(value), .. } => value.holds().for_each(visit),
             Op::Hold(objects) | Op::Get(objects) | Op::Wait { objects, .. } => objects.iter().copied().for_each(visit),
-            Op::Pin(object) => visit(*object),
+            Op::Pin(object) | Op::Hinted { object, .. } => visit(*object),
             Op::EndCheckpoint(capture) => {
                 capture.iter().flat_map(|it| it.values()).flat_map(Value::holds).for_each(visit)
             }

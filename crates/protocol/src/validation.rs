@@ -38,7 +38,14 @@ impl Request {
         // A worker's other requests are about a step or an actor, and are ignored unless the session has that.
         let is_a_workers = matches!(
             self.op,
-            Op::KnowsLead | Op::Retire | Op::Follow(_) | Op::Outdated | Op::Cut(_) | Op::Append(_) | Op::Synced(_)
+            Op::KnowsLead
+                | Op::Retire
+                | Op::Follow(_)
+                | Op::Outdated
+                | Op::Cut(_)
+                | Op::Append(_)
+                | Op::Synced(_)
+                | Op::Hinted { .. }
         );
         require(!is_driver || !is_a_workers, Invalid::Other("only a worker may ask that"))?;
         let own = |id: TaskId| require(id.caller == caller && !id.is_farewell(), Invalid::ForeignId(id));
@@ -56,6 +63,7 @@ impl Request {
             }
             Op::Cut(cut) => holdable(&cut.holds)?,
             Op::Pin(object) => holdable(&[*object])?,
+            Op::Hinted { object, .. } => readable(&[*object])?,
             Op::Get(objects) | Op::Wait { objects, .. } => readable(objects)?,
             _ => {}
         }

@@ -12,6 +12,13 @@ pub const INLINE_LIMIT_BYTES: usize = 32 << 10;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
+impl Digest {
+    /// Of just these bytes, whatever they mean.
+    pub fn of(bytes: &[u8]) -> Self {
+        Digest(xxhash_rust::xxh3::xxh3_128(bytes).to_le_bytes())
+    }
+}
+
 /// A large payload, as the core knows it. Only the runtime touches its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {

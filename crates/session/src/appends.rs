@@ -37,6 +37,10 @@ impl<I: RecordedInputs> Session<I> {
         self.appends.missing = self.requests.last_number + 1;
     }
 
+    pub(crate) fn may_miss_appends(&self) -> bool {
+        !self.is_saved_as_of(self.appends.missing)
+    }
+
     pub(crate) fn handle_appended(&mut self, number: u64, outcome: Appended) {
         if let Appended::Made { receipt, .. } = outcome
             && number <= self.appends.deferred

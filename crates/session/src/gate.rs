@@ -61,6 +61,7 @@ fn class_of(Request { within, confirm, op, .. }: &Request) -> Class {
         | Op::Inexact(_)
         | Op::Obstructed(_)
         | Op::KnowsLead
+        | Op::Hinted { .. }
         | Op::AwaitSave => Class::Free,
         _ => Class::Follower,
     }

@@ -11,6 +11,7 @@
 mod appends;
 mod captures;
 mod gate;
+mod hints;
 mod io;
 mod lead;
 mod notices;
@@ -27,6 +28,7 @@ mod worker;
 
 pub use captures::{CaptureStage, Identity};
 pub use gate::Seal;
+pub use hints::Hint;
 pub use io::{Delivery, Fault, NoInputs, Output, RecordedInputs, Staged, Urgency};
 pub use operation::{Operation, Progress, Question, ReadError, Want};
 pub use read::{Get, Got, Wait};

@@ -10,7 +10,7 @@ use upwell_protocol::session::{FETCH_ALLOWANCE, Op, VALUES_PER_REPLY, is_race};
 use upwell_protocol::{Duration, ObjectId, Set, Time};
 
 use crate::operation::ready;
-use crate::{Answer, Context, Delivery, Operation, Progress, Question, ReadError, RecordedInputs, Role, Session};
+use crate::{Answer, Context, Delivery, Hint, Operation, Progress, Question, ReadError, RecordedInputs, Role, Session};
 
 /// How long after its timeout a wait is given up without the node's answer.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(1);
@@ -125,6 +125,31 @@ enum Stage {
 impl<O: AsRef<[ObjectId]>> Get<O> {
     pub fn new(context: Context, objects: O, timeout: Option<Duration>) -> Self {
         Get { context, objects, timeout, stage: Stage::New }
+    }
+
+    /// For a get that has not been polled, whose thread is about to wait for a [`Hint`]. The node is asked as well only
+    /// if the step has a CPU to lend out meanwhile. Returns the value if that was at hand.
+    pub fn expect_hint(&mut self, now: Time, session: &mut Session<impl RecordedInputs>) -> Option<Delivery> {
+        session.decline();
+        match session.work.has_cpu.then(|| self.poll(now, session))? {
+            Progress::Ready(Ok(Got::All(mut all))) => all.pop(),
+            _ => None,
+        }
+    }
+
+    /// The value of its one object, if the thread may go on from this. The get is then over.
+    pub fn take_hint(&mut self, session: &mut Session<impl RecordedInputs>, hint: Hint) -> Option<Delivery> {
+        let (&[object], None) = (self.objects.as_ref(), self.timeout) else { return None };
+        session.may_take_hint(self.context).then_some(())?;
+        match &self.stage {
+            Stage::New => {}
+            // The node has no need to hear of that, since it is about to answer.
+            Stage::Trying(Fetch { question: Some(it), .. }) if !session.requests.is_answered(it.ticket) => {
+                session.requests.abandon(it.ticket);
+            }
+            _ => return None,
+        }
+        Some(session.go_on_from_hint(object, hint))
     }
 
     fn wait(&self, now: Time, session: &mut Session<impl RecordedInputs>) -> Stage {

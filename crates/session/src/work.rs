@@ -99,6 +99,8 @@ pub struct Work {
     keeps_no_history: bool,
     /// The user has asked for the work item to go on even if a replay of it differs.
     pub(crate) may_diverge: bool,
+    /// It has reserved some, which it lends out while it waits.
+    pub(crate) has_cpu: bool,
     cancelled: BTreeSet<TaskId>,
     pub(crate) unwindings: Map<TaskId, Unwind>,
     /// A concurrent actor's account of the turns that the node has yet to hear of.
@@ -223,6 +225,7 @@ impl Work {
         self.is_checkpoint_order_void = matches!(order, Order::Checkpoint(_)).then_some(false);
         if let Some(demand) = order.spec().and_then(Spec::demand) {
             self.may_diverge = demand.on_divergence == Some(OnDivergence::GoOn);
+            self.has_cpu = demand.resources.cpu > 0;
         }
         if !order.is_task() {
             self.keeps_no_history |= matches!(&order, Order::Run(run, _) if run.spec.keeps_no_history());

@@ -58,6 +58,8 @@ pub struct Context {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Activity {
     pub requests: u64,
+    /// Those that workers have taken.
+    pub hints: u64,
     pub busiest: HostId,
 }
 

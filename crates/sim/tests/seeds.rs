@@ -76,6 +76,13 @@ fn no_act_of_a_worker_that_runs_ahead_shows_anything_unsaved() {
 }
 
 #[test]
+fn workers_go_on_from_hints() {
+    let hints = |seed| run_behind_gates(seed, Detail::Nothing).simulation.activity().hints;
+    let taken: u64 = (0..50).map(hints).sum();
+    assert!(taken > 50, "only {taken} hints were taken");
+}
+
+#[test]
 fn all_work_finishes_while_links_stay_broken() {
     for seed in 0..200 {
         let Report { verdict, simulation, .. } = run_broken_links(seed, Detail::Faults);

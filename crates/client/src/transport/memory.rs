@@ -9,7 +9,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use parking_lot::Mutex;
-use upwell_link::{bequest::Bequest, core_map::CoreMap};
+use upwell_link::bequest::Bequest;
+use upwell_link::core_map::{CoreMap, Key};
 use upwell_protocol::{BlobId, Map, Set};
 
 use crate::threads::alarm::{Alarm, CHORE_DELAY};
@@ -129,6 +130,11 @@ impl Memory {
 
     pub fn core_map(&self) -> Option<&CoreMap> {
         CoreMap::of(&self.map)
+    }
+
+    /// As [`CoreMap::post`].
+    pub fn post(&self, core: usize, call: Key, message: &[u8]) {
+        self.core_map().inspect(|map| map.post((self.file.as_fd(), self.map.len()), core, call, message));
     }
 
     /// Those of the socket and of the memory.

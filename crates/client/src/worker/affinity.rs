@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::getpid;
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
-use upwell_link::core_map::{CoreMap, Holder};
+use upwell_link::core_map::{CoreMap, Key};
 use upwell_protocol::{ActorId, ObjectId, TaskId};
 
 /// A pin that has not been used for this long ends, at the latest after twice as long.
@@ -31,6 +31,10 @@ static GIVEN: [AtomicBool; CpuSet::MAX_CPU] = [const { AtomicBool::new(false) };
 
 fn core_of(pin: u64) -> usize {
     (pin % (1 << CORE_BITS)) as usize
+}
+
+fn find(map: &CoreMap, actor: Key) -> Option<usize> {
+    Some(core_of(PIN.load(SeqCst))).filter(|core| map.has(*core, actor)).or_else(|| map.core_of(actor))
 }
 
 fn only(core: usize) -> CpuSet {
@@ -58,7 +62,7 @@ pub fn unpin() {
 #[derive(Default)]
 pub struct Affinity {
     /// The actor that this process is.
-    own: Option<Holder>,
+    own: Option<Key>,
     last_call: Option<Call>,
     pins: u64,
     /// The pin has been wanted since the last look.
@@ -68,15 +72,23 @@ pub struct Affinity {
 
 struct Call {
     id: TaskId,
-    actor: (ActorId, Holder),
+    previous: Option<TaskId>,
+    actor: (ActorId, Key),
     /// `None` once it has been waited for.
     made_at: Option<Instant>,
     streak: u32,
 }
 
+/// A call to an actor that has this core, and the one before it.
+pub struct Followed {
+    pub core: usize,
+    pub previous: Key,
+    pub call: Key,
+}
+
 impl Affinity {
     pub fn become_actor(&mut self, actor: ActorId) {
-        self.own.get_or_insert_with(|| actor.into());
+        self.own.get_or_insert_with(|| Key::of(actor));
     }
 
     /// The thread that takes orders is about to wait for one. Returns how soon to [poll](Affinity::poll), if it is news.
@@ -88,8 +100,9 @@ impl Affinity {
     pub fn handle_call(&mut self, id: TaskId, callee: ActorId) {
         let last = self.last_call.take().filter(|last| last.actor.0 == callee);
         let streak = last.as_ref().filter(|last| last.made_at.is_none()).map_or(0, |last| last.streak);
-        let actor = last.map_or_else(|| (callee, callee.into()), |last| last.actor);
-        self.last_call = Some(Call { id, actor, made_at: Some(Instant::now()), streak });
+        let previous = last.as_ref().map(|last| last.id);
+        let actor = last.map_or_else(|| (callee, Key::of(callee)), |last| last.actor);
+        self.last_call = Some(Call { id, previous, actor, made_at: Some(Instant::now()), streak });
         if streak == 0 && self.own.is_none() {
             unpin();
         }
@@ -103,7 +116,18 @@ impl Affinity {
         self.go_to(map, self.own.filter(|own| map.core_of(*own).is_some()).or(followed))
     }
 
-    fn go_to(&mut self, map: &CoreMap, actor: Option<Holder>) -> Option<Duration> {
+    /// After [`Affinity::handle_get`].
+    pub fn followed(&self, map: &CoreMap, object: ObjectId) -> Option<Followed> {
+        let call = self.last_call.as_ref().filter(|call| call.id.result(0) == object && call.streak > 0)?;
+        Some(Followed { core: find(map, call.actor.1)?, previous: Key::of(call.previous?), call: Key::of(call.id) })
+    }
+
+    /// The core that this actor has been given.
+    pub fn own_core(&self, map: &CoreMap) -> Option<usize> {
+        find(map, self.own?)
+    }
+
+    fn go_to(&mut self, map: &CoreMap, actor: Option<Key>) -> Option<Duration> {
         let pin = PIN.load(SeqCst);
         if pin == 0 || !actor.is_some_and(|actor| map.has(core_of(pin), actor)) {
             unpin();

@@ -5,6 +5,7 @@ pub mod capturer;
 pub mod effort;
 pub mod footprint;
 pub mod gate;
+pub mod hand_off;
 pub mod last_words;
 pub mod lead;
 mod long_steps;
@@ -174,7 +175,12 @@ impl Worker<'_> {
             state.inherit_holds();
         }
         let finish = Finish { results: values, digest: hash.into(), checkpoint, took_us, work_us };
+        let core = state.core_map().and_then(|map| state.pool.affinity.own_core(map));
+        let hint = core.and_then(|_| state.session.hint_of(own, &finish));
         state.speak().finish(now, own, finish, blobs);
+        if let Some(core) = core {
+            hand_off::post(&mut state, core, own, hint);
+        }
         submitter.contexts.set(Context::default());
         Ok(())
     }

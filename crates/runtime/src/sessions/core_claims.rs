@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::thread::{CpuSet, sched_getaffinity};
-use upwell_link::core_map::{CoreMap, Holder};
+use upwell_link::core_map::{CoreMap, Key};
 use upwell_link::cores::RunQueues;
 use upwell_protocol::session::{Finish, Reply};
 use upwell_protocol::{ActorId, Duration, Map, SessionId, Time};
@@ -139,7 +139,7 @@ impl CoreClaims {
             } else if let Some(worker) = worker.filter(|_| actor.claim.is_none() && may_claim) {
                 let allowed = sched_getaffinity(None).ok().filter(|it| it.count() > 1 && is_crowded(it));
                 actor.claim = allowed.and_then(|allowed| Claim::near(worker, &allowed));
-                actor.claim.as_ref().inspect(|claim| map.set(claim.core, Some(Holder::from(actor.id))));
+                actor.claim.as_ref().inspect(|claim| map.set(claim.core, Some(Key::of(actor.id))));
                 may_claim = actor.claim.is_some();
             }
             worker.is_some() && window.calls > 0

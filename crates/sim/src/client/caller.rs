@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use upwell_protocol::session::{Op, PutKind};
 use upwell_protocol::{Blob, Body, CallerId, Digest, Duration, Map, ObjectId, TaskId, Time, Value, codec, earliest};
-use upwell_session::{Fault, Output, Purpose, Role, Session, Staged, Urgency};
+use upwell_session::{Fault, Hint, Output, Purpose, Role, Session, Staged, Urgency};
 
 use super::output_gate::OutputGate;
 use super::pipe::{Delivery, Pipe, Upload};
@@ -28,6 +28,8 @@ pub struct Caller {
     pub pipe: Option<Pipe>,
     pub wiretap: Wiretap,
     pub gate: OutputGate,
+    /// The last that an actor has left for it.
+    pub hint: Option<(ObjectId, Hint)>,
     /// Held on the lease until their step ends.
     pub receipts: Vec<ObjectId>,
     /// The steps whose cancellations their threads have yet to hear of.
@@ -52,7 +54,7 @@ impl Caller {
     pub fn new(id: CallerId, role: Role, saves: bool, pipe: Pipe, cx: &Context) -> Self {
         let (gate, receipts, interrupted, code, attachments, write_by) = Default::default();
         let (session, pipe, wiretap) = (Session::new(id, role, saves), Some(pipe), Wiretap::new(id, cx));
-        Caller { session, pipe, wiretap, gate, receipts, interrupted, code, attachments, write_by }
+        Caller { session, pipe, wiretap, gate, hint: None, receipts, interrupted, code, attachments, write_by }
     }
 
     /// The value must be named by a request that is given [`Caller::take_blobs`].

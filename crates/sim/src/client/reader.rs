@@ -61,6 +61,26 @@ impl Reader {
         objects.iter().zip(values).map(read_one).collect()
     }
 
+    /// It may be wrong, so it is judged only once the worker has shown it, by an act or a result.
+    pub fn read_hint(
+        &mut self,
+        memory: &mut Memory,
+        object: ObjectId,
+        value: &Delivery,
+        caller: &mut Caller,
+        cx: &mut Context,
+    ) -> Outcome {
+        if self.deterministic || self.cohort.is_some() || caller.gate.cohort(&caller.session, cx).is_none() {
+            cx.oracle.flag(Promise::Contract, format!("{:?} took a hint, with no gate", self.step));
+        }
+        cx.activity.hints += 1;
+        let reading = Reading { object, outcome: outcome(object, value, &mut cx.oracle) };
+        caller.gate.note_reading(&reading);
+        memory.learn_outcome(&reading.outcome);
+        self.readings.push(reading.clone());
+        reading.outcome
+    }
+
     /// Puts the refs that an opened value carries into new slots.
     pub fn take_up(
         &self,

@@ -164,6 +164,10 @@ impl Thread {
         matches!(self.awaited, Some(Awaited::Computation))
     }
 
+    pub fn is_getting(&self) -> bool {
+        matches!(self.awaited, Some(Awaited::Get { .. }))
+    }
+
     pub fn computed(&mut self) {
         self.awaited = None;
     }
@@ -297,6 +301,12 @@ impl Thread {
                 Ok(())
             }),
             Awaited::Get { get, objects, opens } => {
+                let hint = caller.hint.take_if(|(object, _)| objects[..] == [*object]);
+                if let Some(value) = hint.and_then(|(_, hint)| get.take_hint(session, hint)) {
+                    let outcome = self.reader.read_hint(&mut self.memory, objects[0], &value, caller, cx);
+                    opens.then(|| self.reader.take_up(&mut self.memory, objects[0], &outcome, caller, cx));
+                    return Progress::Ready(Ok(()));
+                }
                 get.poll(now, session).map(|got| got.map(|got| self.end_get(got, objects, *opens, caller, cx)))
             }
             Awaited::Receipt(get) => get.poll(now, session).map(|got| got.map(drop)),

@@ -1,7 +1,7 @@
 //! What a worker has in hand: it carries out orders, and works out what each step's results are.
 
 use upwell_protocol::session::{Finish, Op, Run};
-use upwell_protocol::{CallerId, Failure, Kind, NodeId, Spec, Time, Value, codec};
+use upwell_protocol::{CallerId, Failure, Kind, NodeId, Spec, TaskId, Time, Value, codec};
 use upwell_session::{Delivery, Order};
 
 use super::caller::Caller;
@@ -10,10 +10,13 @@ use super::cuts::Cuts;
 use super::memory::{ActorState, Memory};
 use super::thread::{Frame, Thread};
 use super::turns::Turns;
-use crate::context::{Context, HostIncarnation};
+use crate::cluster::HostEvent;
+use crate::context::{Context, Event, HostIncarnation};
 use crate::oracle::{Applied, Cohort, Product, Promise};
 use crate::rng::mix;
 use crate::workload::{Arguments, Checkpoints, Datum, digest_of};
+
+const WRONG_HINT_PERCENT: usize = 10;
 
 #[derive(Clone)]
 pub struct Work {
@@ -238,8 +241,23 @@ impl Work {
         cx.oracle.finished(spec.id, Product { outcomes, readings: reader.readings, applied });
         let took_us = (cx.agenda.now() - began).as_micros() as u32;
         let finish = Finish { results, digest, checkpoint, took_us, work_us: took_us };
+        if spec.callee().is_some() && cx.library.workers_run_ahead {
+            self.post_hint(spec.id, &finish, cx);
+        }
         let blobs = self.caller.take_blobs();
         self.caller.session.finish(cx.now(), spec.id, finish, blobs);
+    }
+
+    /// It may come before the node has heard the same, or after. A few are wrong, as if the actor had then been lost.
+    fn post_hint(&self, call: TaskId, finish: &Finish, cx: &mut Context) {
+        let Some((mut hint, pipe)) = self.caller.session.hint_of(call, finish).zip(self.caller.pipe.as_ref()) else {
+            return;
+        };
+        if cx.rng.percent(WRONG_HINT_PERCENT) {
+            hint.bytes = codec::encode(&Datum { number: cx.rng.word(), inner: None }).into();
+        }
+        let event = Event::Host(pipe.incarnation, HostEvent::Hint(call.result(0), hint));
+        cx.after_about(cx.costs.session_latency / 2, event);
     }
 
     fn checkpoint(&mut self, cx: &Context) -> Option<Value> {

@@ -1,8 +1,8 @@
 //! A worker process: a task or an actor. It decides which of its steps runs next.
 
 use upwell_protocol::session::{Op, Reply};
-use upwell_protocol::{SessionId, TaskId, Time};
-use upwell_session::{Order, Role, Want};
+use upwell_protocol::{ObjectId, SessionId, TaskId, Time};
+use upwell_session::{Hint, Order, Role, Want};
 
 use super::caller::Caller;
 use super::pipe::{Delivery, Pipe, Upload};
@@ -82,6 +82,15 @@ impl Worker {
             step.is_runnable = true;
             self.advance(cx);
         }
+    }
+
+    pub fn handle_hint(&mut self, object: ObjectId, hint: &Hint, cx: &mut Context) {
+        let Some(work) = self.work.as_mut().filter(|work| work.caller.session.caller == object.task.caller) else {
+            return;
+        };
+        work.caller.hint = Some((object, hint.clone()));
+        work.steps.iter_mut().for_each(|step| step.is_runnable |= step.thread.is_getting());
+        self.advance(cx);
     }
 
     pub fn wake(&mut self, cx: &mut Context) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use upwell_node::{AppendJob, AppendOutcome, AppendTarget, Input, Output, Replay};
 use upwell_protocol::events::LogEvent;
-use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, SessionId, TaskId, Time, Variables, Volume};
+use upwell_protocol::{BlobId, CallerId, Command, DiskSpace, ObjectId, SessionId, TaskId, Time, Variables, Volume};
 
 use super::network::Packet;
 
@@ -36,6 +36,8 @@ pub enum HostEvent {
     FromClient(SessionId, Upload),
     ToWorker(SessionId, Delivery),
     Computed(SessionId, TaskId),
+    /// An actor has handed this result to whichever worker wants it.
+    Hint(ObjectId, upwell_session::Hint),
     /// A worker's session has something that is due.
     Alarm(SessionId),
 }

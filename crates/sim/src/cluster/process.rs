@@ -227,6 +227,7 @@ impl Process {
                     worker.hear(delivery, cx);
                 }
             }
+            HostEvent::Hint(object, hint) => self.workers().for_each(|it| it.handle_hint(object, &hint, cx)),
             HostEvent::Alarm(session) => {
                 if let Some(worker) = self.worker(session) {
                     worker.wake(cx);

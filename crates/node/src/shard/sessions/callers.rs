@@ -34,6 +34,8 @@ pub(crate) struct Caller {
     pub ready: Vec<Option<Failure>>,
     /// Since when its backlog has been waiting for room on the disks.
     pub short_since: Option<Time>,
+    /// The same for the result that it has been given as a hint.
+    pub hinted_since: Option<Time>,
     /// Its driver has been told that a reply waits for that.
     pub has_told_of_wait: bool,
     /// The last of its tasks whose results lineage would not be sure to bring back.
@@ -61,6 +63,7 @@ impl Caller {
             backlog: VecDeque::new(),
             ready: Vec::new(),
             short_since: None,
+            hinted_since: None,
             has_told_of_wait: false,
             unrepeatable: None,
             is_dead: false,

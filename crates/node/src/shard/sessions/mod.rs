@@ -6,6 +6,7 @@ mod callers;
 mod errors;
 mod eviction;
 mod flush_predictor;
+mod hints;
 mod lingering;
 mod long_history;
 mod prefetch;

@@ -9,6 +9,7 @@ use upwell_store::tables::{Record, Tables};
 
 use super::admission;
 use super::callers::Callers;
+use super::hints::{self, Check};
 use super::quota::{self, Burst, QuotaTimer, Ruling};
 use super::reads::ReadId;
 use super::requests::{RequestHandler, is_repeat};
@@ -199,6 +200,13 @@ impl SessionRouter<'_> {
                 && reads.make_evicted(cx.now, shard_log, executor, ReadId { session, number })
             {
                 return self.close(cx, session);
+            }
+            if let Op::Hinted { object, digest } = request.op {
+                match hints::check(cx, shard_log, session, (object, digest), &mut caller.hinted_since) {
+                    Check::Right => {}
+                    Check::Pending => return self.quota_timer.set(cx.now),
+                    Check::Wrong => return self.close(cx, session),
+                }
             }
             if let Op::Unrepeatable = request.op {
                 caller.unrepeatable = request.within;

@@ -176,7 +176,7 @@ impl RequestHandler<'_> {
             Op::Pin(object) => self.shard_log.commit(cx, Record::Pin { by, object }),
             Op::Cancel(cancel) => self.shard_log.commit(cx, Record::Cancel { by, cancel }),
             Op::Consume { task, count } => self.shard_log.commit(cx, Record::Consume { by, task, count }),
-            Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) | Op::Flush => {}
+            Op::Unrepeatable | Op::AcceptEviction(_) | Op::ExitRecord(_) | Op::Hinted { .. } | Op::Flush => {}
             Op::Append(append) => self.append(cx, asker, lease, *append),
             Op::Synced(receipt) => self.handle_receipt(cx, asker, lease, receipt),
             Op::AwaitSave => self.await_save(asker),
