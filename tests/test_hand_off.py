@@ -1,0 +1,166 @@
+"""An actor that has a core hands each result straight to its caller. Nothing shows that until their node has it too."""
+
+import ctypes
+import os
+import re
+import secrets
+import shutil
+import statistics
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+import upwell
+from support import here, on_node, until
+from upwell.exceptions import RayActorError
+
+pytestmark = pytest.mark.alone
+"""An actor that waits much for its core gives it up."""
+
+STEP_S = 0.008
+GRACE_S = 0.3
+"""Ample for what must not happen, were it going to."""
+PR_SET_NAME = 15
+
+
+def name_process(name):
+    """Nothing records that, or holds it back."""
+    ctypes.CDLL(None).prctl(PR_SET_NAME, name.encode())
+
+
+def is_to_be_shown(value):
+    return value < "4"
+
+
+def name_of(pid):
+    return Path(f"/proc/{pid}/comm").read_text().strip()
+
+
+@upwell.remote(num_cpus=1, max_restarts=-1, max_task_retries=-1)
+class Drawer:
+    def __init__(self):
+        self._drawn = []
+
+    def step(self, is_named=True):
+        end = time.thread_time() + STEP_S
+        while time.thread_time() < end:
+            pass
+        self._drawn.append(secrets.token_hex(6))
+        if is_named:
+            name_process(self._drawn[-1])
+        return self._drawn[-1]
+
+    def drawn(self):
+        return self._drawn
+
+
+@upwell.remote(num_cpus=0)
+def roll(drawer, folder, stop):
+    """To show every value would keep the actor idle for most of its time."""
+    values = []
+    while not upwell.wait([stop[0]], timeout=0)[0]:
+        try:
+            values.append(upwell.get(drawer.step.remote()))
+        except RayActorError:
+            break
+        name_process(values[-1])
+        if is_to_be_shown(values[-1]):
+            os.mkdir(folder / values[-1])
+    return values
+
+
+@upwell.remote(num_cpus=0)
+def once_exists(path):
+    while not path.exists():
+        time.sleep(0.05)
+
+
+@pytest.fixture
+def cluster(own_cluster):
+    """On two cores, which one busy actor makes crowded."""
+    usual = os.sched_getaffinity(0)
+    if len(usual) < 2:
+        pytest.skip("It needs two cores")
+    os.sched_setaffinity(0, sorted(usual)[:2])
+    try:
+        own_cluster.up(3, 2)
+    finally:
+        os.sched_setaffinity(0, usual)
+    upwell.init(own_cluster.address)
+    return own_cluster
+
+
+def pid_of(node, title):
+    def find():
+        return next((it.pid for it in node.children(recursive=True) if title in " ".join(it.cmdline())), None)
+
+    return until(find)
+
+
+def freeze_ahead_of_a_hint(node):
+    """Returns a value that the caller has had since its node was frozen."""
+    actor, caller = pid_of(node, "Drawer"), pid_of(node, "roll")
+
+    def attempt():
+        node.suspend()
+        until(lambda: node.status() == psutil.STATUS_STOPPED)
+        before = name_of(actor)
+        time.sleep(3 * STEP_S)
+        if before != name_of(actor) == name_of(caller) and is_to_be_shown(name_of(caller)):
+            return name_of(caller)
+        node.resume()
+        time.sleep(2 * GRACE_S)  # It has lost its core meanwhile.
+        return None
+
+    return until(attempt)
+
+
+@pytest.mark.parametrize("fault", ["none", "node", "actor", "caller", "kill"])
+def test_a_result_that_has_passed_the_node_shows_nowhere_until_it_is_saved(cluster, tmp_path, fault):
+    (folder := tmp_path / "shown").mkdir()
+    home = cluster.other_node()
+    there = on_node(home["id"], soft=True)
+    drawer, stop = Drawer.options(**there).remote(), once_exists.remote(tmp_path / "stop")
+    rolling, node = roll.options(**there).remote(drawer, folder, [stop]), psutil.Process(home["pid"])
+    hinted = freeze_ahead_of_a_hint(node)
+    time.sleep(GRACE_S)
+    assert not (folder / hinted).exists()
+
+    if fault == "node":
+        node.kill()
+    else:
+        if fault == "kill":
+            threading.Thread(target=upwell.kill, args=[drawer]).start()
+        elif fault != "none":
+            os.kill(pid_of(node, "Drawer" if fault == "actor" else "roll"), 9)
+        node.resume()
+    if fault != "kill":
+        count = len(os.listdir(folder))
+        until(lambda: len(os.listdir(folder)) > count + 10)
+    (tmp_path / "stop").touch()
+    values = upwell.get(rolling)
+    assert sorted(os.listdir(folder)) == sorted(filter(is_to_be_shown, values))
+    assert fault == "kill" or (hinted in values) == (fault != "node")
+    assert fault == "kill" or upwell.get(drawer.drawn.remote()) == values
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="It needs strace")
+@pytest.mark.parametrize(("num_cpus", "messages"), [(0, 1), (1, 2)])
+def test_a_step_costs_its_caller_one_message_and_another_to_lend_its_cpu(cluster, tmp_path, num_cpus, messages):
+    @upwell.remote(num_cpus=num_cpus, **on_node(here()))
+    def keep_stepping(drawer):
+        while True:
+            upwell.get(drawer.step.remote(is_named=False))
+
+    stepping = keep_stepping.remote(Drawer.options(**on_node(here())).remote())
+    caller, path = pid_of(psutil.Process(cluster.node(here())["pid"]), "keep_stepping"), tmp_path / "trace"
+    with subprocess.Popen(["strace", "-o", path, "-e", "trace=futex,ppoll,sendto", "-p", str(caller)]) as tracer:
+        until(lambda: path.exists() and path.read_text().count("FUTEX_WAIT,") > 100)
+        tracer.terminate()
+    upwell.cancel(stepping, force=True)
+    steps = [re.findall(r"^(sendto|ppoll)", it, re.MULTILINE) for it in path.read_text().split("FUTEX_WAIT,")]
+    assert statistics.mode(map(tuple, steps)) == ("sendto",) * messages
