@@ -1,5 +1,6 @@
 """An actor that has a core hands each result straight to its caller. Nothing shows that until their node has it too."""
 
+import contextlib
 import ctypes
 import os
 import re
@@ -32,8 +33,9 @@ def name_process(name):
     ctypes.CDLL(None).prctl(PR_SET_NAME, name.encode())
 
 
-def is_to_be_shown(value):
-    return value < "4"
+def is_frozen(pid):
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
 
 
 def name_of(pid):
@@ -59,18 +61,19 @@ class Drawer:
 
 
 @upwell.remote(num_cpus=0)
-def roll(drawer, folder, stop):
+def roll(drawer, node_pid, folder, stop):
     """To show every value would keep the actor idle for most of its time."""
-    values = []
+    values, shown = [], []
     while not upwell.wait([stop[0]], timeout=0)[0]:
         try:
             values.append(upwell.get(drawer.step.remote()))
         except RayActorError:
             break
         name_process(values[-1])
-        if is_to_be_shown(values[-1]):
+        if len(values) % 16 == 0 or is_frozen(node_pid):
+            shown.append(values[-1])
             os.mkdir(folder / values[-1])
-    return values
+    return values, shown
 
 
 @upwell.remote(num_cpus=0)
@@ -110,7 +113,7 @@ def freeze_ahead_of_a_hint(node):
         until(lambda: node.status() == psutil.STATUS_STOPPED)
         before = name_of(actor)
         time.sleep(3 * STEP_S)
-        if before != name_of(actor) == name_of(caller) and is_to_be_shown(name_of(caller)):
+        if before != name_of(actor) == name_of(caller):
             return name_of(caller)
         node.resume()
         time.sleep(2 * GRACE_S)  # It has lost its core meanwhile.
@@ -125,7 +128,8 @@ def test_a_result_that_has_passed_the_node_shows_nowhere_until_it_is_saved(clust
     home = cluster.other_node()
     there = on_node(home["id"], soft=True)
     drawer, stop = Drawer.options(**there).remote(), once_exists.remote(tmp_path / "stop")
-    rolling, node = roll.options(**there).remote(drawer, folder, [stop]), psutil.Process(home["pid"])
+    node = psutil.Process(home["pid"])
+    rolling = roll.options(**there).remote(drawer, node.pid, folder, [stop])
     hinted = freeze_ahead_of_a_hint(node)
     time.sleep(GRACE_S)
     assert not (folder / hinted).exists()
@@ -140,10 +144,10 @@ def test_a_result_that_has_passed_the_node_shows_nowhere_until_it_is_saved(clust
         node.resume()
     if fault != "kill":
         count = len(os.listdir(folder))
-        until(lambda: len(os.listdir(folder)) > count + 10)
+        until(lambda: len(os.listdir(folder)) > count + 3)
     (tmp_path / "stop").touch()
-    values = upwell.get(rolling)
-    assert sorted(os.listdir(folder)) == sorted(filter(is_to_be_shown, values))
+    values, shown = upwell.get(rolling)
+    assert sorted(os.listdir(folder)) == sorted(shown)
     assert fault == "kill" or (hinted in values) == (fault != "node")
     assert fault == "kill" or upwell.get(drawer.drawn.remote()) == values
 

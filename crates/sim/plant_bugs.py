@@ -254,6 +254,10 @@ GATE_BUGS = {
         "self.executor.older_engines.insert(id.session);",
         "",
     ),
+    "believe-any-hint": ("node/src/shard/sessions/hints.rs", " && Digest::of(bytes) == digest", ""),
+    "show-a-hint-at-once": ("session/src/hints.rs", "self.note_ahead_to(number);", ""),
+    "take-a-hint-for-saved": ("node/src/shard/sessions/hints.rs", "shard_log.note_known(session);", ""),
+    "hint-to-an-exposed-worker": ("session/src/hints.rs", " && self.runs_behind_gate()", ""),
     "call-a-worker-with-no-gate-unsaved": ("node/src/shard/execution/actor.rs", "if has_no_gate && ", "if false && "),
 }
 DISK_BUGS = {
