@@ -357,7 +357,7 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn note_first_look(self, path: &Path) {
-        self.with_inputs(|inputs, _| inputs.first_looks.insert(Site::of(&path).0));
+        self.with_inputs(|inputs, _| inputs.first_looks.insert(Site::of(&path.as_os_str()).0));
     }
 
     /// See [`Op::WillAppend`], or [`Op::HasAppended`] if it `is_made`.
@@ -372,7 +372,7 @@ impl<'a> Recorder<'a> {
         if is_made {
             *count += 1;
             state.speak().tell(Some(step.id), Op::HasAppended(append));
-        } else if !inputs.first_looks.contains(&Site::of(&path).0) {
+        } else if !inputs.first_looks.contains(&Site::of(&path.as_os_str()).0) {
             state.speak().queue(Some(step.id), Op::WillAppend(append));
         }
     }

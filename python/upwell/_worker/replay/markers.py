@@ -206,7 +206,8 @@ def note_request(path: str, restores: int, *, is_logged: bool, asks: bool, chang
         note_replacement(path)
     elif asks and not (step.has_lasting or Recorder.has_native_appends()):
         step.first_looks.add(path)
-        Recorder.note_first_look(path)
+        with contextlib.suppress(UnicodeEncodeError):  # No file has such a name.
+            Recorder.note_first_look(path)
     if changes and not appends and path in step.changed:
         step.relied_on.add(path)
     for name in {path} | (step.asked & {_listing_with(path)} if changes else set()):
