@@ -53,6 +53,7 @@ def pytest_runtest_makereport(item, call):
     report = yield
     clusters = [it for it in item.funcargs.values() if isinstance(it, LocalCluster)]
     if report.failed and call.when == "call" and clusters:
+        item.config.hook.pytest_timeout_cancel_timer(item=item)  # Here it would end the whole run.
         for words in ["list", "actors"], ["list", "tasks", "--limit", 20], ["stack"]:
             done = subprocess.run(["timeout", "5", *clusters[0].command_line(*words)], capture_output=True, text=True)
             report.sections.append((f"upwell {words[0]}", done.stdout))
