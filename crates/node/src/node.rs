@@ -272,6 +272,11 @@ impl Node {
             .is_some_and(|it| it.has_files_to_close() || !it.max_wait_for_files().is_zero())
     }
 
+    /// Whether its turns should wait for a core rather than take one from a worker, so that each serves more requests.
+    pub fn wants_batches(&self) -> bool {
+        self.shards.get(self.id().shard()).is_some_and(Shard::wants_batches)
+    }
+
     pub fn view(&self) -> Option<&Arc<View>> {
         self.commons.view.as_ref()
     }
@@ -391,6 +396,7 @@ impl Node {
             PlacementMessage::Late { shard, driver, function } => {
                 self.with_shard(now, shard, |shard, _| shard.handle_late(now, driver, function));
             }
+            PlacementMessage::Full(shard) => self.with_shard(now, shard, |shard, _| shard.handle_full(from.node)),
             PlacementMessage::Gauged { shard, free_percent } => {
                 self.with_shard(now, shard, |shard, cx| shard.handle_gauge(cx, free_percent));
             }

@@ -69,9 +69,17 @@ pub trait Core {
     fn has_files_to_close(&self) -> bool {
         false
     }
+
+    fn wants_batches(&self) -> bool {
+        false
+    }
 }
 
 impl Core for Node {
+    fn wants_batches(&self) -> bool {
+        Node::wants_batches(self)
+    }
+
     fn has_files_to_close(&self) -> bool {
         Node::has_files_to_close(self)
     }
@@ -283,6 +291,7 @@ impl<C: Core> EventLoop<C> {
             self.io_threads.set_in_use(|| self.spinner.wants_help());
             self.log_stall(took, "a turn of the node's loop took long");
             self.outwait_hung_disk()?;
+            threads::set_patient(self.core.wants_batches());
             self.rest(woke_at);
             self.wait(&mut events)?;
             woke_at = Instant::now();

@@ -106,7 +106,7 @@ impl Reporter {
         let Some((last, at, was_calm)) = &self.last else { return Time(0) };
         let load = local.load();
         let is_calm = *was_calm
-            && local.is_calm()
+            && (local.is_calm() || local.is_full())
             && (last.capacity.cpu, last.generation) == (load.capacity.cpu, load.generation);
         *at + match is_calm {
             _ if self.all_due_at == Time(0) => CALM_REPORT_GAP,
@@ -133,7 +133,7 @@ impl Reporter {
     }
 
     fn report(&mut self, now: Time, local: &mut Local) -> PlacementMessage {
-        let (outlook, is_calm, load) = (local.outlook(now), local.is_calm(), local.load_mut());
+        let (outlook, is_calm, load) = (local.outlook(now), local.is_calm() || local.is_full(), local.load_mut());
         let outline = Load { free: load.free.among([]), capacity: load.capacity.among([]), changed: None, ..*load };
         let since = self.last.replace((outline, now, is_calm)).map(|(last, ..)| last.generation);
         let changes = load.take_changes().filter(|_| now < self.all_due_at);

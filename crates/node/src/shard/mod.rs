@@ -672,6 +672,14 @@ impl Shard {
         self.placer.handle_credit(cx, &mut self.shard_log, &mut self.executor, number, grants);
     }
 
+    pub fn handle_full(&mut self, spill_target: NodeId) {
+        self.executor.worker_pool.local.handle_full(spill_target);
+    }
+
+    pub fn wants_batches(&self) -> bool {
+        self.executor.worker_pool.local.wants_batches()
+    }
+
     pub fn handle_steal(&mut self, percent: u8) {
         self.executor.worker_pool.local.set_steal(percent);
     }

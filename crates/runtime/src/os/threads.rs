@@ -1,5 +1,6 @@
 //! The node's threads: how soon they run, and what happens if one panics.
 
+use std::cell::Cell;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 use std::{io, process, time::Duration};
@@ -10,6 +11,10 @@ const URGENT_NICE: i32 = -10;
 /// Shorter than the default, which lets a waking thread take the core from a worker in the middle of its slice.
 const URGENT_SLICE: Duration = Duration::from_micros(500);
 
+static NO_PRIORITY: libc::c_int = 0;
+
+thread_local!(static IS_PATIENT: Cell<bool> = const { Cell::new(false) });
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Priority {
     /// Short bursts of work that somebody is waiting for.
@@ -18,8 +23,11 @@ pub enum Priority {
 }
 
 pub fn spawn(name: &str, priority: Priority, work: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    let inherited = IS_PATIENT.get();
     thread::Builder::new().name(format!("upwell-{name}")).spawn(move || {
         let _guard = AbortOnPanic;
+        IS_PATIENT.set(inherited);
+        set_patient(false);
         if priority == Priority::Urgent {
             hurry();
         }
@@ -32,6 +40,18 @@ pub fn hurry() {
     let inherited = rustix::process::getpriority_process(None).unwrap_or(0);
     let flags = libc::SCHED_FLAG_RESET_ON_FORK;
     _ = [URGENT_NICE.min(inherited), inherited].into_iter().any(|nice| schedule(None, nice, URGENT_SLICE, flags));
+}
+
+/// A *patient* thread that wakes takes no core from another, but waits until that blocks or its slice ends. Those that
+/// it starts by [`spawn`] are not patient.
+pub fn set_patient(is_patient: bool) {
+    if IS_PATIENT.replace(is_patient) != is_patient {
+        let policy = if is_patient { libc::SCHED_BATCH } else { libc::SCHED_OTHER };
+        // SAFETY: the kernel only reads a `sched_param`, which is one `int`.
+        unsafe {
+            libc::syscall(libc::SYS_sched_setscheduler, 0, policy | libc::SCHED_RESET_ON_FORK, &raw const NO_PRIORITY)
+        };
+    }
 }
 
 /// Whether this user may make a thread less nice than it has been.

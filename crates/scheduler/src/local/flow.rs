@@ -41,6 +41,10 @@ impl Local {
         self.spill_targets.handle_result(now, task);
     }
 
+    pub fn handle_full(&mut self, spill_target: NodeId) {
+        self.spill_targets.close(spill_target);
+    }
+
     /// The node that the task was sent to has sent it further.
     pub fn handle_passed_on(&mut self, task: TaskId) {
         self.spill_targets.handle_passed_on(task);
@@ -66,7 +70,7 @@ impl Local {
             && *mobility == Mobility::Free
             && queue.run_time >= BULK_MOVE_WORK
             && can_flow(shape)
-            && !self.load.strain.is_crowded
+            && self.crowded_cores().is_none()
     }
 
     /// From the first sign of lasting spillback, so that the first spill targets too are found for spill batches.

@@ -4,6 +4,7 @@ mod blocked;
 mod crowd;
 mod debts;
 mod flow;
+mod fullness;
 mod level;
 mod order;
 mod pace;
@@ -26,6 +27,7 @@ use upwell_protocol::{
 use self::blocked::Blocked;
 pub use self::blocked::Spell;
 use self::crowd::Crowd;
+use self::fullness::Fullness;
 pub use self::level::Function;
 use self::order::Choice;
 use self::pace::Pace;
@@ -48,6 +50,7 @@ const CROWDED_WAIT: Duration = Duration::from_millis(500);
 /// Less steal than this is not worth moving an actor for. More than that is not believed.
 const NOTABLE_STEAL_PERCENT: u32 = 25;
 const MOST_STEAL_PERCENT: u32 = 90;
+const MOST_CORES_FOR_BATCHES: f32 = 2.0;
 /// A report lists what tasks hold once they have run for this long.
 pub(crate) const LASTING: Duration = Duration::from_millis(50);
 /// How many queues a report names. They are the longest.
@@ -103,6 +106,7 @@ pub struct Local {
     blocked: Blocked,
     pace: Pace,
     crowd: Crowd,
+    fullness: Fullness,
     actors: u32,
     /// Zero unless it is notable.
     stolen_percent: u32,
@@ -140,6 +144,7 @@ impl Local {
             blocked,
             pace,
             crowd: Crowd::new(cores),
+            fullness: Fullness::new(cores),
             actors: 0,
             stolen_percent: 0,
             unstaffed: 0,
@@ -177,7 +182,23 @@ impl Local {
     /// Call in every turn. `count_busy` says how many actors are in a call.
     pub fn poll_crowd(&mut self, now: Time, count_busy: impl FnOnce() -> usize) {
         self.crowd.poll(now, count_busy);
-        self.load.strain.is_crowded = self.crowd.extra_cpu > 0;
+    }
+
+    /// Call in every turn, once all has started that can.
+    pub fn poll_fullness(&mut self, now: Time) {
+        let (free, all) = (self.load.free.cpu, self.load.capacity.cpu);
+        self.fullness.poll(now, (1.0 - free as f32 / all.max(1) as f32).clamp(0.0, 1.0));
+        self.load.strain.is_crowded = self.crowd.extra_cpu > 0 || self.fullness.is_full;
+    }
+
+    /// Whether its own tasks leave no time for those of other nodes.
+    pub fn is_full(&self) -> bool {
+        self.fullness.is_full
+    }
+
+    /// A full node that is this small has no core for its own loop. A larger one would delay many to disturb few.
+    pub fn wants_batches(&self) -> bool {
+        self.is_full() && self.crowd.cores <= MOST_CORES_FOR_BATCHES
     }
 
     /// Tells how much of the cores' time goes to other virtual machines.
@@ -198,7 +219,7 @@ impl Local {
 
     /// How many cores the node has, if it is crowded.
     pub fn crowded_cores(&self) -> Option<usize> {
-        self.load.strain.is_crowded.then_some(self.crowd.cores as usize)
+        (self.crowd.extra_cpu > 0).then_some(self.crowd.cores as usize)
     }
 
     /// Whether these tasks have the extra slots of a crowded node.
@@ -254,6 +275,9 @@ impl Local {
 
     pub fn push(&mut self, now: Time, mut arrival: Arrival, mobility: Mobility) {
         arrival.run_time = self.assume(arrival.run_time, &arrival.shape);
+        if arrival.shape.resources.cpu > 0 && mobility != Mobility::Reluctant {
+            self.fullness.note_own();
+        }
         self.enqueue(now, arrival, mobility, false);
     }
 
@@ -318,6 +342,7 @@ impl Local {
         })?;
         self.note_served(&key);
         self.spillback.note_started();
+        self.fullness.note_started();
         let (mut taken, _, program) = key;
         if taken.class == Class::DisplacedActor {
             taken.resources.cpu = self.borrow_cpu(work_item, taken.resources.cpu);
@@ -339,6 +364,7 @@ impl Local {
         let (work_item, emptied) =
             alike.find_map(|(key, queue)| Some((queue.pop_if(&wanted)?, (queue.len == 0).then(|| key.clone()))))?;
         self.spillback.note_started();
+        self.fullness.note_started();
         self.load.queued -= 1;
         emptied.inspect(|key| _ = self.remove_queue(key));
         Some(work_item)
@@ -432,7 +458,13 @@ impl Local {
 
     /// When a work item that fits, but is kept waiting, may start after all.
     pub fn deadline(&self) -> Option<Time> {
-        earliest([self.blocked.deadline(), self.pace.deadline(), self.retry_at, self.saving_ends_at()])
+        earliest([
+            self.blocked.deadline(),
+            self.pace.deadline(),
+            self.retry_at,
+            self.saving_ends_at(),
+            self.fullness.deadline(),
+        ])
     }
 
     /// A blocked task lends out its CPU.

@@ -125,6 +125,10 @@ impl SpillTargets {
         }
     }
 
+    pub fn close(&mut self, node: NodeId) {
+        self.spill_targets.remove(&node);
+    }
+
     fn end_visit(&mut self, task: TaskId) -> Option<(Visit, &mut SpillTarget)> {
         let visit = self.away.remove(&task)?;
         let spill_target = self.spill_targets.get_mut(&visit.spill_target)?;

@@ -1,6 +1,6 @@
 //! Work that must find the idle cores.
 
-use upwell_protocol::{Duration, NodeId, Placement};
+use upwell_protocol::{Counts, Duration, NodeId, Placement};
 use upwell_sim::workload::scenes::Scene;
 use upwell_sim::workload::{Function, FunctionId, Instruction::*, Library};
 use upwell_sim::{Detail, Fault, Promise, Setup, Simulation, audit, finish_work};
@@ -110,6 +110,32 @@ fn displaced_actors_spread_out_again_whatever_dies_as_they_move() {
             },
         );
     }
+}
+
+#[test]
+fn nodes_that_are_all_full_of_their_own_tasks_do_not_trade_them() {
+    const BURSTS: usize = 150;
+    let mut library = Library::default();
+    let task = library.add(Function::of([Compute(Duration::from_millis(2))]));
+    let producers = [12, 16, 20, 24].map(|size| {
+        let burst = |number: usize| {
+            let tasks = std::iter::repeat_n(Task(task.with(&[], &[]), Placement::Anywhere), size);
+            [BeginBatch].into_iter().chain(tasks).chain([EndBatch, Get((size * number..size * (number + 1)).collect())])
+        };
+        library.add(Function::of((0..BURSTS * 12 / size).flat_map(burst)))
+    });
+    play(
+        |seed| Setup { cpus_per_node: 1, ..Setup::plain(seed, producers.len()) },
+        &library,
+        |sim| {
+            producers.iter().enumerate().for_each(|(host, script)| _ = sim.start_driver(*script, host));
+            finish_work(sim)?;
+            let count = |of: fn(&Counts) -> u64| sim.statuses().map(|status| of(&status.counts)).sum::<u64>();
+            let (stayed, moved) = (count(|it| it.tasks_started_where_made), count(|it| it.tasks_started_for_others));
+            assert!(10 * moved < stayed, "{moved} moved, and {stayed} stayed");
+            Ok(())
+        },
+    );
 }
 
 #[test]

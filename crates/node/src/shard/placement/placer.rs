@@ -54,6 +54,8 @@ pub(crate) struct Placer {
     /// Large arguments that a task was sent to. A second task fetches one instead, or popular data would draw a crowd.
     followed: VecDeque<BlobId>,
     last_spread: Option<NodeId>,
+    /// The last shard that was told that this node is full, and when.
+    told_full: Option<(ShardId, Time)>,
     warned: BTreeSet<(CallerId, Resources)>,
     told_of_loans: BTreeSet<CallerId>,
     told_of_disks: BTreeSet<(NodeId, CallerId)>,
@@ -201,6 +203,9 @@ impl Placer {
                 shard_log.commit(cx, Record::Move { work_item: id, to: node.shard(), reason });
             }
             Destination::Node(_) if at_home => {
+                if work_item.last_move == Some(MoveReason::Spillback) && executor.worker_pool.local.is_full() {
+                    self.say_full(cx, id.owner());
+                }
                 executor.enqueue(cx.now, work_item, mobility_of(work_item, shard_log.shard))
             }
             Destination::Stranded if let Some(grace) = grace(cx, work_item) => {
@@ -223,6 +228,13 @@ impl Placer {
                 let failure = Failure::Unschedulable { function, reason, is_actor };
                 shard_log.commit(cx, Record::Fail { work_item: id, failure });
             }
+        }
+    }
+
+    /// Once for each batch of tasks.
+    fn say_full(&mut self, cx: &mut Context, to: ShardId) {
+        if self.told_full.replace((to, cx.now)) != Some((to, cx.now)) {
+            cx.send(to.home(), PlacementMessage::Full(to));
         }
     }
 

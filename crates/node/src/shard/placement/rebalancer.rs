@@ -64,7 +64,7 @@ fn can_move(shard_log: &ShardLog, work_item: &WorkItem) -> bool {
 
 fn is_shedding(executor: &Executor) -> bool {
     let local = &executor.worker_pool.local;
-    local.is_robbed() && local.load().strain.is_crowded
+    local.is_robbed() && local.crowded_cores().is_some()
 }
 
 impl Rebalancer {
@@ -115,7 +115,8 @@ impl Rebalancer {
         let since = |earlier: Option<Time>, holds: bool| holds.then_some(earlier.unwrap_or(cx.now));
         let is_slow = load.strain.is_starved || cx.view.slowness(cx.me()).is_some_and(|how| how.is_grave());
         self.slow_since = since(self.slow_since, is_slow);
-        self.overfull_since = since(self.overfull_since, load.strain.is_crowded || load.strain.owed_cpu > 0);
+        let is_crowded = executor.worker_pool.local.crowded_cores().is_some();
+        self.overfull_since = since(self.overfull_since, is_crowded || load.strain.owed_cpu > 0);
         self.staying.retain(|_, until| cx.now < *until);
 
         let mut shapes = BTreeMap::<Shape, usize>::new();

@@ -49,6 +49,7 @@ impl Executor {
                 self.worker_pool.await_worker(work_item);
             }
         }
+        self.worker_pool.local.poll_fullness(cx.now);
         for variables in self.worker_pool.poll_starts(cx.now) {
             cx.outbox.push(Output::StartWorker(variables));
         }
