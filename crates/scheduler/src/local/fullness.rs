@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn only_a_nodes_own_tasks_make_it_full_wherever_they_run() {
-        assert_eq!(after([(400, 800, 1.0), (800, 800, 0.5), (800, 800, 0.9)]), [false, false, true]);
+        assert_eq!(after([(400, 800, 1.0), (800, 800, 0.4), (800, 800, 0.9)]), [false, false, true]);
         assert_eq!(after([(4000, 400, 0.5), (800, 800, 0.53), (0, 800, 1.0)]), [true, true, false]);
     }
 
