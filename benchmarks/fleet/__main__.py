@@ -29,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
         help="tasks a second for each node, or 0 to measure only costs and the network (default: 750)",
     )
     add("--producers", type=int, default=5, help="on a node that has the mean rate (default: 5)")
+    add("--leg-s", type=float, default=5, help="a producer then hands over to a new task (default: 5)")
     add("--start-at", type=start_time, default=str(time.time() + 15), metavar="UNIX_TIME", help="(default: in 15 s)")
     add("--seconds", type=int, default=60, help="how long to measure (default: 60)")
     add("--expect-fault", action="store_true")

@@ -15,8 +15,6 @@ from . import histogram
 from .notes import Notes
 
 TASK_MS = 0.5
-# A producer hands over to its successor this often, so that no task's history grows with the run.
-LEG_S = 5.0
 HOT_SHARE_OF_NODES = 0.1
 
 SAMPLE = np.dtype([("due_s", "<f8"), ("returned_s", "<f8")])
@@ -30,6 +28,8 @@ class Timetable(NamedTuple):
     first_due_s: float
     per_s: float
     count: int
+    # A producer hands over to its successor this often.
+    leg_s: float
 
     def expected_total(self) -> int:
         return int(answer(self.seed, np.arange(self.count, dtype=np.int64)).sum())
@@ -77,7 +77,7 @@ def produce(notes: Notes, declared: bool, timetable: Timetable, first: int):
     overtakes an earlier one is timed late.
     """
     engine, task, producer = remotes(notes.engine, declared)
-    numbers = range(first, min(timetable.count, first + max(1, round(LEG_S * timetable.per_s))))
+    numbers = range(first, min(timetable.count, first + max(1, round(timetable.leg_s * timetable.per_s))))
     samples = np.zeros(len(numbers), SAMPLE)
     samples["due_s"] = timetable.first_due_s + np.array(numbers) / timetable.per_s
     refs, results = queue.SimpleQueue(), []

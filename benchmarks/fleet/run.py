@@ -24,6 +24,7 @@ class Plan:
     skewed: bool
     per_node: float
     producers: int
+    leg_s: float
     start_s: float
     seconds: int
     # Machines are to be lost, so overheads and costs are of the time before.
@@ -100,7 +101,7 @@ class Run:
         def timetable(node: str, per_s: float) -> rate.Timetable:
             first_due_s = plan.start_s - WARM_UP_S + rng.random() / per_s
             return rate.Timetable(
-                node, rng.randrange(10**6), first_due_s, per_s, round((WARM_UP_S + plan.seconds) * per_s)
+                node, rng.randrange(10**6), first_due_s, per_s, round((WARM_UP_S + plan.seconds) * per_s), plan.leg_s
             )
 
         def timetables(node: str, per_s: float) -> list[rate.Timetable]:

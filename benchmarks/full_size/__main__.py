@@ -8,7 +8,7 @@ from ..climb.host import Host
 from .faults import Timetable
 from .script import Script, Settings
 
-RATES = ["rate", "skewed-rate", "logged-rate", "skewed-logged-rate"]
+RATES = ["rate", "skewed-rate", "logged-rate", "skewed-logged-rate", "lasting-rate", "skewed-lasting-rate"]
 STEPS = ["network", "up", "calm", "declared", "up", "ordinary", "up", *RATES, "down"]
 
 

@@ -55,6 +55,8 @@ class Script:
 
     @property
     def steps(self) -> dict[str, Callable[[], dict]]:
+        logged = f"--per-node={self._settings.logged_rate}"
+        lasting = logged, "--producers=1", f"--leg-s={WARM_UP_S + self._settings.rate_s}"
         return {
             "network": self._network,
             "up": self._up,
@@ -63,8 +65,10 @@ class Script:
             "ordinary": self._main_job,
             "rate": lambda: self._rate("--declared", "--producers=1"),
             "skewed-rate": lambda: self._rate("--declared", "--producers=1", "--skewed"),
-            "logged-rate": lambda: self._rate(f"--per-node={self._settings.logged_rate}"),
-            "skewed-logged-rate": lambda: self._rate(f"--per-node={self._settings.logged_rate}", "--skewed"),
+            "logged-rate": lambda: self._rate(logged),
+            "skewed-logged-rate": lambda: self._rate(logged, "--skewed"),
+            "lasting-rate": lambda: self._rate(*lasting),
+            "skewed-lasting-rate": lambda: self._rate(*lasting, "--skewed"),
             "down": self._down,
         }
 
