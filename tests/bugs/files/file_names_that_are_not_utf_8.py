@@ -1,5 +1,5 @@
 # Bug F5900: fixed.
-"""An actor looks for, writes, appends to, renames and lists files whose names are in Latin-1, and then loses its worker.
+"""An actor looks for, writes, appends to, renames and lists files with names in Latin-1, and then loses its worker.
 Its first look raised a panic. Right: each file has each line once, and a name that cannot be encoded does not exist."""
 
 from harness import *
