@@ -36,7 +36,7 @@ BUILT_IN_METHODS: dict[str, Callable[..., Any]] = {
     "__ray_terminate__": _terminate,
 }
 
-_LATER_METHODS = {"_QueueActor": ("get", "put")}
+_LATER_METHODS = {"_QueueActor": ("get", "put", "empty", "full")}
 """What our own actors have gained since their first release. A replay compares interfaces, so these are left out."""
 
 
