@@ -75,7 +75,6 @@ class Loop(asyncio.SelectorEventLoop):
     _ssock: Any
     _csock: Any
     _default_executor: Any
-    _write_to_self: Callable[[], None]
 
     def __init__(self, group: str, size: int, logical_thread: LogicalThread) -> None:
         self.group = group
@@ -103,6 +102,10 @@ class Loop(asyncio.SelectorEventLoop):
         if self.call and sys._getframe(_DEPTH_OF_GATHER).f_code is asyncio.gather.__code__:
             self.call.gathered[coroutine] = task
         return task
+
+    def _write_to_self(self) -> None:
+        if not self.mailbox.ring():
+            super()._write_to_self()  # type: ignore[misc]
 
     def time(self) -> float:
         return self._as_before(self.logical_thread.turns.script.now())

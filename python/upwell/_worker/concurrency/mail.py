@@ -5,6 +5,7 @@ Between its waits a loop is deterministic. So it is enough to record what each w
 
 from __future__ import annotations
 
+import _thread
 import asyncio
 import collections
 import functools
@@ -16,7 +17,7 @@ from typing import Any
 
 from upwell._core import ref_futures
 from upwell._worker.concurrency import datagrams
-from upwell._worker.concurrency.logical_threads import LogicalThread
+from upwell._worker.concurrency.logical_threads import LogicalThread, lock_for_real, unlock_for_real
 from upwell._worker.concurrency.precedence import Mark
 from upwell._worker.concurrency.schedule import MAIL
 from upwell._worker.concurrency.transports import Connections
@@ -54,6 +55,8 @@ class Mailbox(selectors.DefaultSelector):
         self._is_awaited = False
         self._precedence = logical_thread.turns.script.precedence
         self._is_holding = False
+        self._alarm = _thread.allocate_lock()
+        lock_for_real(self._alarm)
 
     def __bool__(self) -> bool:
         return bool(self._calls or self._callbacks or self.connections.open or len(self.get_map()) > 1)
@@ -83,6 +86,21 @@ class Mailbox(selectors.DefaultSelector):
                 self._logical_thread.wake()
         return self.is_idle
 
+    def ring(self) -> bool:
+        """For any thread. Returns whether that is sure to wake the loop."""
+        try:  # noqa: SIM105
+            unlock_for_real(self._alarm)
+        except RuntimeError:  # It has been rung already.
+            pass
+        return self.registered == 1
+
+    def _sleep(self, timeout: float | None) -> Events:
+        """A write to asyncio's own socket would wait at the output gate, so a lock serves while that is all it has."""
+        if self.registered > 1:
+            return super().select(timeout)
+        lock_for_real(self._alarm, True, -1 if timeout is None else timeout)
+        return []
+
     def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
         key = super().register(fileobj, events, data)
         self._numbers[key.fd], self.registered = self.registered, self.registered + 1
@@ -109,7 +127,7 @@ class Mailbox(selectors.DefaultSelector):
             self.is_idle = True
             if not self._next_call() and not self._callbacks and not self.connections.news:
                 timeout = min(timeout or _HOLD_TICK_S, _HOLD_TICK_S) if self._is_holding else timeout
-                events = logical_thread.step_out(functools.partial(super().select, timeout))
+                events = logical_thread.step_out(functools.partial(self._sleep, timeout))
             self.is_idle = False
         if events is None:
             logical_thread.hand_over_as_before()
