@@ -87,6 +87,7 @@ class Tasks:
         if self._snapshots.cuts.task and (has_inherited or self._library.inherits_deeper(loaded)):
             nondeterminism.trace("Noise: what earlier tasks may have left in this worker")
             self._snapshots.cuts.begin(is_needed=True, lasts=False)
+            self._snapshots.cuts.overhead.cause = "it may use what an earlier task has left in a global or a cache"
             races.note_inheritance()
 
     def end(self, run: Run) -> None:
