@@ -300,3 +300,34 @@ def test_its_driver_is_told_why_an_actor_spends_its_time_on_snapshots(trace, own
     assert len(warnings) == 1
     assert re.match(r"The actor Noisy spends \d+% of its time on snapshots, since it does what cannot be", warnings[0])
     assert re.search(r"Time in snapshots\n  \d+% The actor Noisy", own_cluster.command("top", "--once"))
+
+
+ODD_SCRIPT = """
+import os, sys, tempfile
+import upwell
+
+upwell.init()
+book, count = upwell.get_actor("book", namespace="escapes"), 0
+with tempfile.TemporaryDirectory() as scratch:
+    with open(scratch + "/seed", "w") as file:
+        file.write("seed")
+    value = str(id(object()))
+    while count % 50 or not os.path.exists(sys.argv[1]):
+        count, before = count + 1, value
+        value = str(hash((before, open(scratch + "/seed").read())))
+        upwell.get(book.add.remote((count, before, value)))
+"""
+
+
+def test_one_unrecorded_operation_gives_a_script_cuts_only_until_a_savepoint(trace, own_cluster, tmp_path):
+    book = Book.options(name="book").remote()
+    get(book.read.remote())
+    (script := tmp_path / "script.py").write_text(ODD_SCRIPT)
+    job = own_cluster.command("submit", str(script), str(stop := tmp_path / "stop")).strip()
+    until(lambda: "Cuts end" in trace())
+    enough = len(get(book.read.remote())) + 100
+    until(lambda: len(get(book.read.remote())) > enough)
+    until(lambda: kill_script(own_cluster))
+    stop.touch()
+    own_cluster.command("wait", job)
+    assert_whole(get(book.read.remote()))

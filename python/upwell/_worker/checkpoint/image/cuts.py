@@ -199,6 +199,10 @@ class Cuts:
         if not Nondeterminism.has_net():
             escapes.note("its machine cannot intercept system calls", lasts=True)
 
+    def await_calm(self) -> None:
+        """From now on an image may end them."""
+        self._calm = self._calm or Calm()
+
     def begin_for_escape(self, cause: str, *, lasts: bool) -> None:
         """The gate closes at once, so that no later turn enters the log without a cut."""
         with self._switch:

@@ -360,7 +360,10 @@ class Snapshotter:
         if self.obstacle() or Recorder.is_replaying():
             return None
         if self.cuts.cover_outputs():
-            return self.cuts.begin(is_needed=True, lasts=task is None)
+            if process.is_script:  # Its next savepoint ends them, unless more has been noted by then.
+                self.cuts.await_calm()
+                Nondeterminism.take()
+            return self.cuts.begin(is_needed=True, lasts=not is_task_or_script())
         if time.monotonic() < self._nondeterminism_waits_until_s or (actor and not actor.has_images_with_replies()):
             return self.cuts.begin()
         if is_task_or_script() and Nondeterminism.must_read_afresh():
@@ -370,7 +373,7 @@ class Snapshotter:
         self._is_for_nondeterminism, began_s = True, time.monotonic()
         try:
             if scratch.is_in_use(run) or not self._take_clear_of_nondeterminism(run):
-                self.cuts.begin()
+                self.cuts.begin(lasts=not process.is_script)
                 Nondeterminism.note()
                 if has_drawn:
                     Nondeterminism.take_for_draw()
@@ -467,7 +470,7 @@ class Snapshotter:
         first_after_s = 0 if is_chosen else _FIRST_BETWEEN_CALLS_S if is_marked else _FIRST_IN_A_STEP_S
         with _unwatched(), signals.deferred(), unrecorded():
             is_due = self._is_due(first_after_s, has_history=self.capturer.made != self._made, is_pressing=is_marked)
-            is_due = is_due or ((process.is_script or not actor) and self._would_end_cuts())
+            is_due = is_due or ((not actor or bool(process.is_script and actor.background)) and self._would_end_cuts())
             if actor and not (self._is_busy() or CoveredChanges.was_covered()) and self.locked_files.has_let_go():
                 is_due = actor.has_images_with_replies()  # An earlier image would undo what others write from now on.
         if TaskTurns.are_on():
