@@ -3,11 +3,13 @@
 import asyncio
 import os
 import random
+import re
 import signal
 import threading
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import upwell
@@ -173,3 +175,35 @@ def test_a_program_that_runs_ahead_has_them_too(own_cluster, tmp_path):
     upwell.init(own_cluster.address, run_ahead=True)
     racer = Racer.remote(ledger := Ledger.remote())
     assert race_amid(lambda _: upwell.kill(racer, no_restart=False) or 1, racer, ledger) >= 1
+
+
+@remote(num_cpus=0)
+class Sparse:
+    def __init__(self):
+        self.array = np.ones(1 << 22)
+        self.first_huge_kb = int(re.search(r"AnonHugePages: +(\d+)", Path("/proc/self/smaps_rollup").read_text())[1])
+
+    def add(self, place):
+        self.array[place * 70_001 % len(self.array)] += id(object()) % 997 + 1
+        return self.array.sum()
+
+    def huge_kb(self):
+        """Cuts split them."""
+        return self.first_huge_kb
+
+
+def may_have_huge_pages():
+    is_allowed = "THP_enabled:\t1" in Path("/proc/self/status").read_text()
+    return is_allowed and "[never]" not in Path("/sys/kernel/mm/transparent_hugepage/enabled").read_text()
+
+
+def test_an_array_has_huge_pages_and_comes_back_whole(own_cluster):
+    own_cluster.up(3, 1)
+    upwell.init(own_cluster.address)
+    actor = Sparse.options(max_concurrency=2).remote()
+    for first in 0, 20, 40:
+        total = [get(actor.add.remote(place)) for place in range(first, first + 20)][-1]
+        if first == 0 and may_have_huge_pages():
+            assert get(actor.huge_kb.remote()) > 0
+        upwell.kill(actor, no_restart=False)
+        assert get(actor.__ray_call__.remote(lambda self: self.array.sum())) == total

@@ -103,6 +103,16 @@ mod _native {
         tracing::Tracer,
     };
 
+    /// As it is loaded, the allocator turns huge pages off for the whole process and its children. From Linux 6.18 on,
+    /// memory that asks for them can still have them, as NumPy's large arrays do.
+    #[pymodule_init]
+    fn allow_advised_huge_pages(_module: &Bound<PyModule>) -> PyResult<()> {
+        const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+        // SAFETY: it only sets a flag of the process.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, EXCEPT_ADVISED, 0_u64, 0_u64) };
+        Ok(())
+    }
+
     #[pyfunction]
     fn main(py: Python, argv: Vec<OsString>, launcher: PathBuf) -> PyResult<i32> {
         let executable = py.import("sys")?.getattr("executable")?.extract()?;
