@@ -64,6 +64,10 @@ impl Drop for Permit {
     }
 }
 
+pub fn has_permit() -> bool {
+    is_pythons_thread() && PERMITS.get() > 0
+}
+
 /// A [`Permit`] for a block of Python.
 #[pyclass(frozen, module = "upwell._native")]
 pub struct Borrowing;

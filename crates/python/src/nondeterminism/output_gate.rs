@@ -128,8 +128,9 @@ pub fn hold_for_lead(showing: Showing) {
     if matches!(showing, Showing::Print | Showing::Send) && worker.has_news_for_lone_node() {
         worker.send_news();
     }
-    // The threads that save the process would wait for themselves, and a handler cannot give up the interpreter.
-    if !upwell_client::is_checkpointing() && !upwell_interpose::is_in_handler() {
+    // A thread that a cut may wait for would wait for itself, and a handler cannot give up the interpreter.
+    let is_saving = upwell_client::is_checkpointing() || files::loans::has_permit();
+    if !is_saving && !upwell_interpose::is_in_handler() {
         worker.await_cut_for_lead(&cutting::InSyscall, showing != Showing::Print);
     }
     match showing {
