@@ -1,5 +1,6 @@
 """A task that keeps making calls beside its threads needs no cuts, and its races are replayed as they first went."""
 
+import _thread
 import contextlib
 import hashlib
 import queue
@@ -94,6 +95,18 @@ def by_brief_threads(race):
         lone.join()
 
 
+def beside_a_bare_thread(race):
+    """That takes no turns, though it is nearly always asleep."""
+
+    def tick():
+        while not race.is_over:
+            time.sleep(0.05)
+            race.ticks += 1000
+
+    _thread.start_new_thread(tick, ())
+    by_pool(race)
+
+
 @remote(num_cpus=0)
 def run_race(style, book):
     def tick():
@@ -166,3 +179,14 @@ def test_no_row_is_lost_or_repeated_through_kills_without_cuts(trace, own_cluste
     last, rows = get(done), get(referee.read.remote())
     assert_whole(rows)
     assert max(rows)[::2] == last
+
+
+def test_a_thread_that_takes_no_turns_keeps_the_cuts(trace, own_cluster):  # noqa: F811
+    referee = Referee.remote()
+    done = run_race.options(max_retries=-1).remote(beside_a_bare_thread, referee)
+    until(lambda: get(referee.count.remote()) >= 400)
+    kill_racer(own_cluster)
+    referee.give.remote("stop")
+    get(done)
+    assert_whole(get(referee.read.remote()))
+    assert "Cuts end" not in trace()

@@ -103,12 +103,14 @@ class Gatherer:
             TaskTurns.thaw()
 
     def _is_at_rest(self) -> bool:
-        """A thread that sleeps will ask for a turn as it wakes."""
+        """A thread that sleeps will ask for a turn as it wakes, if it is one of this task's input streams."""
         tops = current_frames()
         del tops[threading.get_ident()]
         if (waiting := TaskTurns.at_rest()) is None:
             return False
-        self.parked = waiting + [ident for ident, top in tops.items() if clocks.is_programs_sleep(top)]
+        step = self._cuts.task and self._cuts.task.id
+        own = {it.ident for it in threading.enumerate() if vars(it).get("upwell_step", b"") == step}
+        self.parked = waiting + [ident for ident, top in tops.items() if ident in own and clocks.is_programs_sleep(top)]
         return not _has_futures() and tops.keys() <= {*self.parked, self._cuts.ident}
 
 
