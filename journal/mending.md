@@ -25,4 +25,35 @@ The asking goes to one shard, at half a question a second for each busy worker. 
 
 Functions get their new code in place, by what [`upwell replay`](replay-under-a-debugger.md) uses. The script tells which of its functions it has waited in, and an edit of any of those is refused, since a running frame keeps its code.
 
+## An error in the script
+
+Half of a training loop is in its script: the logging, the schedule, the reading of results. At first an error there could only be looked at, since the frames had unwound.
+
+| Option | Why not |
+|---|---|
+| Go on from the traceback's frames | Their iterators went with the value stack, and each `with` and `finally` has run: the log is closed |
+| Restore the last image, and replay with the new code | The running frames come back with the old code, and the edit would change calls that have been answered |
+| A tracer that jumps | Python allows no jump from an exception, and the frame keeps its code |
+| **Compile the script so that a function can be handed over** | Chosen. It needs no knowledge of bytecode, and the same rewriting runs on Python 3.10 to 3.14 |
+
+With `--pause-on-error`, the script's own statements and each of the user's functions that submits, gets or waits have a handler around each statement. Their variables are cells, each loop's iterator is a variable, and each `with` is an `ExitStack`. The handler pauses before anything has unwound.
+Given an answer, it compiles *the rest of the function* from the edited source, as a closure over the same cells, so functions that the old frame has made still share its variables. The old frame then leaves without running its exits, and calls the rest.
+
+Other functions unwind as usual, and the statement that called them begins again. That keeps pauses out of what Python itself catches, as in `hasattr`, and keeps a tight loop's variables fast.
+No statement begins again if the error has come through a function that had waited, or through a generator: `Trainer().fit()` would begin the training anew. The first version did that with a module of a `working_dir`, which it had not rewritten.
+
+`tests/test_reentry.py` fails each statement of a program of nested loops, `with`s and closures in turn, and compares all that it does with a run that has no error.
+
+**Left out.** A function that calls the one which has raised keeps its code, so an edit to it is refused. So is an edit to the script's loop while it is a *call* that has paused. A library that would have caught the error, as one that retries does, is not seen, and the job pauses in vain.
+
+## What its first user met
+
+| Seen | Cause, and cure |
+|---|---|
+| `get(timeout=4)` of a paused call ended the script | A timeout during which the job was paused now begins again |
+| A task that nobody read was paused as its job ended, and kept its core for good | The job's shard leaves a note of the end, and the error goes through |
+| An actor's second thread ran the old code, 7 times of 9 on a crowded machine | The edits counted as taken while the first was still applying them |
+| An answer that came while the step was being recovered was lost | The replay counted the answers afresh. The count is now an input |
+| `--reload` of one line took 6.9 s of CPU time in a project of 300 modules, and 51 s with 3,000 | It parsed every module, to look for uses of edited variables. Now only those that have such a word |
+
 **What it costs.** In one run on a crowded machine, `resume --reload` took 0.76 s of CPU time for 20 modules of 50 functions, and 1.28 s for 200. The job had ended 2.6 s later in both. With `--pause-on-error` an empty call took its worker 241 and 356 µs in two runs, and without it 232 and 351.

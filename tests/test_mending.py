@@ -175,12 +175,13 @@ def test_a_file_can_mend_an_actors_state_or_save_it_after_the_script_has_raised(
                 self.steps += 1
                 return self.steps
 
-        def main():
+        def steps():
             learner = Learner.remote()
-            print(ray.get(learner.step.remote()))
-            print(undefined)
+            yield ray.get(learner.step.remote())
+            yield undefined
 
-        main()
+        for step in steps():
+            print(step)
     """
     files = {"job.py": source, "mend.py": "self.steps = 6", "save.py": "print('saved', ray.get(learner.step.remote()))"}
     write_files(tmp_path, files)

@@ -162,7 +162,7 @@ def test_a_folder_with_other_files_is_left_alone(allocate, tmp_path):
 
 @pytest.mark.heavy
 @pytest.mark.timeout(900)
-def test_ppo_learns_through_a_death_a_preemption_and_a_bug_with_each_sample_and_point_once(allocate, tmp_path):
+def test_ppo_learns_through_deaths_a_preemption_and_two_bugs_with_each_sample_and_point_once(allocate, tmp_path):
     import torch
     from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
@@ -170,6 +170,8 @@ def test_ppo_learns_through_a_death_a_preemption_and_a_bug_with_each_sample_and_
     sound, first_line = (project / "workers.py").read_text(), '        parts = [fragment["steps"]'
     planted = sound.replace(first_line, f"        assert self.updates < 20 or self.decay\n{first_line}")
     (project / "workers.py").write_text(planted)
+    script, logging = (project / "train.py").read_text(), "        for name, value in figures.items():"
+    (project / "train.py").write_text(script.replace(logging, f"        assert update < 25 or best\n{logging}"))
     sizes = "--env InvertedPendulum-v5 --updates 30 --simulators 2 --envs 16 --horizon 32 --evaluate-every 5"
     words = "--name", "ppo-3", "--pause-on-error", "ppo/train.py", "--out", tmp_path / "out", *sizes.split()
 
@@ -181,14 +183,17 @@ def test_ppo_learns_through_a_death_a_preemption_and_a_bug_with_each_sample_and_
     tasks, output = allocate(3, *words, cpus=2)
     await_line("update 5:")
     signal_trees(psutil.Process(tasks[1].pid).children(), signal.SIGKILL)
-    await_line("update 12:")
+    await_line("update 8:")
+    signal_all(tasks[2:], signal.SIGKILL)
+    await_line("update 14:")
     signal_all(tasks, signal.SIGTERM)
-    assert statuses_of(tasks) == [os.EX_TEMPFAIL, 0, 0]
+    assert statuses_of(tasks) == [os.EX_TEMPFAIL, 0, -signal.SIGKILL]
     tasks, output = allocate(2, *words, cpus=3)
-    await_line("paused: Learner.update raised AttributeError")
-    (project / "workers.py").write_text(sound)
-    resumed = run_upwell("resume", "ppo-3", "--reload", "--address", (tmp_path / "run/address").read_text())
-    assert resumed.returncode == 0, resumed.stderr
+    for who, file, text in ("Learner.update", "workers.py", sound), ("the script", "train.py", script):
+        await_line(f"paused: {who} raised")
+        (project / file).write_text(text)
+        resumed = run_upwell("resume", "ppo-3", "--reload", "--address", (tmp_path / "run/address").read_text())
+        assert resumed.returncode == 0, resumed.stderr
     await_line("done: 30720 samples")
     assert statuses_of(tasks) == [0, 0]
 

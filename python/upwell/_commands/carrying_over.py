@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import ast
 import builtins
+import contextlib
 import inspect
 from collections.abc import Iterable, Iterator
 from types import CodeType
 
+from upwell._commands.reentry import places
+from upwell._core.pauses import Place
 from upwell._worker.steps import edited_file
 
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
@@ -16,8 +19,13 @@ _CONSTRUCTORS = "__init__", "__new__", "__post_init__"
 _KINDS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
-def obstacles_in(before: bytes, source: bytes, *, is_script: bool, running: set[str]) -> list[str]:
-    """`running` has the qualified names of its functions that may be on the script's stack."""
+def obstacles_in(
+    before: bytes, source: bytes, *, is_script: bool, running: set[str], place: Place | None = None
+) -> list[str]:
+    """`running` has the qualified names of its functions that may be on the script's stack. `place` is where the
+    script has raised, if that is in this file."""
+    if place:
+        running = running - {".".join(place.names), *place.names[-1:]}
     old, new = ast.parse(before), ast.parse(source)
     was, now = dict(_definitions_in(old.body)), dict(_definitions_in(new.body))
     found = [it for name in was if name in now for it in _of_definition(name, was[name], now[name], running)]
@@ -27,7 +35,10 @@ def obstacles_in(before: bytes, source: bytes, *, is_script: bool, running: set[
         if name.rpartition(".")[2] in _CONSTRUCTORS and (used := changed & edited_file.names_read_in(node)):
             found.append(f"{min(used)}: {name} has used its former value")
     if is_script:
-        found += _of_script(old, new, was, now)
+        found += _of_script(new, was, now)
+    if is_script and not (place and not place.names):
+        found += _of_statements(old, new)
+    found += _of_place(place, source) if place else ()
     return list(dict.fromkeys(found))
 
 
@@ -83,15 +94,33 @@ def _of_code(old: CodeType, new: CodeType) -> Iterator[str]:
                 yield f"{name}: it has come to use `super()` or another function's variable, or has ceased to"
 
 
-def _of_script(
-    old: ast.Module, new: ast.Module, was: dict[str, _Definition], now: dict[str, _Definition]
-) -> Iterator[str]:
-    """Its functions travel with those of its globals that they had named."""
+def _of_place(place: Place, source: bytes) -> list[str]:
+    try:
+        old, new = (places.scope_of(places.parse(it), place.names) for it in (place.source, source))
+        return places.follow(old, new, place.path)[1]
+    except places.LostError as why:
+        return [str(why)]
+
+
+def passed_part(place: Place, source: bytes) -> bytes:
+    """Of a script that has raised among its own statements: those that have ended."""
+    old, new = places.parse(place.source), places.parse(source)
+    with contextlib.suppress(places.LostError, IndexError):
+        (_, index), *_ = places.follow(old, new, place.path)[0]
+        return b"".join(source.splitlines(keepends=True)[: new.body[index].lineno - 1])
+    return source
+
+
+def _of_statements(old: ast.Module, new: ast.Module) -> Iterator[str]:
     statements = _own_statements(old), _own_statements(new)
     former = set(map(ast.dump, statements[0]))
     if _differ(*statements):
         line = next((f"line {it.lineno}" for it in statements[1] if ast.dump(it) not in former), "a line that is gone")
         yield f"{line}: the script's own statements are not run again"
+
+
+def _of_script(new: ast.Module, was: dict[str, _Definition], now: dict[str, _Definition]) -> Iterator[str]:
+    """Its functions travel with those of its globals that they had named."""
     bound = edited_file.names_in(new.body)
     repeatable = edited_file.names_in(plain := edited_file.repeatable_in(new)) | set(vars(builtins))
     for name, node in now.items():

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from upwell._core.pauses import Handler
 
 _ENGINES = "ray", "upwell"
-_READERS = {"result", "get_next", "get_next_unordered", "map", "map_unordered", "progress", "as_completed"}
+READERS = {"result", "get_next", "get_next_unordered", "map", "map_unordered", "progress", "as_completed"}
 """Of futures and pools."""
 _ANY = {"BaseException", "Exception", "RayError", "RayTaskError"}
 _EXITS = {"exit", "_exit", "abort"}
@@ -36,27 +36,43 @@ def handlers_in(sources: dict[str, bytes]) -> dict[str, Handler]:
     return found
 
 
+def catchers_in(source: bytes | str) -> list[tuple[str, range, set[str] | None]]:
+    """Each that goes on after an error: the name of its function, its lines, and its classes unless it takes any."""
+
+    def within(node: ast.AST, scope: str) -> Iterator[tuple[str, range, set[str] | None]]:
+        for _, body, classes in _guards_of(node):
+            yield scope, range(body[0].lineno, (body[-1].end_lineno or 0) + 1), None if classes & _ANY else classes
+        for child in ast.iter_child_nodes(node):
+            yield from within(child, node.name if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) else scope)
+
+    return list(within(ast.parse(source), "<module>"))
+
+
+def has_get(node: ast.AST) -> bool:
+    return any(isinstance(it, ast.Call) and _is_get(it) for it in ast.walk(node))
+
+
 def _guards_of(node: ast.AST) -> Iterator[tuple[int, list[ast.stmt], set[str]]]:
     if isinstance(node, ast.Try):
         for clause in node.handlers:
             last = clause.body[-1]
-            is_exit = isinstance(last, ast.Expr) and isinstance(last.value, ast.Call) and _name(last.value) in _EXITS
+            is_exit = isinstance(last, ast.Expr) and isinstance(last.value, ast.Call) and name_of(last.value) in _EXITS
             if not (isinstance(last, ast.Raise) or is_exit):
                 yield clause.lineno, node.body, _class_names([clause.type] if clause.type else [])
     elif isinstance(node, ast.With | ast.AsyncWith):
         for manager in (item.context_expr for item in node.items):
-            if isinstance(manager, ast.Call) and _name(manager) in ("suppress", "raises"):
+            if isinstance(manager, ast.Call) and name_of(manager) in ("suppress", "raises"):
                 yield node.lineno, node.body, _class_names(manager.args)
 
 
 def _class_names(nodes: list[ast.expr]) -> set[str]:
     """A constant that holds some, as `RETRIABLE` would, may hold any."""
     parts = [part for node in nodes for part in (node.elts if isinstance(node, ast.Tuple) else [node])]
-    names = {_name(part) for part in parts}
+    names = {name_of(part) for part in parts}
     return names if names and not any(not name or name.isupper() for name in names) else {"Exception"}
 
 
-def _name(node: ast.expr) -> str:
+def name_of(node: ast.expr) -> str:
     """The last, of a dotted one or of what is called."""
     node = node.func if isinstance(node, ast.Call) else node
     return node.attr if isinstance(node, ast.Attribute) else getattr(node, "id", "")
@@ -65,7 +81,7 @@ def _name(node: ast.expr) -> str:
 def _readers_among(nodes: list[ast.AST]) -> set[str]:
     """The names of the functions that get results, however indirectly."""
     functions = [node for node in nodes if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)]
-    readers = set(_READERS)
+    readers = set(READERS)
     while more := {it.name for it in functions if it.name not in readers and any(_reads_in(it.body, readers))}:
         readers |= more
     return readers
@@ -78,12 +94,12 @@ def _reads_in(body: Iterable[ast.stmt], readers: set[str]) -> Iterator[ast.expr]
 
 
 def _is_get(call: ast.Call) -> bool:
-    return _name(call) == "get" and (isinstance(call.func, ast.Name) or ast.unparse(call.func).startswith(_ENGINES))
+    return name_of(call) == "get" and (isinstance(call.func, ast.Name) or ast.unparse(call.func).startswith(_ENGINES))
 
 
 def _is_reader(call: ast.Call, readers: set[str]) -> bool:
     """Not the built-in `map`, nor a dict's `get` for the sake of a function with that name."""
-    name = _name(call)
+    name = name_of(call)
     return name in readers and name != "get" and (name != "map" or isinstance(call.func, ast.Attribute))
 
 
@@ -105,4 +121,4 @@ def _callee(node: ast.expr | None) -> str:
         if any(keyword.arg in ("name", None) for keyword in target.keywords):
             return ""
         target = target.func.value
-    return "" if isinstance(target, ast.Call) else _name(target)
+    return "" if isinstance(target, ast.Call) else name_of(target)

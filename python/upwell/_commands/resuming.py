@@ -17,7 +17,7 @@ import upwell
 from upwell._commands import carrying_over, handled_errors
 from upwell._commands.projects import Project, Refusal
 from upwell._core import archives, pauses
-from upwell._core.pauses import Answer, Edit, Notes, Plan
+from upwell._core.pauses import Answer, Edit, Notes, Place, Plan
 from upwell._core.process import Package, Sources, attached
 from upwell._core.sources import importer, layers, ownership
 from upwell._worker.steps import edited_file
@@ -54,16 +54,17 @@ def resume(driver: str, result: str, verb: str, argument: str = "") -> int:
         raise Refusal("that job was not submitted with --pause-on-error")
     if not (waiting := notes.pauses(len(answers))):
         raise Refusal("that job is not paused")
-    if verb not in ("run", "raise") and any(why.startswith(pauses.SCRIPT) for why in waiting):
+    place = notes.place(len(answers))
+    if verb not in ("run", "raise") and not place and any(why.startswith(pauses.SCRIPT) for why in waiting):
         raise Refusal(
-            "the script itself has raised, and its functions cannot be entered again. `--run FILE` runs a file with "
-            "its variables, which can save what its actors have, and `--raise` ends it. The job stays paused"
+            "the script has raised where it cannot be entered again. `--run FILE` runs a file with its variables, "
+            "which can save what its actors have, and `--raise` ends it. The job stays paused"
         )
     if verb == "run":
         answer = Answer(verb, code=(os.path.abspath(argument), source := Path(argument).read_bytes()))
         ast.parse(source, argument)
     elif verb in ("reload", "force"):
-        answer = Answer("retry", _edits(plan, answers, notes.waiters(), argument, is_forced=verb == "force"))
+        answer = Answer("retry", _edits(plan, answers, notes.waiters(), place, argument, is_forced=verb == "force"))
     else:
         answer = Answer(verb)
     if (standing := notes.answer(len(answers) + 1, answer)) != answer:
@@ -81,7 +82,13 @@ def resume(driver: str, result: str, verb: str, argument: str = "") -> int:
 
 
 def _edits(
-    plan: Plan, answers: list[Answer], waiters: set[tuple[str, str]], folder: str, *, is_forced: bool
+    plan: Plan,
+    answers: list[Answer],
+    waiters: set[tuple[str, str]],
+    place: Place | None,
+    folder: str,
+    *,
+    is_forced: bool,
 ) -> dict[str, Edit]:
     place_of = _Places(plan, folder)
     had = _as_submitted(plan) | {file: edit.source for answer in answers for file, edit in answer.edits.items()}
@@ -102,10 +109,20 @@ def _edits(
             raise Refusal(f"{place_of(file)} does not compile: {error}. The job stays paused") from None
         if edited_file.parses(before):
             running = {name for path, name in waiters if _is_copy_of(file, path, plan)}
-            found = carrying_over.obstacles_in(before, source, is_script=file == plan.script, running=running)
+            here = place if place and _is_copy_of(file, place.file, plan) else None
+            found = carrying_over.obstacles_in(
+                before, source, is_script=file == plan.script, running=running, place=here
+            )
             obstacles += [f"{file}: {it}" for it in found]
     if edits:
-        code = {file: (had.get(file, b""), data) for file, data in now.items() if file.endswith(".py") or file in edits}
+        code = {
+            file: (had.get(file, b""), data)
+            for file, data in now.items()
+            if file.endswith(".py") or file == plan.script
+        }
+        if place and not place.names:
+            before, source = (carrying_over.passed_part(place, it) for it in code[plan.script])
+            code[plan.script] = before, source
         obstacles += edited_file.stale_uses(code)
     if obstacles and not is_forced:
         listed = "".join(f"\n  {it}" for it in obstacles)

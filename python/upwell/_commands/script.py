@@ -30,6 +30,7 @@ from upwell._core.errors import user_traceback
 from upwell._core.high_descriptors import FIRST_OF_ENGINE
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
+from upwell._core.sources import importer
 from upwell._decorator import remote
 from upwell._driver.ending import before_exit
 from upwell._native import JobNotes, Leftovers, Recorder, Spooler, TaskContext
@@ -449,7 +450,11 @@ def _execute(path: str, source: str, argv: list[str], entry: Entry | None, names
             namespace.update(__file__=path, __builtins__=builtins)
             # This machine may have no such file, or another version of it.
             linecache.cache[path] = len(source), None, source.splitlines(keepends=True), path
-            _names_in_use.update(_names_in_functions(code := compile(source, path, "exec", dont_inherit=True)))
+            if process.mender:
+                from upwell._commands.reentry import holding
+
+                holding.begin(path)
+            _names_in_use.update(_names_in_functions(code := importer.compiled(source, path)))
             exec(code, namespace)
         except SystemExit:
             raise

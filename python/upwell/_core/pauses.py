@@ -15,7 +15,8 @@ from upwell._native import Failure, Session
 
 SCRIPT = "the script"
 """What has raised, if no task or call has."""
-_PLAN, _PAUSE, _ANSWER, _WAITER, _ENDED = "<plan>", "<pause>", "<answer>", "<waiter>", "<ended>"
+_PLAN, _PAUSE, _ANSWER, _WAITER = "<plan>", "<pause>", "<answer>", "<waiter>"
+_PLACE, _ENDED = "<place>", "<ended>"
 
 
 class Handler(NamedTuple):
@@ -39,6 +40,21 @@ class Plan(NamedTuple):
     handlers: list[Handler]
     job: str
     """Its name, or else its driver's ID."""
+
+
+Path = tuple[tuple[str, int], ...]
+"""Leads to a statement: for each block on the way, its field in the syntax tree, and an index in that."""
+
+
+class Place(NamedTuple):
+    """From which a script that has raised can go on."""
+
+    file: str
+    """As its process has it."""
+    source: bytes | str
+    names: tuple[str, ...]
+    """Of the function, after those of the definitions that it lies in. Empty for the script's own statements."""
+    path: Path
 
 
 class Edit(NamedTuple):
@@ -78,6 +94,10 @@ class Notes:
         """Why each is waiting that has had so many answers."""
         prefix = f"{_PAUSE}{answers:06}"
         return [key.removeprefix(prefix) for key in self._offer(prefix, None)]
+
+    def place(self, answers: int, own: Place | None = None) -> Place | None:
+        """Of the script's pause after so many answers."""
+        return next(map(_unpacked, self._offer(f"{_PLACE}{answers:06}", own and _packed(own)).values()), None)
 
     def has_ended(self) -> bool:
         """The job's shard leaves this note."""

@@ -52,6 +52,8 @@ choose: Callable[[str, str, Manner], bytes | None] | None = None
 """Given a module's name and file, returns the source to use in place of the disk's. Drivers and workers differ."""
 on_load: Callable[[str, str, bytes, Manner], None] | None = None
 """Is given the name, the file and the source."""
+compile_own: Callable[[bytes | str, str], CodeType] | None = None
+"""Takes the compiler's place for the user's sources, and is given one with its file."""
 revised: Callable[[], dict[str, bytes]] = dict
 """Gives this worker's sources of those modules of its `runtime_env` that have several, by their files."""
 given_path: set[str] = set()
@@ -104,6 +106,10 @@ def kept_source(file: str) -> bytes | None:
     return zlib.decompress(packed) if (packed := kept.files.get(file)) else None
 
 
+def compiled(source: bytes | str, file: str) -> CodeType:
+    return compile_own(source, file) if compile_own else compile(source, file, "exec", dont_inherit=True)
+
+
 def source_of(file: str) -> bytes | None:
     """As this process has it, or would have it."""
     source = loaded.get(file, kept_source(file))
@@ -151,16 +157,18 @@ def watch() -> None:
     def get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
         file = absolute(str(self.path))
         if type(self).get_data is not SourceFileLoader.get_data or not _is_own(self.name, file):
+            if compile_own and ownership.is_unpacked(file):
+                return compile_own(self.get_data(self.path), self.path)
             return real(self, fullname)
         manner, present = _manner_of(self.name, sys._getframe(1)), read(file)
         chosen = choose(self.name, file, manner) if choose else None
         if (source := present if chosen is None else chosen) is None:
             return real(self, fullname)
-        code = None
-        if source == present and _may_use_cache(file):  # Python may have compiled it already.
+        code = compile_own(source, self.path) if compile_own else None
+        if code is None and source == present and _may_use_cache(file):  # Python may have compiled it already.
             with contextlib.suppress(OSError):
                 code = real(self, fullname)
-        if code is None or read(file) != source:
+        if code is None or (not compile_own and read(file) != source):
             code = self.source_to_code(source, self.path)
         if manner is not Manner.BY_PATH:
             note(file, source)

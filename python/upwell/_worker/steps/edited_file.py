@@ -14,7 +14,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from upwell._core import script_classes
-from upwell._core.sources import ownership
+from upwell._core.sources import importer, ownership
 
 _Namespace = dict[str, Any]
 _DEFINITIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef
@@ -37,14 +37,14 @@ class EditedFile:
             return
         try:
             tree = ast.parse(self._source, self._file)
-            new = list(codes_in(compile(tree, self._file, "exec", dont_inherit=True)))
+            new = list(codes_in(importer.compiled(self._source, self._file)))
         except SyntaxError as error:
             _say(f"{self._file} does not compile: {error}")
             os._exit(1)
         lines = decode_source(self._source).splitlines(keepends=True)
         linecache.cache[self._file] = len(self._source), None, lines, self._file
         old_tree = None if self._before is None else ast.parse(self._before)
-        old = list(codes_in(compile(old_tree, self._file, "exec", dont_inherit=True))) if old_tree else []
+        old = list(codes_in(importer.compiled(self._before, self._file))) if self._before else []
         copies = {
             id(it.__globals__): it.__globals__ for it in functions if it.__globals__.get("__file__") == self._file
         }

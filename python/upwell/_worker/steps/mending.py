@@ -18,7 +18,7 @@ from types import FrameType, FunctionType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from upwell._core import errors, pauses
-from upwell._core.pauses import Answer, Edit, Notes, Plan
+from upwell._core.pauses import Answer, Edit, Notes, Place, Plan
 from upwell._core.process import Attachment, process, thread
 from upwell._core.recording import excused, recall, record, replayed, site_of, unrecorded
 from upwell._core.sources import importer, ownership
@@ -32,14 +32,18 @@ if TYPE_CHECKING:
 
     from upwell._native import Run
 
+    _Assign = Callable[[str, Any], None]
+
 T = TypeVar("T")
 
 _FRESH_FOR_S = 2.0
 """A process asks for news no more often than this. So a step that is resumed with edits waits as long for the rest."""
 _POLL_S = 0.5
 _MAX_WHY_CHARS = 300
+_RUNNING = "<module>", "_upwell_rest", "_upwell_cells"
+"""Python makes a function of a script in order to run it, and `_commands/reentry` makes these of a running function."""
 _HEEDED, _AFTER_WAIT, _ANSWERED = site_of("answers heeded"), site_of("answers since"), site_of("answered")
-_WAS_PAUSED = site_of("was paused")
+_PAUSED_AT, _WAS_PAUSED = site_of("paused at"), site_of("was paused")
 
 
 class Mender:
@@ -55,6 +59,7 @@ class Mender:
         self._heeding = threading.Lock()
         self._heeder: int | None = None
         self._plan: Plan | None = None
+        self._let_through: Exception | None = None
         self._sources: dict[str, bytes] = {}
         """Of the edited files, by each path that they have here."""
         self._waiters: set[tuple[str, str]] = set()
@@ -94,48 +99,57 @@ class Mender:
             return False
         return not self._is_handled(label, error) and self._pause(errors.full_name(label), error, began_with)
 
-    def hold_script(self, error: Exception) -> None:
-        """Its frames cannot be entered again, but its actors and its variables can still be reached."""
-        self._pause(pauses.SCRIPT, error, self.heeded)
+    def hold_script(self, error: Exception, place: Place | None = None, assign: _Assign | None = None) -> bool:
+        """Returns whether it is to go on from that `place`. With none, its variables can still be reached."""
+        return error is not self._let_through and self._pause(pauses.SCRIPT, error, self.heeded, place, assign)
 
-    def _pause(self, who: str, error: Exception, began_with: int) -> bool:
-        cause = traceback.format_exception_only(errors.root_cause(error))[-1].strip().partition("\n")[0]
-        why = f"{who} raised {cause}"[:_MAX_WHY_CHARS]
+    def edited_source(self, file: str) -> bytes | None:
+        return self._sources.get(file)
+
+    def _pause(
+        self, who: str, error: Exception, began_with: int, place: Place | None = None, assign: _Assign | None = None
+    ) -> bool:
         if thread.run and thread.run.deterministic:
             TaskContext(self._session).report_unrepeatable()
-        while True:
-            if not (number := replayed(_ANSWERED, lambda: self._await_answer(who, why, error, began_with))):
-                return False
-            self._heed(self._last_with_edits(number))
-            verb, _, code = self._answers[number - 1]
+        count = replayed(_PAUSED_AT, self._count_answers)  # So a replay takes an answer that has come meanwhile.
+        if (latest := self._last_with_edits(count)) > began_with and who != pauses.SCRIPT:
+            self._heed(latest)
+            return True
+        while count := replayed(_ANSWERED, partial(self._await_answer, count, who, error, place)):
+            self._heed(self._last_with_edits(count))
+            verb, _, code = self._answers[count - 1]
             if code:
-                _run_beside(error, *code)
-            elif verb == "raise" or who != pauses.SCRIPT:
+                _run_beside(error, *code, assign)
+            elif verb == "raise" or who != pauses.SCRIPT or place:
+                self._let_through = error if verb == "raise" and place else None
                 return verb == "retry"
+        return False
 
-    def _await_answer(self, who: str, why: str, error: Exception, began_with: int) -> int:
-        """Returns its number, or 0 if the job has ended. One with edits that this step began without will do."""
-        if (latest := self._latest(is_forced=True)) > began_with and who != pauses.SCRIPT:
-            return latest
+    def _count_answers(self) -> int:
+        self._latest(is_forced=True)
+        return len(self._answers)
+
+    def _await_answer(self, count: int, who: str, error: Exception, place: Place | None) -> int:
+        """The one after so many. Returns its number, or 0 if the job has ended."""
         if Recorder.is_recording():
             Recorder.save()  # So that a replay comes here too.
-        count = len(self._answers)
-        told = "" if who == pauses.SCRIPT else errors.user_traceback(error)  # A script has printed its own.
-        way = (
-            "--run FILE` runs a file with its variables"
-            if who == pauses.SCRIPT
-            else "--reload` goes on with your edits"
-        )
+        cause = traceback.format_exception_only(errors.root_cause(error))[-1].strip().partition("\n")[0]
+        why = f"{who} raised {cause}"[:_MAX_WHY_CHARS]
+        told, way = errors.user_traceback(error), "--reload` goes on with your edits"
+        if who == pauses.SCRIPT and not place:  # It has printed its traceback.
+            told, way = "", "--run FILE` runs a file with its variables"
         text = f"paused: {why}\n{told}Its actors are alive. `upwell resume {self._the_plan().job} {way}."
-        places = [(frame.f_code.co_name, line) for frame, line in traceback.walk_tb(error.__traceback__)]
-        key = f"paused:{count}:{site_of(who, type(error).__name__, places)}"
-        return self._sleep(count, why, key, text.encode(errors="replace").decode())
+        lines = [(frame.f_code.co_name, line) for frame, line in traceback.walk_tb(error.__traceback__)]
+        key = f"paused:{count}:{site_of(who, type(error).__name__, lines)}"
+        return self._sleep(count, why, key, text.encode(errors="replace").decode(), place)
 
     @excused
-    def _sleep(self, count: int, why: str, key: str, text: str) -> int:
+    def _sleep(self, count: int, why: str, key: str, text: str, place: Place | None) -> int:
         with unrecorded():
             if self._notes.has_ended():
                 return 0
+            if place:
+                self._notes.place(count, place)
             self._session.warn_once(self._driver, key, text)
             self._notes.pause(count, why)
             while not self._hear(count + 1):
@@ -176,12 +190,14 @@ class Mender:
         self._latest(is_forced=is_paused)
         return is_paused
 
+    def has_waited_in(self, frame: FrameType) -> bool:
+        return _function_of(frame) in self._waiters and _is_users(frame)
+
     def _note_waiters(self) -> None:
         """The script's running functions can take no edit."""
         frame: FrameType | None = sys._getframe()
         while frame := frame and frame.f_back:
-            place = frame.f_code.co_filename, getattr(frame.f_code, "co_qualname", frame.f_code.co_name)
-            if place not in self._waiters:
+            if (place := _function_of(frame)) not in self._waiters:
                 self._waiters.add(place)
                 if _is_users(frame):
                     excused(unrecorded()(self._notes.note_waiter))(*place)
@@ -243,8 +259,7 @@ class Mender:
 
     def _apply(self, edits: dict[str, Edit], definitions: list[Any], *, is_loaded: bool) -> None:
         by_file: dict[str, list[FunctionType]] = {}
-        # Python makes a function of the script itself, to run it.
-        for function in (it for it in definitions if type(it) is FunctionType and it.__name__ != "<module>"):
+        for function in (it for it in definitions if type(it) is FunctionType and it.__name__ not in _RUNNING):
             by_file.setdefault(function.__code__.co_filename, []).append(function)
         copies = {ownership.unpacked_folder(it) for it in (*by_file, *(f"{it}/" for it in sys.path))} - {None}
         here = {path: edit for file, edit in edits.items() for path in self._paths_of(file, copies)}
@@ -279,20 +294,28 @@ def _frames_of(error: BaseException) -> list[FrameType]:
     return [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
 
 
+def _function_of(frame: FrameType) -> tuple[str, str]:
+    return frame.f_code.co_filename, getattr(frame.f_code, "co_qualname", frame.f_code.co_name)
+
+
 def _is_users(frame: FrameType) -> bool:
     file = frame.f_code.co_filename
     return not file.startswith("<") and (ownership.is_unpacked(file) or ownership.is_own(file, None))
 
 
-def _run_beside(error: Exception, name: str, source: bytes) -> None:
+def _run_beside(error: Exception, name: str, source: bytes, assign: _Assign | None) -> None:
     """With the variables of the user's frames that the error has left, of which the inner ones go first."""
     frames = list(filter(_is_users, _frames_of(error)))
     variables = {name: value for it in frames for name, value in it.f_globals.items()}
     variables |= {name: value for it in frames for name, value in it.f_locals.items()}
     if process.actor and not process.is_script and "self" in frames[0].f_locals:
         variables["self"] = frames[0].f_locals["self"]
+    before = variables.copy()
     try:
         exec(compile(source, name, "exec", dont_inherit=True), variables)
     except Exception as second:
         second.__context__ = None
         print(errors.user_traceback(second), end="", file=sys.stderr)
+    for key, value in variables.items():
+        if assign and before.get(key, before) is not value:
+            assign(key, value)
