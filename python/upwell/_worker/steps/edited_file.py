@@ -137,7 +137,7 @@ def changed_variables(old: ast.Module, new: ast.Module) -> set[str]:
 
 
 def parses(source: bytes) -> bool:
-    return bool(source) and any(_that_parse({"": (source, source)}))
+    return bool(source) and any(_variables_of({"": (source, source)}))
 
 
 def report_derived(versions: dict[str, tuple[bytes, bytes]]) -> None:
@@ -148,26 +148,25 @@ def report_derived(versions: dict[str, tuple[bytes, bytes]]) -> None:
 def stale_uses(versions: dict[str, tuple[bytes, bytes]]) -> Iterator[str]:
     """Takes each file's source before and now. A statement that is the same is not run again, since it may have made
     state, so what it has computed or imported from an edited variable stays as it was."""
-    bodies = {file: [_variables_in(ast.parse(it).body) for it in both] for file, both in _that_parse(versions)}
     edited = set[str]()
-    for file, (old, new) in bodies.items():
+    for file, (old, new) in _variables_of({file: both for file, both in versions.items() if both[0] != both[1]}):
         names = names_in(changed := _changed(old, new))
         # A name that it only now imports is nothing that others have used.
         edited |= names - (names_in([it for it in changed if isinstance(it, _IMPORTS)]) - names_in(old))
         for name in sorted(names_in(_changed(new, old)) - names):
             yield f"the edit of {file} may be left out of {name}, which a statement that is gone had set"
-    for file, (old, new) in bodies.items():
+    words = [name.encode() for name in edited]  # Parsing all of a large project would take a minute.
+    for file, (old, new) in _variables_of({file: it for file, it in versions.items() if any(map(it[1].count, words))}):
         changed = _changed(old, new)
         for statement in (it for it in new if it not in changed and edited & names_read_in(it)):
             yield f"an edit may be left out of what line {statement.lineno} of {file} had made of the former value"
 
 
-def _that_parse(versions: dict[str, tuple[bytes, bytes]]) -> Iterator[tuple[str, tuple[bytes, bytes]]]:
+def _variables_of(versions: dict[str, tuple[bytes, bytes]]) -> Iterator[tuple[str, list[list[ast.stmt]]]]:
+    """In both sources of each file, if they parse."""
     for file, both in versions.items():
         with contextlib.suppress(SyntaxError, ValueError):
-            for source in both:
-                ast.parse(source)
-            yield file, both
+            yield file, [_variables_in(ast.parse(it).body) for it in both]
 
 
 def _variables_in(body: list[ast.stmt]) -> list[ast.stmt]:
