@@ -48,3 +48,21 @@ One run each, on three local nodes of a crowded machine. A command's CPU time in
 | `upwell logs` of those | 0.32 s | 0.41 s |
 | A counter's update, of 10,000: the same | 22; 332 µs | 15; 61 µs |
 | `list jobs`, with 10 | 0.27 s | 0.27 s |
+
+## What its first user found slow
+
+One run each, on a machine with a load of 100 to 180, so only CPU times and counts are given.
+
+| | Usual | Ten times that |
+|---|---|---|
+| Eight actors start on one machine with a `working_dir` of 300 modules and 5 MB: their workers, before; after | 4.3; 1.0 s | 30; 7.2 s |
+| `submit` of 300 modules and 20 MB: the command; the nodes | 0.7; 0.3 s | 2.1; 2.2 s |
+| `resume --reload` of one line in that project: before; after | 6.9; 0.7 s | 51; 2.0 s |
+| `resume --reload` of 20 actors, to the job's end: the nodes | 0.7 s | 1.7 s |
+| A script prints 50,000 lines: the nodes; `upwell logs` | 0.9; 0.3 s | 5.5; 0.5 s |
+| 500 series of a metric: the nodes; `list metrics` | 0.3; 0.1 s | 1.1; 0.2 s |
+| 20 actors are parked; are brought back: the nodes | 3.3; 0.8 s | 8.7; 4.4 s |
+| 15 jobs are queued: the nodes, for 10 s; `explain` of the last | 1.4; 0.4 s | 1.6; 0.4 s |
+
+Every worker that started together had unpacked the whole folder for itself, and synced each file in turn. Now one unpacks while the others wait for it.
+It also begins the writing of all files before it syncs any: 1,500 small files took 3.9 and 2.2 s one by one, and 0.9 and 0.2 s so. `syncfs` took 5.1 and 0.04 s, since it waits for whatever others have written, and was not chosen.

@@ -22,10 +22,12 @@ def move_missing(source: str, target: str) -> None:
 
 def sync(tree: str) -> None:
     """Or else, after a power cut, the folder could have its name and yet lack its contents."""
-    for folder, _, files in os.walk(tree):
-        for name in (*files, "."):
-            descriptor = os.open(os.path.join(folder, name), os.O_RDONLY)
+    paths = [os.path.join(folder, name) for folder, _, files in os.walk(tree) for name in (*files, ".")]
+    # The advice begins a file's writing. With all begun, one commit of the file system's journal does for all.
+    for action in lambda it: os.posix_fadvise(it, 0, 0, os.POSIX_FADV_DONTNEED), os.fsync:
+        for path in paths:
+            descriptor = os.open(path, os.O_RDONLY)
             try:
-                os.fsync(descriptor)
+                action(descriptor)
             finally:
                 os.close(descriptor)

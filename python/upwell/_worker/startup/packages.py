@@ -25,13 +25,14 @@ from upwell._worker.startup import inventory, revisions
 from upwell.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
-    from collections.abc import Sequence
+    from collections.abc import Iterator, Sequence
 
     from upwell._core.process import Package
     from upwell._native import Session
 
 _UNUSED_LIFETIME_S = 600
 _RECHECK_S = 2.0
+_TURN_GAP_S, _TURN_TRIES = 0.02, 1500
 _OWN_NAME = re.compile(r"[0-9a-f]{32}-[0-9a-f]{32}(-\w+)?(\.gone)?")
 """Of a folder, its draft or its remains. The cache folder may be a folder that the user had already."""
 
@@ -64,7 +65,9 @@ def folder_of(package: Package, job: str, session: Session, cache_folder: Path |
                 raise FileNotFoundError(archive)
             _sweep(folder.parent)
             if not is_whole:
-                _unpack(archive, folder)
+                with _turn_at(folder):
+                    if not is_intact(folder):
+                        _unpack(archive, folder)
             revisions.add(folder, package, *_reloaded_in(archive))
     except (OSError, zipfile.BadZipFile) as error:
         raise RuntimeEnvSetupError(f"The files of a runtime_env could not be unpacked: {error}") from error
@@ -134,6 +137,23 @@ def _is_locked(folder: Path) -> bool:
     with contextlib.suppress(KeyError, FileNotFoundError):
         return os.path.samestat(_identities[folder], os.stat(folder))
     return False
+
+
+@contextlib.contextmanager
+def _turn_at(folder: Path) -> Iterator[None]:
+    """It only spares work, since a job's workers start together. So one that is frozen is not waited for for ever."""
+    os.makedirs(sign := f"{folder}-turn", exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(FileNotFoundError):  # Another has just finished.
+            stack.callback(os.close, descriptor := os.open(sign, os.O_RDONLY))
+            for _ in range(_TURN_TRIES):
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                time.sleep(_TURN_GAP_S)
+        yield
+        with contextlib.suppress(FileNotFoundError):
+            os.rmdir(sign)
 
 
 def _unpack(data: bytes, folder: Path) -> None:
