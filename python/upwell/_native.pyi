@@ -1508,8 +1508,8 @@ class AppendRun:
     def defer(self, data: bytes, has_marker: bool | None) -> bool:
         """With None it has no entry. False if it is to be waited for after all."""
 
-    def permit(self, is_first: bool | None) -> None:
-        """The last one needed nothing else, so those like it may do without Python. With None it had no entry."""
+    def permit(self, has_entry: bool) -> None:
+        """The last one needed nothing else, so those like it may do without Python."""
 
     @staticmethod
     def revoke_permits() -> None: ...
@@ -1527,7 +1527,7 @@ class AppendRun:
 
     @staticmethod
     def count_without_python() -> int:
-        """Of the thread's step."""
+        """Of the thread's step, by the thread that has taken that."""
 
 @final
 class Caller:

@@ -19,7 +19,8 @@ mod worker;
 pub use caller::{Arrival, Caller};
 pub use error::{Ending, Error};
 pub use inputs::{
-    Clock, Entry, Handed, Handover, InputFormats, NativeReading, OwnInputLog, Recorder, Site, Usage, stint, tally,
+    Clock, Entry, Handed, Handover, InputFormats, NativeReading, OwnInputLog, Recorder, Site, Usage, identify, stint,
+    tally,
 };
 pub use session::{RECONNECT_TIMEOUT, Session};
 pub use threads::context::is_checkpointing;

@@ -36,7 +36,7 @@ pub use self::platform::{
     set_claimed, set_excuse, shares_data, start, suspend_watch, synchronise, take_look, take_secret, watch_for_secrets,
 };
 pub use self::report::{
-    Cause, cause, count, note, set_listener, take, take_descriptor_change, take_draw, take_threads,
+    Cause, cause, count, descriptor_changes, note, set_listener, take, take_descriptor_change, take_draw, take_threads,
 };
 
 /// A system call that has been caught.

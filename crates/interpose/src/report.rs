@@ -16,7 +16,7 @@ pub(crate) const THREAD_ESCAPED: c_long = -3;
 
 pub(crate) static IS_NOTED: AtomicBool = AtomicBool::new(false);
 pub(crate) static HAS_DRAWN: AtomicBool = AtomicBool::new(false);
-pub(crate) static MAY_HAVE_OPENED: AtomicBool = AtomicBool::new(true);
+pub(crate) static DESCRIPTOR_CHANGES: AtomicU64 = AtomicU64::new(1);
 static HAS_THREAD_RUN: AtomicBool = AtomicBool::new(false);
 /// Threads of native libraries that are not waiting.
 pub(crate) static RUNNING_THREADS: AtomicU32 = AtomicU32::new(0);
@@ -40,10 +40,15 @@ pub fn note(call: &Syscall) {
     note_at(call.number, call.caller, 0);
 }
 
-/// Whether the program may have opened or closed a descriptor since last time.
+/// It rises whenever the program may have opened, closed or changed a descriptor, or a limit. `None` if nobody knows.
+pub fn descriptor_changes() -> Option<u64> {
+    (crate::is_up() && !HAS_ESCAPED.load(SeqCst)).then(|| DESCRIPTOR_CHANGES.load(SeqCst))
+}
+
+/// Whether it has risen since last time.
 pub fn take_descriptor_change() -> bool {
-    let has_changed = MAY_HAVE_OPENED.load(SeqCst) && MAY_HAVE_OPENED.swap(false, SeqCst);
-    has_changed || !crate::is_up() || HAS_ESCAPED.load(SeqCst)
+    static TAKEN: AtomicU64 = AtomicU64::new(0);
+    descriptor_changes().is_none_or(|count| TAKEN.swap(count, SeqCst) != count)
 }
 
 pub(crate) fn count_one() {

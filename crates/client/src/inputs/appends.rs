@@ -35,8 +35,8 @@ pub struct Handover<'a> {
     /// Unless it is a thread's that belongs to no step.
     pub entry: Option<Entry<'a>>,
     pub will_sync: bool,
-    /// If it is deferred, the inode of the file that the node has open for that.
-    pub deferred_to: Option<u64>,
+    /// If it is deferred, the file, as [`identify`] has lately had it.
+    pub deferred_to: Option<FileId>,
 }
 
 /// What says in the input log that an append has been made.
@@ -70,7 +70,7 @@ impl<H: Host> Host for Steady<'_, H> {
 }
 
 /// `None` unless the node's write would do just what the worker's own would.
-fn identify(descriptor: RawFd) -> Option<FileId> {
+pub fn identify(descriptor: RawFd) -> Option<FileId> {
     // SAFETY: it is only described, and is not closed here.
     let file = ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) });
     let flags = rustix::fs::fcntl_getfl(&*file).ok()?;
@@ -121,8 +121,7 @@ impl Recorder<'_> {
     pub fn append(self, host: &impl Host, handover: Handover) -> Result<Handed, Error> {
         let Handover { descriptor, path, bytes, entry, will_sync, deferred_to } = handover;
         let is_apt = (1..=MAX_APPEND_BYTES).contains(&bytes.len()) && !OwnInputLog::is_mounted();
-        let file = is_apt.then(|| identify(descriptor)).flatten();
-        let file = file.filter(|file| deferred_to.is_none_or(|inode| inode == file.inode));
+        let file = is_apt.then(|| deferred_to.or_else(|| identify(descriptor))).flatten();
         let (Some(session), Some(file), is_deferred) = (self.0, file, deferred_to.is_some()) else {
             return Ok(Handed::Not);
         };
@@ -153,8 +152,9 @@ impl Recorder<'_> {
         })
     }
 
-    /// The step that the thread has taken, if it is recorded and has nothing of an earlier attempt's left to look at.
-    pub fn step_with_no_past(self) -> Option<TaskId> {
+    /// As [`Recorder::reader`], if nothing of an earlier attempt's is left to look at. Then whether the thread has taken
+    /// that step.
+    pub fn reader_with_no_past(self) -> Option<((TaskId, InputStream), bool)> {
         let session = self.0.filter(|_| !OwnInputLog::is_mounted() && !Self::is_paused())?;
         let (state, context) = (session.submitter.exchange.lock().ok()?, session.submitter.contexts.get());
         let (step, input_stream) = state.session.work().reader(context)?;
@@ -162,7 +162,7 @@ impl Recorder<'_> {
             it.is_behind() || it.sees_marker || it.input_log.may_be_unsaved || it.input_log.has_unread()
         };
         let is_fresh = !step.finished && !state.session.inputs.steps.get(&step.id).is_some_and(has_past);
-        context.step.filter(|_| is_fresh && input_stream == InputStream::MAIN)
+        is_fresh.then_some(((step.id, input_stream), context.step.is_some()))
     }
 
     /// The worker has made one by itself, and is about to record it.

@@ -23,7 +23,7 @@ use upwell_protocol::session::{InputStream, Op, When};
 use upwell_protocol::{Fingerprint, Map, Set, TaskId, codec};
 use upwell_session::{RecordedInputs, Staged};
 
-pub use self::appends::{Entry, Handed, Handover};
+pub use self::appends::{Entry, Handed, Handover, identify};
 pub use self::burst::NativeReading;
 use self::contents::Contents;
 pub use self::input_log::Site;

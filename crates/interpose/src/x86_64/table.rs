@@ -113,6 +113,10 @@ pub fn shows_affinity(call: &Syscall) -> bool {
     )
 }
 
+pub fn sets_limit(call: &Syscall) -> bool {
+    call.number == SYS_setrlimit || (call.number == SYS_prlimit64 && call.arguments[2] != 0)
+}
+
 /// Whether its thread may stand still in it, or end.
 pub fn may_rest(call: &Syscall) -> bool {
     match call.number {

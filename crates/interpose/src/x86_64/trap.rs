@@ -144,11 +144,11 @@ fn begin(call: &Syscall, stack: usize, context: &mut libc::ucontext_t) -> Outcom
 /// Calls the hooks. The error is the call's result, if it is not to be made.
 fn consult(call: &Syscall, effect: Effect, context: &libc::ucontext_t) -> Result<Duties, i64> {
     let (thread, names_file) = (Thread::current(), table::names_file(call));
+    if ((names_file || effect == Effect::Change) && !table::keeps_descriptors(call)) || table::sets_limit(call) {
+        report::DESCRIPTOR_CHANGES.fetch_add(1, std::sync::atomic::Ordering::SeqCst);
+    }
     if !names_file && effect == Effect::Harmless && call.processes().is_empty() {
         return Ok(0);
-    }
-    if (names_file || effect == Effect::Change) && !table::keeps_descriptors(call) {
-        report::MAY_HAVE_OPENED.store(true, std::sync::atomic::Ordering::SeqCst);
     }
     let ask = || {
         let (mut rewritten, mut buffer) = (*call, [0; REWRITTEN_PATH_BYTES]);

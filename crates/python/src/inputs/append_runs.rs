@@ -14,9 +14,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use upwell_client::{Entry, Handed, Handover, Recorder, Site, pickle_opcodes as op};
+use upwell_client::{Entry, Handed, Handover, Recorder, Site, identify, pickle_opcodes as op};
 use upwell_interpose::{Excuse, exempt};
 use upwell_protocol::TaskId;
+use upwell_protocol::appends::FileId;
 use upwell_protocol::session::InputStream;
 
 use super::{StepInputStream, recorder};
@@ -51,6 +52,7 @@ type Piece<'py> = (OsString, Vec<u8>, u64, u64, Bound<'py, PyBytes>);
 /// What the latest step has appended with no Python.
 struct OfStep {
     step: Option<TaskId>,
+    /// By the thread that has taken it.
     count: u64,
     /// The files, until Python begins to follow the step's markers.
     files: Option<Vec<Py<AppendRun>>>,
@@ -90,17 +92,18 @@ struct State {
     credit: u32,
     credit_bytes: usize,
     look_at: Option<Instant>,
+    /// As of that many changes to the process's descriptors.
+    file: Option<(FileId, Option<u64>)>,
     /// Who made the last that has an entry, and its end.
     last: Option<(TaskId, InputStream, u64)>,
     /// Since Python last asked: of those that have entries, and of those that have none.
     new_bytes: [usize; 2],
-    /// The epochs in which a step's first may do without Python, its later ones may, and those with no entry may.
-    permits: [u64; 3],
+    /// The epochs in which those may do without Python.
+    permits: [u64; 2],
 }
 
-const FIRST: usize = 0;
-const LATER: usize = 1;
-const UNRECORDED: usize = 2;
+const RECORDED: usize = 0;
+const UNRECORDED: usize = 1;
 
 #[pymethods]
 impl AppendRun {
@@ -117,22 +120,23 @@ impl AppendRun {
         if state.credit > 0 && state.look_at.is_none_or(|at| at <= now) {
             state.look_at = Some(now + ROOM_LOOK_GAP);
             state.credit *= u32::from(descriptors::free_bytes(self.descriptor).is_ok_and(|it| it >= LEAST_FREE_BYTES));
+            state.file = None;
         }
-        state.credit > 0 && size_bytes <= state.credit_bytes && !output_gate::has_drawn()
+        let changes = upwell_interpose::descriptor_changes();
+        if state.credit > 0 && state.file.is_none_or(|(_, known)| known.is_none() || known != changes) {
+            let file = exempt(|| identify(self.descriptor)).filter(|it| it.inode == self.inode);
+            state.file = file.map(|file| (file, changes));
+        }
+        state.credit > 0 && state.file.is_some() && size_bytes <= state.credit_bytes && !output_gate::has_drawn()
     }
 
     fn defer(this: &Bound<Self>, data: &[u8], has_marker: Option<bool>) -> PyResult<bool> {
         Self::hand_over(this, data, has_marker, false)
     }
 
-    fn permit(this: &Bound<Self>, is_first: Option<bool>) {
-        let (run, epoch) = (this.get(), EPOCH.load(Relaxed));
-        let permits = &mut run.state.lock().permits;
-        match is_first {
-            Some(is_first) => (permits[FIRST], permits[LATER]) = (epoch, if is_first { 0 } else { epoch }),
-            None => permits[UNRECORDED] = epoch,
-        }
-        PERMITTED.lock().insert(run.descriptor, this.clone().unbind());
+    fn permit(this: &Bound<Self>, has_entry: bool) {
+        this.get().state.lock().permits[if has_entry { RECORDED } else { UNRECORDED }] = EPOCH.load(Relaxed);
+        PERMITTED.lock().insert(this.get().descriptor, this.clone().unbind());
     }
 
     #[staticmethod]
@@ -185,15 +189,15 @@ impl AppendRun {
             output_gate::prepare_logged_change(Some(&host)).or_raise()?;
         }
         let mut state = run.state.lock();
+        let Some((file, _)) = state.file.filter(|_| state.credit > 0) else { return Ok(false) };
         let pickles = has_marker.map(|has_marker| (has_marker, run.entry_of(data), run.fallback_at(state.end)));
         let entry = pickles.as_ref().map(|(has_marker, bytes, fallback)| {
             let first_use = is_first.then_some(run.sites[1]);
             Entry { site: run.sites[0], bytes, fallback, has_marker: *has_marker, first_use }
         });
         let (descriptor, path) = (run.descriptor, run.path.as_os_str().as_bytes());
-        let handover =
-            Handover { descriptor, path, bytes: data, entry, will_sync: false, deferred_to: Some(run.inode) };
-        if state.credit == 0 || !matches!(exempt(|| recorder.append(&host, handover)).or_raise()?, Handed::Deferred) {
+        let handover = Handover { descriptor, path, bytes: data, entry, will_sync: false, deferred_to: Some(file) };
+        if !matches!(exempt(|| recorder.append(&host, handover)).or_raise()?, Handed::Deferred) {
             return Ok(false);
         }
         let position = state.end;
@@ -235,14 +239,13 @@ impl AppendRun {
     fn append(this: &Bound<Self>, data: &[u8]) -> PyResult<bool> {
         let run = this.get();
         let Some(recorder) = recorder() else { return Ok(false) };
-        let Some(step) = recorder.step_with_no_past() else {
+        let Some(((step, input_stream), has_taken_step)) = recorder.reader_with_no_past() else {
             return Ok(run.is_permitted(UNRECORDED) && run.may_defer(data.len()) && Self::defer(this, data, None)?);
         };
-        let is_first = run.state.lock().last.is_none_or(|(last, own, _)| (last, own) != (step, InputStream::MAIN));
-        let is_permitted = || match is_first {
-            true => run.is_permitted(FIRST) && OfStep::with(step, |it| it.files.is_some()),
-            false => run.is_permitted(LATER),
-        };
+        let last = run.state.lock().last.filter(|(last, ..)| *last == step);
+        let (is_new_file, is_first) = (last.is_none(), last.is_none_or(|(_, own, _)| own != input_stream));
+        let is_permitted =
+            || run.is_permitted(RECORDED) && (!is_new_file || OfStep::with(step, |it| it.files.is_some()));
         if !is_permitted() {
             return Ok(false);
         }
@@ -259,11 +262,9 @@ impl AppendRun {
             return Ok(false);
         }
         OfStep::with(step, |it| {
-            it.count += 1;
-            it.files.iter_mut().filter(|_| is_first).for_each(|files| files.push(this.clone().unbind()));
+            it.count += u64::from(has_taken_step);
+            it.files.iter_mut().filter(|_| is_new_file).for_each(|files| files.push(this.clone().unbind()));
         });
-        let permits = &mut run.state.lock().permits;
-        permits[LATER] = permits[FIRST];
         Ok(true)
     }
 }

@@ -125,7 +125,7 @@ def _step() -> _Step | None:
         for path in AppendRun.take_files(input_stream):  # It has appended to these already.
             step.has_lasting = True
             note_request(path, 0, is_logged=False, asks=False, changes=True, appends=True)
-            note_change(None if AppendRun.count_without_python() > 1 else path, is_done=True)
+            note_change(path, is_done=True)
     step.catch_up()
     return step
 

@@ -539,7 +539,7 @@ class Handle:
         self._is_estimated = True
         self._count_deferred(run)
         if self._needs_only_deferring():
-            run.permit(None)
+            run.permit(False)
         return True
 
     def _needs_only_deferring(self) -> bool:
@@ -764,8 +764,8 @@ class Handle:
             return False
         self._is_estimated, self._replayed_line = True, b""
         self._count_deferred(run)
-        if self._needs_only_deferring() and outside.takes_writes_as_they_are():
-            run.permit(name is not None)
+        if not has_marker and self._needs_only_deferring() and outside.takes_writes_as_they_are():
+            run.permit(True)
         return True
 
     def _was_given_back_in_vain(self, request: Request, data: Any) -> bool:
