@@ -40,7 +40,7 @@ class RemoteFunction(Remote):
 
         Arguments are snapshotted now. One that is a ref is replaced by its value; refs inside others stay refs.
         """
-        if kwargs or len(args) not in self._signature.good_shapes:
+        if kwargs or len(args) not in self._signature.counts:
             self._signature.check(args, kwargs)
         attachment = thread.attachment if process.is_worker and not process.script else None
         if attachment is None or sys.path != storing.workers_path:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copyreg
 import pickle
+import sys
 import types
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
@@ -28,6 +29,7 @@ _REUSE_LIMIT_BYTES = 4096
 custom_reducers: dict[type, Callable[[Any], tuple[Any, ...]]] = {}
 """What `util.register_serializer` has been told in this process."""
 
+_ALIASED = cloudpickle._BUILTIN_TYPE_NAMES
 _dump = pickle.Pickler.dump
 _reduce_by_value = cloudpickle.Pickler.reducer_override
 
@@ -36,6 +38,13 @@ def _reduce_code(code: types.CodeType) -> tuple[Any, ...]:
     """cloudpickle 3.1.3 blanks the file's name, which would leave tracebacks without their files and lines."""
     make, fields = cloudpickle.Pickler.dispatch_table[types.CodeType](code)
     return make, tuple(code.co_filename if type(f) is str and f == "<dynamic-code>" else f for f in fields)
+
+
+def _is_plainly_importable(definition: Any, module: Any) -> bool:
+    """If so cloudpickle would send it by name too, but takes twenty calls to find that."""
+    if type(module) is not str or cloudpickle._PICKLE_BY_VALUE_MODULES or definition in _ALIASED:
+        return False
+    return getattr(sys.modules.get(module), "__dict__", {}).get(definition.__qualname__) is definition
 
 
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -55,7 +64,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.refs.append(obj)
             return adopt, (obj._id,)
         if kind is types.FunctionType or issubclass(kind, type):
-            is_scripts = getattr(obj, "__module__", None) in script_classes.MODULES
+            is_scripts = (module := getattr(obj, "__module__", None)) in script_classes.MODULES
+            if not is_scripts and _is_plainly_importable(obj, module):
+                return NotImplemented
             reduced = self._reduce_scripts(obj) if is_scripts else _reduce_by_value(self, obj)
             return reduced if reduced is NotImplemented else self._stamped(obj, canonical.definition(reduced))
         if kind is types.CodeType:

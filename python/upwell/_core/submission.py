@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from upwell._core.classes import Source
 from upwell._core.process import attached, process
 from upwell._core.serialization import dumps, read, unpicklable
-from upwell._native import Batch, ObjectRef, pickle_simple, unpickle_simple
+from upwell._native import Batch, ObjectRef, pickle_simple, unpickle_all, unpickle_simple
 from upwell.exceptions import RaySystemError
 
 if TYPE_CHECKING:
@@ -75,8 +75,9 @@ def unpack(payload: Incoming, needed: list[Incoming]) -> tuple[Any, dict[str, An
                     break
             return call, {}
         values, keywords, places = call
-        for place, value in zip(places, needed, strict=False):  # A claim to a name may follow.
-            values[place] = read(value, Source.REF_ARGUMENT)
+        simple_values = unpickle_all(needed)
+        for place, value in zip(places, simple_values or needed, strict=False):  # A claim to a name may follow.
+            values[place] = value if simple_values else read(value, Source.REF_ARGUMENT)
     except Exception as error:
         raise RaySystemError(f"An argument could not be unpickled: {error!r}") from error
     if process.actor and FunctionType in map(type, values):

@@ -64,7 +64,7 @@ class ActorMethod(Remote):
 
     def remote(self, /, *args: Any, **kwargs: Any) -> Any:
         """As for a task. One caller's calls to one actor take effect exactly once, in the order submitted."""
-        if kwargs or len(args) not in self._method.signature.good_shapes:
+        if kwargs or len(args) not in self._method.signature.counts:
             self._method.signature.check(args, kwargs)
         simple = not kwargs and pickle_simple(args)
         payload, needs = (simple, []) if simple else pack(self._name, args, kwargs)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import inspect
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -22,18 +23,28 @@ def parameters_of(function: Callable[..., Any], *, skip_self: bool = False) -> P
     return tuple((each.name, int(each.kind), each.default is not each.empty) for each in found)
 
 
+def _counts_for(parameters: Parameters) -> range:
+    kinds, required = inspect.Parameter, [kind for _, kind, is_optional in parameters or () if not is_optional]
+    if parameters is None or kinds.KEYWORD_ONLY in required:
+        return range(sys.maxsize if parameters is None else 0)
+    given = [kind for _, kind, _ in parameters]
+    most = sys.maxsize - 1 if kinds.VAR_POSITIONAL in given else sum(it < kinds.VAR_POSITIONAL for it in given)
+    return range(sum(it < kinds.VAR_POSITIONAL for it in required), most + 1)
+
+
 class Signature:
     """Whether a call fits depends only on its shape: how many arguments it has, and which keywords."""
 
     def __init__(self, label: str, parameters: Parameters) -> None:
         self.label = label
         self._parameters = parameters
-        self.good_shapes: set[object] = set()
-        """That of a call with no keywords is its number of arguments."""
+        self.counts = _counts_for(parameters)
+        """The numbers of arguments that fit with no keyword."""
+        self._good_shapes: set[object] = set()
 
     def check(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
-        shape = (len(args), *kwargs) if kwargs else len(args)
-        if shape in self.good_shapes or self._parameters is None:
+        shape = len(args), *kwargs
+        if (not kwargs and len(args) in self.counts) or shape in self._good_shapes or self._parameters is None:
             return
         make: Any = inspect.Parameter
         parameters = [
@@ -43,8 +54,8 @@ class Signature:
             inspect.Signature(parameters).bind(*args, **kwargs)
         except TypeError as error:
             raise TypeError(f"{self.label}(): {error}") from None
-        if len(self.good_shapes) < _SHAPES_LIMIT:
-            self.good_shapes.add(shape)
+        if len(self._good_shapes) < _SHAPES_LIMIT:
+            self._good_shapes.add(shape)
 
     def __reduce__(self) -> tuple[Any, ...]:
         # Without the shapes, so that a pickle does not depend on what this process has called.

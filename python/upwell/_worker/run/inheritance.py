@@ -120,7 +120,11 @@ class _Unnamed:
         self._has_registrar |= dependencies.registrar is not None
 
     def has_changed(self) -> bool:
-        if self._has_registrar or ambient.patched(self._patches) or inherited_settings.are_changed():
+        if (
+            self._has_registrar
+            or (self._patches and ambient.patched(self._patches))
+            or inherited_settings.are_changed()
+        ):
             return True
         if self._shortcut and self._scope_count == len(_of_modules) and self._shortcut.finds_no_change():
             return False
@@ -153,7 +157,9 @@ class Inheritance:
         self._own: dict[Path, _Survey] = {}
         self._reached: dict[Path, tuple[_Survey, set[str] | None]] = {}
         """Each scope with the names that count, or None if all do."""
-        self._caches: weakref.WeakSet[Any] = weakref.WeakSet()
+        self._large: list[tuple[Path, Any, int]] = []
+        """Those variables that have more to them than a glance shows, each with its thorough fingerprint."""
+        self._caches: set[weakref.ref[Any]] = set()
         self._packages: set[str] = set()
         self._given: set[Any] = set()
         """The code that has come in its arguments, by `_key_of`."""
@@ -179,7 +185,7 @@ class Inheritance:
             if given and not self._given.issuperset(given):
                 self._extend_reach([function, *given.values()], definitions)
                 self._given.update(given)
-            if cached_results.has_unrepeatable and any(map(cached_results.rests_on_inputs, self._caches)):
+            if cached_results.has_unrepeatable and any(map(cached_results.rests_on_inputs, self._live_caches())):
                 return True
             if inherited_settings.are_modes_changed():
                 return True
@@ -206,16 +212,14 @@ class Inheritance:
         try:
             if self._has_hidden_state or _unnamed.has_changed():
                 return True
-            if self._lacks_a_setter():
+            if inherited_settings.setters and self._lacks_a_setter():
                 return True
-            for path, (first, names) in self._reached.items():
-                if large := first.thorough.keys() if names is None else first.thorough.keys() & names:
-                    now = scopes.bindings_of(scopes.follow(path, definitions))
-                    if any(
-                        first.thorough[it] == UNKNOWN or first.thorough[it] != wary_fingerprint(now[it]) for it in large
-                    ):
-                        return True
-            if any(map(cached_results.has_changed_result, self._caches)):
+            for path, name, mark in self._large:
+                if mark == UNKNOWN or mark != wary_fingerprint(
+                    scopes.bindings_of(scopes.follow(path, definitions))[name]
+                ):
+                    return True
+            if any(map(cached_results.has_changed_result, self._live_caches())):
                 return True
             used = self._packages & _of_packages.keys()
             return bool(used) and (
@@ -223,6 +227,9 @@ class Inheritance:
             )
         except Exception:
             return True
+
+    def _live_caches(self) -> list[Any]:
+        return [cached for it in tuple(self._caches) if (cached := it())]
 
     def _lacks_a_setter(self) -> bool:
         """The task itself may have just imported one."""
@@ -242,7 +249,15 @@ class Inheritance:
                     self._reached[path] = first, None if known is None or "globals" in names else known | names
                 elif dependencies.reaches(owner, None):
                     self._reached[path] = first, None
-        self._caches.update(it for it in dependencies.all_of(caches.CACHE) if not origins.is_known(it.__wrapped__))
+        self._large = [
+            (path, name, mark)
+            for path, (first, names) in self._reached.items()
+            for name, mark in first.thorough.items()
+            if names is None or name in names
+        ]
+        self._caches.update(
+            weakref.ref(it) for it in dependencies.all_of(caches.CACHE) if not origins.is_known(it.__wrapped__)
+        )
         self._packages |= dependencies.unknown_packages()
         self._has_hidden_state |= dependencies.hidden_state is not None
         self._imports.update(dependencies.imports, (path[0] for path in self._reached))

@@ -33,7 +33,8 @@ def note_folder() -> None:
 
 
 def are_changed() -> bool:
-    return bool(_changes(deciding_settings()))
+    now = deciding_settings()
+    return not now.items() <= _first.items() and bool(_changes(now))
 
 
 def are_modes_changed() -> bool:
