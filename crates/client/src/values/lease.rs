@@ -196,7 +196,8 @@ impl Lease {
     /// What to name in an [`upwell_protocol::session::Op::LetGo`] now.
     pub fn take_abandoned(&self) -> Vec<ObjectId> {
         let Holds { counts, abandoned, .. } = &mut *self.holds.lock();
-        if abandoned.deadline().is_none() {
+        if abandoned.deadline().is_none_or(|at| Instant::now() < at) {
+            self.ring_for(abandoned);
             return Vec::new();
         }
         if self.is_making() {
