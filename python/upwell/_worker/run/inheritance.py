@@ -179,10 +179,9 @@ class Inheritance:
         try:
             has_code = not scopes.ATOMS.issuperset(map(type, arguments))
             given = {_key_of(it): it for it in _code_in(arguments)} if has_code else {}
-            if self._module_count != len(sys.modules):
+            if has_imported := self._module_count != len(sys.modules):
                 self._given.clear()
-                self._extend_reach([function], definitions)
-            if given and not self._given.issuperset(given):
+            if has_imported or not self._given.issuperset(given):
                 self._extend_reach([function, *given.values()], definitions)
                 self._given.update(given)
             if cached_results.has_unrepeatable and any(map(cached_results.rests_on_inputs, self._live_caches())):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import opcode
 import sys
 from collections.abc import Iterator, Mapping
@@ -33,6 +34,12 @@ def with_inner(code: CodeType) -> Iterator[CodeType]:
     for constant in code.co_consts:
         if type(constant) is CodeType:
             yield from with_inner(constant)
+
+
+@functools.lru_cache(1024)
+def bodies_in(code: CodeType) -> tuple[Body, ...]:
+    """A worker's functions reach much the same code."""
+    return tuple(map(read, with_inner(code)))
 
 
 def read(code: CodeType, outer: Mapping[str, Chain] | None = None) -> Body:

@@ -153,7 +153,7 @@ class Dependencies:
 
     def _read(self, function: types.FunctionType) -> None:
         variables, used = function.__globals__, set()
-        for body in map(bytecode.read, bytecode.with_inner(function.__code__)):
+        for body in bytecode.bodies_in(function.__code__):
             used |= body.globals
             self.names |= body.names
             self.makes_sets |= body.makes_sets
