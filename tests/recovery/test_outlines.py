@@ -95,10 +95,11 @@ def test_so_is_a_long_string_that_takes_the_address_of_another():
         assert not shortcut.finds_no_change()
 
 
-def test_a_pool_of_queues_may_change():
+@pytest.mark.parametrize("count", [1, 1000])
+def test_a_pool_of_queues_may_change(count):
     module, shortcut = shortcut_to([])
     assert shortcut.finds_no_change()
-    module.value.append(queue.SimpleQueue())
+    module.value += [queue.SimpleQueue() for _ in range(count)]
     assert shortcut.finds_no_change()
     module.value.append(1)
     assert not shortcut.finds_no_change()

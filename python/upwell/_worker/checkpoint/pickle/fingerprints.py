@@ -152,6 +152,8 @@ def _open(value: Any, max_items: int) -> tuple[int, list[Any], int]:
         items = list(itertools.islice(reversed(value) if kind in (list, tuple) else value, max_items))
         # A pool of threads, or of their queues, is no data. If they race, that is noticed in its own way.
         data = [it for it in items if type(it) in scopes.ATOMS or type(it).__module__ not in _OF_THREADS]
+        if items and not data and _OF_THREADS.issuperset([type(it).__module__ for it in tuple(value)]):
+            return 0, data, 0
         return len(value) - len(items), data, len(value)
     if kind is contextvars.ContextVar:
         return 0, [*gc.get_referents(value), value.get(scopes.ABSENT)], 1
