@@ -25,7 +25,9 @@ The first four were timed only together. Their own figures are from profiles on 
 
 `tests/test_step_costs.py` holds the counts. An empty task or call makes under 40 calls, native ones included, and sends one message of 47 bytes. It adds about 240 or 200 bytes to the log. Beyond its wait, a read and a write, a task asks for its working folder, and a call for nothing.
 
-## What is left
+## What was left
+
+[A later entry](appends-without-python.md) has what became of the first and the last of these.
 
 The profile is flat, and is mostly cold caches: 45% is the interpreter, with the reward's spin, 34% the kernel, mostly wake-ups, and 17% our Rust. Of the samples that hold the interpreter's lock, the job's spin has 22%, **`os.write` 23%**, submissions 11%, `get` 9%, and the way in and out of a task about 15%, its messages included.
 
