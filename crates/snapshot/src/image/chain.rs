@@ -15,6 +15,7 @@ pub struct Chain {
     bodies: Vec<Vec<u8>>,
     link: Digest,
     bytes: usize,
+    changed_pages: usize,
     /// It has no pages.
     pub(crate) manifest: Manifest,
     /// For each of its files.
@@ -58,9 +59,12 @@ impl Chain {
             }
         }
         let (manifest, slots) = assemble(&items).ok_or_else(unreadable)?;
-        let mut chain = Chain { bodies, link, bytes: deltas.iter().map(|delta| delta.len()).sum(), manifest, slots };
+        let bytes = deltas.iter().map(|delta| delta.len()).sum();
+        let mut chain = Chain { bodies, link, bytes, changed_pages: 0, manifest, slots };
         let changed = chain.histories()?.into_iter().filter(|(_, it)| !it.changes.is_empty()).map(|(at, _)| at);
-        let mut addresses: Vec<usize> = changed.chain(base.manifest.pages.addresses()).collect();
+        let mut addresses: Vec<usize> = changed.collect();
+        chain.changed_pages = addresses.len();
+        addresses.extend(base.manifest.pages.addresses());
         addresses.sort_unstable();
         for region in &mut chain.manifest.regions {
             let first = addresses.get(addresses.partition_point(|address| *address < region.range.start));
@@ -83,8 +87,7 @@ impl Chain {
         const ENTRY_BYTES: usize = 32;
         // A body has its attachment and its new files.
         let bodies: usize = self.bodies.iter().map(|body| body.len() + ENTRY_BYTES).sum();
-        let changed_pages = self.histories().map_or(0, |histories| histories.len());
-        PAGE_BYTES + bodies + (base.memory_bytes() / PAGE_BYTES + changed_pages) * ENTRY_BYTES
+        PAGE_BYTES + bodies + (base.memory_bytes() / PAGE_BYTES + self.changed_pages) * ENTRY_BYTES
     }
 
     fn histories(&self) -> Result<BTreeMap<usize, History<'_>>, Refused> {
@@ -115,17 +118,18 @@ impl Chain {
         mut place: impl FnMut(Place, &[u8]) -> Result<(), Refused>,
     ) -> Result<Tip, Refused> {
         let file_in = |slot: FileId| self.slots.iter().position(|it| *it == Some(slot.0)).map(FileId);
-        let changed =
-            BTreeSet::from_iter(self.histories()?.into_keys().filter_map(|it| Some(carried::locate(it)?.0.0)));
-        // The base has the digests of a file that no delta has changed.
+        let histories = self.histories()?;
+        let changed = BTreeSet::from_iter(histories.keys().filter_map(|it| Some(carried::locate(*it)?.0.0)));
         let is_wanted = |address| {
             carried::locate(address)
                 .is_none_or(|(slot, _)| changed.contains(&slot.0) || file_in(slot).is_none_or(&needed))
         };
+        // The base has the digests of the pages that no delta has changed.
         let mut digests = digests_by_address(images.iter().map(|(index, _)| index))?;
-        digests.retain(|(address, _)| !is_wanted(*address));
-        self.read_pages(images, &is_wanted, |address, pages| {
+        digests.retain(|(address, _)| !histories.contains_key(address));
+        Self::apply(&histories, images, &is_wanted, |address, pages| {
             let each = (address..).step_by(PAGE_BYTES).zip(pages.chunks(PAGE_BYTES));
+            let each = each.filter(|(address, _)| histories.contains_key(address));
             digests.extend(each.map(|(address, page)| (address, digest(page))));
             let Some((slot, offset)) = carried::locate(address) else { return place(Place::Memory(address), pages) };
             place(Place::File(file_in(slot).ok_or_else(unreadable)?, offset), pages)
@@ -140,9 +144,17 @@ impl Chain {
         &self,
         images: &[(Index, &[u8])],
         is_wanted: &dyn Fn(usize) -> bool,
+        give: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
+    ) -> Result<(), Refused> {
+        Self::apply(&self.histories()?, images, is_wanted, give)
+    }
+
+    fn apply(
+        histories: &BTreeMap<usize, History>,
+        images: &[(Index, &[u8])],
+        is_wanted: &dyn Fn(usize) -> bool,
         mut give: impl FnMut(usize, &[u8]) -> Result<(), Refused>,
     ) -> Result<(), Refused> {
-        let histories = self.histories()?;
         let latest = |old: &[u8], history: &History| {
             let mut page = old.try_into().map_err(|_| unreadable())?;
             history.changes.iter().try_for_each(|change| changes::apply(change, &mut page)).ok_or_else(unreadable)?;

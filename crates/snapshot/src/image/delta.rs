@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::Decompressor;
 
 use super::files::NeededFile;
 use super::{Digest, Region, Requirements, digest};
@@ -126,5 +127,6 @@ pub fn unseal(delta: &[u8], link: &mut Digest) -> Result<Vec<u8>, Refused> {
     }
     let packed = rest.strip_prefix(link).ok_or_else(|| damaged("is missing or out of order"))?;
     *link = *own;
-    zstd::decode_all(packed).map_err(|_| damaged("cannot be read"))
+    let body = Decompressor::upper_bound(packed).and_then(|bytes| zstd::bulk::decompress(packed, bytes).ok());
+    body.ok_or_else(|| damaged("cannot be read"))
 }

@@ -10,16 +10,26 @@ use std::ptr;
 pub const LOCK_BYTES: usize = size_of::<libc::pthread_rwlock_t>();
 const MAX_THREAD_ID: u32 = 1 << 22;
 const MAX_USERS: u32 = 1 << 12;
+/// So many places are tested at once.
+const BATCH: usize = 32;
 
 /// Adds the addresses of the owners of the locks that begin in `memory`, before `end`. It is to be at `address`.
 pub fn find(memory: &[u8], end: usize, address: usize, owners: &mut Vec<usize>) {
     // SAFETY: any four bytes are a number.
     let ([], words, _) = (unsafe { memory.align_to::<u32>() }) else { panic!("pages are aligned") };
-    for place in (0..end / 8).map(|pair| 2 * pair) {
-        // One test with no branch, since most words of a Python heap are small numbers that could begin a lock.
-        let [first, _, third, ..] = words[place..] else { break };
-        if (first & 3 != 0) & (first < 8 * MAX_USERS) & (1..=MAX_THREAD_ID).contains(&third) {
-            owners.extend(owner_of(&words[place..]).map(|field| address + (place + field) * 4));
+    let pairs = words.as_chunks::<2>().0;
+    let count = (end / 8).min(pairs.len().saturating_sub(1));
+    for start in (0..count).step_by(BATCH) {
+        let places = start..count.min(start + BATCH);
+        let each = pairs[places.clone()].iter().zip(&pairs[start + 1..]);
+        // With no branch, since most words of a Python heap are small numbers that could begin a lock.
+        let may_begin = |([first, _], [third, _]): (&[u32; 2], &[u32; 2])| {
+            (first & 3 != 0) & (*first < 8 * MAX_USERS) & (third.wrapping_sub(1) < MAX_THREAD_ID)
+        };
+        if each.clone().fold(false, |any, it| any | may_begin(it)) {
+            for place in places.zip(each).filter(|(_, it)| may_begin(*it)).map(|(pair, _)| 2 * pair) {
+                owners.extend(owner_of(&words[place..]).map(|field| address + (place + field) * 4));
+            }
         }
     }
 }

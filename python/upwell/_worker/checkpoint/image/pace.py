@@ -55,13 +55,11 @@ def first_image_after_s() -> float:
     return _FIRST_RATIO * _WHOLE_COST_S_PER_BYTE * own_bytes()
 
 
-def sleep_while(is_pending: Callable[[], object], max_wait_s: float = math.inf, *, is_urgent: bool = True) -> bool:
-    """Returns whether it still is."""
+def sleep_while(is_pending: Callable[[], object], max_wait_s: float = math.inf, *, is_urgent: bool = True) -> None:
     began_s = time.monotonic()
-    while (is_still := bool(is_pending())) and (waited_s := time.monotonic() - began_s) < max_wait_s:
+    while is_pending() and (waited_s := time.monotonic() - began_s) < max_wait_s:
         tick_s = max(_LEAST_TICK_S, _TICK_SHARE * waited_s) if is_urgent else max(_LEISURELY_TICK_S, waited_s)
         time.sleep(min(tick_s, _MAX_TICK_S))
-    return is_still
 
 
 def _queued_s() -> float:

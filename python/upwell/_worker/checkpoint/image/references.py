@@ -50,6 +50,28 @@ def find(session: Session, job: str, subject: str, own: ObjectRef[Any], max_wait
     return None if found == own else found
 
 
+class Sibling(NamedTuple):
+    ref: ObjectRef[Any] | None
+    """None while it is being made."""
+    image: Any
+    """None if this process is to make it."""
+    is_foreign: bool
+    """It is of another class."""
+
+
+def find_base(session: Session, job: str, code: str, max_wait_s: float) -> Sibling:
+    own, found, is_foreign = _native.Capturer(session).name_base(), None, False
+
+    def is_being_made() -> bool:
+        nonlocal found, is_foreign
+        if is_foreign := (found := ask(session, job, code, own)) is None or found == own:
+            found = ask(session, job, ANY_CODE, own)
+        return found is None
+
+    sleep_while(is_being_made, max_wait_s)
+    return Sibling(found, image_at(session, found) if found and found != own else None, is_foreign)
+
+
 def ask(session: Session, job: str, code: str, own: ObjectRef[Any]) -> ObjectRef[Any] | None:
     """`own` if there is none, and None while a sibling is making it."""
     # Only forks of one template have their objects at the same addresses. No program is given another's memory.

@@ -124,20 +124,13 @@ class Writing:
         if self.base or not self._is_first or memory.own_bytes() > _MAX_SIBLING_BYTES:
             return False
         self._awaits_sibling_since_s = since_s = self._awaits_sibling_since_s or time.monotonic()
-        is_being_made = apart(lambda: sleep_while(lambda: self._adopt(job, code), _HASTY_TIMEOUT_S * is_awaited))
-        return is_being_made and time.monotonic() - since_s < _SIBLING_TIMEOUT_S
-
-    def _adopt(self, job: str, code: str) -> bool:
-        """True if it is to be tried again."""
-        own = self._capturer.name_base()
-        if is_foreign := (found := references.ask(self._session, job, code, own)) is None or found == own:
-            found = references.ask(self._session, job, references.ANY_CODE, own)
-        if found and found != own and (image := references.image_at(self._session, found)) is not None:
-            written = _native.image_index(image)
+        sibling = apart(lambda: references.find_base(self._session, job, code, _HASTY_TIMEOUT_S * is_awaited))
+        if sibling.ref and sibling.image is not None:
+            written = _native.image_index(sibling.image)  # What another thread had freed would stay in the delta.
             if not written.needs and written.memory_bytes <= _MAX_SIBLING_BYTES:
-                self.base, self._is_base_foreign = Stored(found, written), is_foreign
+                self.base, self._is_base_foreign = Stored(sibling.ref, written), sibling.is_foreign
                 self._trust_trial_of(self.base)
-        return found is None
+        return sibling.ref is None and time.monotonic() - since_s < _SIBLING_TIMEOUT_S
 
     def begin_chain(self, cutter: Cutter) -> None:
         """If the next delta is a chain's first. A long chain begins again at a base from which it has not strayed."""
