@@ -101,6 +101,40 @@ fn a_chain_that_begins_at_a_siblings_image_has_only_what_differs() {
 }
 
 #[test]
+fn huge_pages_are_tracked_as_they_come_split_and_join() {
+    const HUGE: usize = 2 << 20;
+    const MADV_COLLAPSE: i32 = 25;
+    alone(|folder| {
+        for way in WAYS {
+            let room = map(9 * HUGE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1);
+            let start = room.as_ptr().align_offset(HUGE);
+            let (memory, mut churn) = (&mut room[start..][..8 * HUGE], Churn::new(folder));
+            // SAFETY: the range is mapped, and is this test's own.
+            let advise =
+                |part: &mut [u8], advice| unsafe { libc::madvise(part.as_mut_ptr().cast(), part.len(), advice) };
+            advise(memory, libc::MADV_HUGEPAGE);
+            memory[..2 * HUGE].fill(1);
+            let (mut chain, expected) = (Chain::begin(folder, way, options()), folder.join("digest"));
+            for _ in 0..30 {
+                for _ in 0..3 {
+                    let (huge, at) = (&mut memory[churn.below(8) * HUGE..][..HUGE], churn.below(HUGE));
+                    match churn.below(7) {
+                        0 => _ = advise(huge, libc::MADV_DONTNEED),
+                        1 => _ = advise(&mut huge[at / PAGE * PAGE..][..PAGE], libc::MADV_DONTNEED),
+                        2 => _ = advise(huge, MADV_COLLAPSE),
+                        3 => _ = black_box(black_box(&huge)[at]),
+                        _ => huge[at] = churn.step as u8,
+                    }
+                }
+                assert_eq!(in_fork(|| fs::write(&expected, xxh3_64(memory).to_le_bytes()).unwrap()), 0);
+                chain.cut(|| assert_eq!(fs::read(&expected).unwrap(), xxh3_64(memory).to_le_bytes()));
+                chain.assert_resumes();
+            }
+        }
+    });
+}
+
+#[test]
 fn every_start_of_a_chain_folds_to_the_memory_that_there_was() {
     alone(|folder| {
         for way in WAYS {
