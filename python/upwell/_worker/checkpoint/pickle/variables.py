@@ -123,16 +123,19 @@ class Variables:
         if len(sys.modules) == self._module_count:
             return False
         self._module_count = len(sys.modules)
+        modules = None
         for name in origins.later_modules():
             if name not in self.modules and origins.is_users_module(name):
-                module = sys.modules[name]
+                module, modules = sys.modules[name], modules or _variables_by_module()
                 self.modules[name] = origins.file_of(module)
                 self._spotter.name(module, (name,))
                 self._spotter.name(vars(module), (name, "__dict__"))
-                self._survey(_Scope((name,), module, is_early, is_early and name not in used_before))
+                scope = _Scope((name,), module, is_early, is_early and name not in used_before)
+                self._survey(scope, modules if isinstance(module, types.ModuleType) else None)
         return True
 
-    def _survey(self, scope: _Scope) -> None:
+    def _survey(self, scope: _Scope, modules: dict[str, dict[str, Any]] | None = None) -> None:
+        """`modules` are given for a module."""
         owner, has_travelled = scope.owner, type(scope.path[0]) is int
         is_function = type(owner) is types.FunctionType
         for name, value in list(scopes.bindings_of(owner).items()):
@@ -140,7 +143,7 @@ class Variables:
             if scopes.is_code(value) and (scope.is_early or _is_where_defined(name, value)):
                 scope.settled[name] = value
                 self._descend(scope, name, value)
-            elif scopes.is_machinery(owner, name) or _is_imported(owner, name, value):
+            elif scopes.is_machinery(owner, name) or (modules and _is_imported(name, value, modules)):
                 scope.settled[name] = value
             elif not scopes.is_constant(tuple(value.values()) if name == "__kwdefaults__" else value):
                 self._unmeasured.append((scope, name, value))
@@ -289,16 +292,17 @@ def _is_at_home_elsewhere(scope: _Scope, value: Any) -> bool:
     return getattr(sys.modules.get(value.__module__), "__dict__", {}).get(getattr(value, "__name__", "")) is value
 
 
-def _is_imported(owner: Any, name: Any, value: Any) -> bool:
+def _is_imported(name: Any, value: Any, modules: dict[str, dict[str, Any]]) -> bool:
     """Whether it is a library's own, as after `from os import environ`. A copy would not do."""
-    if not isinstance(owner, types.ModuleType) or type(value) in scopes.ATOMS:
+    if type(value) in scopes.ATOMS:
         return False
-    holders = (each for each, module in list(sys.modules.items()) if _variables_of(module).get(name, ABSENT) is value)
+    found = map(dict.get, modules.values(), itertools.repeat(name), itertools.repeat(ABSENT))
+    holders = itertools.compress(modules, map(operator.is_, found, itertools.repeat(value)))
     return not all(map(origins.is_users_module, holders))
 
 
-def _variables_of(module: Any) -> dict[str, Any]:
-    return vars(module) if type(module) is types.ModuleType else {}
+def _variables_by_module() -> dict[str, dict[str, Any]]:
+    return {name: vars(module) for name, module in sys.modules.copy().items() if type(module) is types.ModuleType}
 
 
 def _has_no_variables(function: types.FunctionType) -> bool:
