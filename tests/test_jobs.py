@@ -9,7 +9,7 @@ import textwrap
 
 import pytest
 
-from support import is_running, run_upwell, until
+from support import is_running, run_upwell, until, write_files
 from upwell._commands import jobs
 from upwell._commands.script_output import Ending, Follower
 from upwell._core import marks
@@ -424,6 +424,22 @@ def test_a_job_ends_while_its_daemon_thread_waits_for_the_cluster(shared_cluster
         print("x" * 100_000)
     """
     assert shared_cluster.command("submit", "--wait", write(tmp_path / "job.py", source)) == "x" * 100_000 + "\n"
+
+
+def test_a_jobs_daemon_threads_may_wake_as_it_ends(shared_cluster, tmp_path):
+    source = """
+        import threading, time, ray
+
+        def tick():
+            while True:
+                time.sleep(0.001)
+
+        for _ in range(4):
+            threading.Thread(target=tick, daemon=True).start()
+        ray.get([ray.remote(lambda: None).remote() for _ in range(20)])
+    """
+    done = shared_cluster.run("submit", "--wait", write_files(tmp_path, {"job.py": source}) / "job.py")
+    assert done.returncode == 0 and "Traceback" not in done.stderr, done.stderr
 
 
 def test_a_follower_skips_only_what_a_second_run_repeats(capfd):

@@ -1,5 +1,6 @@
 """A job that pauses at an error, and goes on with edits."""
 
+import re
 import subprocess
 import textwrap
 
@@ -112,6 +113,80 @@ def test_a_job_is_mended_and_keeps_its_state_through_deaths_before_and_after(own
         "5 [1, 2, 30, -4, -5] new new",
         "[1, 2, 30, -4, -5, -6] new new",
     ]
+
+
+BUGGY = {
+    "workers.py": """
+        import ray
+        from ray.util.metrics import Counter
+
+        @ray.remote(num_cpus=1)
+        class Learner:
+            def __init__(self):
+                self.seen, self.samples = [], Counter("samples")
+
+            def update(self, number):
+                assert number != 5
+                self.seen.append(number)
+                self.samples.inc()
+                print("learnt", number)
+                return len(self.seen)
+
+        @ray.remote(num_cpus=0)
+        def sample(number):
+            assert number != 10
+            return number
+    """,
+    "train.py": """
+        import sys, ray, workers
+
+        def main():
+            learner = workers.Learner.remote()
+            with open(sys.argv[1], "a") as log:
+                for number in range(1, 35):
+                    count = ray.get(learner.update.remote(workers.sample.remote(number)))
+                    assert number != 15
+                    print("logged", count)
+                    print(count, file=log, flush=True)
+
+        main()
+    """,
+    "urgent.py": "",
+}
+
+
+@pytest.mark.timeout(600)
+def test_nothing_is_lost_or_repeated_though_a_fault_comes_before_and_after_each_reload(own_cluster, tmp_path):
+    def suffer(fault):
+        if fault == "parking":
+            own_cluster.command("submit", "--cpus", 3, "--priority", 1, folder / "urgent.py")
+        elif fault == "restart":
+            own_cluster.down()
+        else:
+            own_cluster.kill(driver[:8] if fault == "shard" else own_cluster.node_of(fault))
+        own_cluster.command("up")
+
+    own_cluster.up(4, 1, "--retention-s", 2)
+    folder, log = write_files(tmp_path / "project", BUGGY), tmp_path / "log"
+    own_cluster.command(
+        "submit", "--name=run", "--cpus=3", "--pause-on-error", "--working-dir", folder, "train.py", log
+    )
+    driver, script = own_cluster.job("run")["driver"], "SubmittedScript"
+    faults = [("Learner", "shard"), ("shard", script), (script, "restart")]
+    faults += [("restart", "Learner"), ("parking", "restart"), ("parking", "shard")]
+    for count, (before, after) in enumerate(faults, 1):
+        until(lambda: own_cluster.run("logs", "run").stdout.count("paused:") == count)  # noqa: B023
+        until(lambda: "It waits for `upwell resume`" in own_cluster.run("explain", "run").stdout)
+        suffer(before)
+        later = 5 * count + 15 if count <= 3 else 0
+        edit(folder / ("workers.py" if count % 3 else "train.py"), f"!= {5 * count}\n", f"!= {later}\n")
+        own_cluster.command("resume", "run", "--reload")
+        suffer(after)
+    assert own_cluster.run("wait", "run").returncode == 0
+    output, numbers = own_cluster.command("logs", "run"), list(map(str, range(1, 35)))
+    assert re.findall(r"learnt (\d+)", output) == re.findall(r"logged (\d+)", output) == numbers
+    assert log.read_text().split() == numbers and output.count("paused:") == len(faults)
+    assert sum(it["value"] for it in own_cluster.listed("metrics")) == len(numbers)
 
 
 SCRIPT = """

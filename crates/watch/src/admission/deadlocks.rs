@@ -100,3 +100,71 @@ impl Scene {
             && self.loses_nothing(job)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use upwell_protocol::jobs::Holding;
+    use upwell_protocol::{Bundle, Incarnation, NodeId, Peer};
+
+    use super::super::tests::{driver, scene};
+    use super::*;
+
+    /// One node of 8 CPUs. Each job has what it holds and what it asks for, and the first is the oldest.
+    fn stage(jobs: &[(u32, u32)]) -> (Scene, Vec<Request>) {
+        let (mut scene, mut requests) = (scene(&[], 0), Vec::new());
+        for (number, &(held, asked)) in jobs.iter().enumerate() {
+            scene.unended.insert(driver(number), number);
+            scene
+                .holdings
+                .insert(Some(driver(number)), Holding { lasting: Resources::cpus(held), ..Holding::default() });
+            let bundles = vec![Bundle { resources: Resources::cpus(asked), ..Bundle::default() }];
+            requests.extend((asked > 0).then_some(Request {
+                driver: driver(number),
+                bundles,
+                is_spread: false,
+                node: None,
+            }));
+        }
+        let lasting = scene.holdings.iter().map(|(holder, it)| (*holder, it.lasting.clone())).collect();
+        let peer = Peer { node: NodeId(1), incarnation: Incarnation(0), address: ([127, 0, 0, 1], 1).into() };
+        let (machine, rack, labels) = Default::default();
+        scene
+            .sites
+            .push(Site { info: NodeInfo { peer, machine, rack, resources: Resources::cpus(8), labels }, lasting });
+        (scene, requests)
+    }
+
+    fn yielding((scene, requests): (Scene, Vec<Request>)) -> Vec<u32> {
+        scene.break_deadlock(&requests).into_iter().map(|(job, _)| job.serial).collect()
+    }
+
+    #[test]
+    fn nobody_yields_while_some_job_can_end_and_so_make_room() {
+        assert_eq!(yielding(stage(&[(4, 1), (4, 0)])), [0; 0]);
+        assert_eq!(yielding(stage(&[(3, 1), (3, 1), (2, 0)])), [0; 0]);
+        assert_eq!(yielding(stage(&[(3, 3), (3, 2)])), [0; 0]);
+        assert_eq!(yielding(stage(&[(4, 9), (4, 9)])), [0; 0]);
+    }
+
+    #[test]
+    fn the_youngest_yield_and_no_more_than_must() {
+        assert_eq!(yielding(stage(&[(4, 1), (2, 1), (2, 1)])), [2]);
+        assert_eq!(yielding(stage(&[(4, 3), (2, 1), (2, 1)])), [1, 2]);
+        assert_eq!(yielding(stage(&[(3, 3), (3, 3), (2, 0)])), [1]);
+    }
+
+    #[test]
+    fn the_elder_yields_to_what_cannot_be_parked() {
+        let (mut scene, requests) = stage(&[(4, 1), (4, 1)]);
+        scene.unended.remove(&driver(1));
+        assert_eq!(yielding((scene, requests)), [0]);
+    }
+
+    #[test]
+    fn a_job_that_has_yielded_goes_on_once_a_third_has_left_more_room() {
+        let (scene, requests) = stage(&[(3, 3), (3, 3), (2, 0)]);
+        let [(_, Standing::Yielded { holder, room })] = scene.break_deadlock(&requests)[..] else { panic!() };
+        assert!(stage(&[(6, 0), (0, 0), (2, 0)]).0.is_still_behind(holder, room));
+        assert!(!stage(&[(6, 0), (0, 0), (1, 0)]).0.is_still_behind(holder, room));
+    }
+}

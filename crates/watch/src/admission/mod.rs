@@ -339,12 +339,12 @@ mod tests {
 
     use super::*;
 
-    fn driver(number: usize) -> CallerId {
+    pub(super) fn driver(number: usize) -> CallerId {
         format!("{number:024x}").parse().unwrap()
     }
 
     /// Of 8 CPUs. Each job has its standing, its claim, its priority and what it holds, and is named by its place.
-    fn scene(jobs: &[(Standing, u32, i32, u32)], outsider_cpus: u32) -> Scene {
+    pub(super) fn scene(jobs: &[(Standing, u32, i32, u32)], outsider_cpus: u32) -> Scene {
         let holding = |cpus| Holding { lasting: Resources::cpus(cpus), ..Holding::default() };
         let mut scene = Scene {
             capacity: Resources::cpus(8),
