@@ -7,13 +7,18 @@ use upwell_link::cores::{ThreadTimer, ThreadTimes};
 
 /// A briefer step counts in full, since asking the kernel would be a noticeable part of it.
 const LONG_STEP_US: u32 = 1000;
+/// It is asked once longer ones have taken this much. Those in between count as the last such series did.
+const SERIES_US: u32 = 25_000;
 
 /// For one thread only.
 #[derive(Default)]
 pub struct EffortMeter {
     timer: Option<ThreadTimer>,
-    /// At the end of the last long step.
+    /// At the end of the last series.
     last: Option<ThreadTimes>,
+    /// The part of that which was spent waiting for a core.
+    queued_share: f64,
+    series_us: u32,
 }
 
 impl EffortMeter {
@@ -21,9 +26,19 @@ impl EffortMeter {
         if took_us < LONG_STEP_US {
             return took_us;
         }
-        let Some(now) = self.timer.get_or_insert_with(ThreadTimer::open).read() else { return took_us };
+        self.series_us = self.series_us.saturating_add(took_us);
+        if self.series_us >= SERIES_US || self.timer.is_none() {
+            self.end_series();
+        }
+        took_us - (f64::from(took_us) * self.queued_share) as u32
+    }
+
+    fn end_series(&mut self) {
+        let took_us = std::mem::take(&mut self.series_us);
+        let Some(now) = self.timer.get_or_insert_with(ThreadTimer::open).read() else { return };
         let before = self.last.replace(now).unwrap_or(ThreadTimes { ran_us: 0, queued_us: 0 });
-        work_us(took_us, now.ran_us - before.ran_us, now.queued_us - before.queued_us)
+        let work_us = work_us(took_us, now.ran_us - before.ran_us, now.queued_us - before.queued_us);
+        self.queued_share = f64::from(took_us - work_us) / f64::from(took_us);
     }
 }
 

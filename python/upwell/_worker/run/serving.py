@@ -117,7 +117,7 @@ class Worker:
                         gpus.note_call(order, actor.cls.__name__, actor.inputs.cure_for_replays)
                     if actor.overlap is not None:
                         actor.overlap.start(order, actor.method)
-                    elif self._task_context.is_cancelled(order.id) and not actor.has_begun_before(order.id):
+                    elif actor.recovered and self._is_unwanted(actor, order):
                         self._task_context.withdraw()
                     else:
                         if actor.background is not None:
@@ -140,6 +140,10 @@ class Worker:
             if process.actor is not None and process.actor.background is not None:
                 process.actor.background.end_order()
             del order  # It may be keeping shared memory on loan.
+
+    def _is_unwanted(self, actor: ActorInstance, run: Run) -> bool:
+        """The session withdraws a cancelled call by itself, unless the actor has turns to replay."""
+        return self._task_context.is_cancelled(run.id) and not actor.has_begun_before(run.id)
 
     def _checkpoint(self, actor: ActorInstance, order: Checkpoint) -> None:
         actor.look_for_gpu()

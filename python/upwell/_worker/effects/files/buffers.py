@@ -20,7 +20,9 @@ files: weakref.WeakSet[IO[Any]] = weakref.WeakSet()
 references: set[Any] = files.data  # type: ignore[attr-defined]
 _helpers: set[object] = children.helpers.data  # type: ignore[attr-defined]  # A weak set is slow to say that it is empty.
 _written = Nondeterminism.written
-_PLAIN = type(None), bool, int, float, str, bytes, list, tuple, dict, set
+_NO_SHELVES: set[type] = set()
+"""An actor's attributes are looked at after each of its calls, and seldom have a new type."""
+_MAX_TYPES = 1024
 
 
 def note(file: Any) -> Any:
@@ -45,8 +47,15 @@ def is_any_unfinished(instance: object) -> bool:
         return True
     if not made.has_any():
         return False
+    if "shelve" in sys.modules:
+        return True
     attributes = list(getattr(instance, "__dict__", {}).values())
-    return "shelve" in sys.modules or any(_is_shelf(it) for it in attributes if type(it) not in _PLAIN)
+    if _NO_SHELVES.issuperset(map(type, attributes)):
+        return False
+    if any(map(_is_shelf, attributes)):
+        return True
+    _NO_SHELVES.update(map(type, attributes[: _MAX_TYPES - len(_NO_SHELVES)]))
+    return False
 
 
 def has_native_files() -> bool:
