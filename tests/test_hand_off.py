@@ -7,16 +7,19 @@ import re
 import secrets
 import shutil
 import statistics
+import struct
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
 
 import psutil
 import pytest
+import xxhash
 
 import upwell
-from support import here, on_node, until
+from support import here, is_running, on_node, until
 from upwell.exceptions import RayActorError
 
 pytestmark = pytest.mark.alone
@@ -26,6 +29,10 @@ STEP_S = 0.008
 GRACE_S = 0.3
 """Ample for what must not happen, were it going to."""
 PR_SET_NAME = 15
+FORGED = "forged-value"
+"""As long as a true one."""
+MAILBOXES_BYTES = 1024 * 4096 + 1025 * 8 + 32
+"""With what follows them in a node's shared memory."""
 
 
 def name_process(name):
@@ -55,6 +62,9 @@ class Drawer:
         if is_named:
             name_process(self._drawn[-1])
         return self._drawn[-1]
+
+    def note(self, value):
+        self._drawn.append(value)
 
     def drawn(self):
         return self._drawn
@@ -150,6 +160,66 @@ def test_a_result_that_has_passed_the_node_shows_nowhere_until_it_is_saved(clust
     assert sorted(os.listdir(folder)) == sorted(shown)
     assert fault == "kill" or (hinted in values) == (fault != "node")
     assert fault == "kill" or upwell.get(drawer.drawn.remote()) == values
+
+
+def forge_a_hint(caller, actor):
+    """Stops the caller in the middle of a step, and changes what the actor leaves for it, if anything."""
+    caller.suspend()
+    time.sleep(3 * STEP_S)
+    links = Path(f"/proc/{actor}/fd").iterdir()
+    with open(next(it for it in links if "upwell-store" in os.readlink(it)), "r+b", buffering=0) as memory:
+        start = memory.seek(-MAILBOXES_BYTES, os.SEEK_END)
+        mailboxes, value = memory.read(), name_of(actor).encode()
+        place = mailboxes.find(value) // 4096 * 4096
+        if place >= 0 and name_of(caller.pid) != value.decode():
+            call, _, size_bytes = struct.unpack_from("3Q", mailboxes, place)
+            message = mailboxes[place + 24 : place + 24 + size_bytes].replace(value, FORGED.encode())
+            memory.seek(start + place + 8)
+            memory.write(struct.pack("2Q", xxhash.xxh3_64_intdigest(message) ^ call, size_bytes) + message)
+    caller.resume()
+
+
+def by_append(value, path, _):
+    with open(path, "a") as file:
+        file.write(value)
+
+
+CHANNELS = {
+    "print": lambda value, *_: print(value, file=sys.stderr, flush=True),
+    "native_stderr": lambda value, *_: ctypes.CDLL(None).write(2, f"{value}\n".encode(), len(value) + 1),
+    "append": by_append,
+    "call": lambda value, _, drawer: drawer.note.remote(value),
+}
+
+
+@pytest.mark.parametrize("channel", CHANNELS)
+def test_a_wrong_hint_costs_its_taker_a_replay_and_shows_nowhere(cluster, tmp_path, stderr, channel):
+    @upwell.remote(num_cpus=0, max_retries=1, **on_node(here()))
+    def show_if_forged(drawer, show, stop):
+        values = []
+        while not upwell.wait([stop[0]], timeout=0)[0]:
+            values.append(upwell.get(drawer.step.remote()))
+            name_process(values[-1])
+            if values[-1] == FORGED:
+                show(values[-1], tmp_path / "log", drawer)
+        return values
+
+    def forge_until_ended():
+        with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
+            forge_a_hint(caller, actor)
+        time.sleep(2 * GRACE_S)
+        return not is_running(caller.pid)
+
+    (tmp_path / "log").touch()
+    drawer, stop = Drawer.options(**on_node(here())).remote(), once_exists.remote(tmp_path / "stop")
+    rolling = show_if_forged.remote(drawer, CHANNELS[channel], [stop])
+    node = psutil.Process(cluster.node(here())["pid"])
+    caller, actor = psutil.Process(pid_of(node, "show_if_forged")), pid_of(node, "Drawer")
+    until(forge_until_ended)
+    (tmp_path / "stop").touch()
+    assert upwell.get(rolling) == upwell.get(drawer.drawn.remote())
+    logs = [Path(it["log"]).read_text() for it in cluster.nodes()]
+    assert not any(FORGED in it for it in (stderr(), (tmp_path / "log").read_text(), *logs))
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="It needs strace")
