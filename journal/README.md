@@ -39,7 +39,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [a busy node](a-busy-node.md) · [blobs' files](reusing-blob-files.md) ·
 [other workloads](other-shapes.md) · [pickling](python-pickling.md) ·
 [who reads a socket](client-threads-and-sockets.md) · [connections between nodes](connections-between-nodes.md) ·
-[threads for sockets](io-threads.md) · [placing wake-ups](placing-wake-ups.md) · [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
+[threads for sockets](io-threads.md) · [placing wake-ups](placing-wake-ups.md) · [actors keep their cores](actors-keep-their-cores.md) · [handing results over](handing-results-over.md) · [thread priorities](thread-priorities.md) · [sharing a core](sharing-a-core.md) · [which fast paths pay](pruning-fast-paths.md) ·
 [what exact recovery costs](cost-of-recovery.md) · [simulators and endless loops](snapshots.md)
 
 **Fast paths that were deleted, since they gave wrong answers.** [Bookings](bookings.md) · [hotlines](hotlines.md) · [exclusive sessions](exclusive-sessions.md) · [kept children](kept-children.md)
