@@ -58,7 +58,7 @@ def start_worker(own_cluster, monkeypatch):
     return start
 
 
-@pytest.mark.parametrize(("kind", "most"), [("task", 32), ("call", 37)])
+@pytest.mark.parametrize(("kind", "most"), [("task", 32), ("call", 36)])
 def test_an_empty_step_makes_few_calls_in_python(start_worker, kind, most):
     worker = start_worker(kind)
     worker.run(begin_counting)
