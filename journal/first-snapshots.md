@@ -32,7 +32,7 @@ Medians for the main job's simulator, on four pinned cores of a busy machine. Ti
 | No copy is kept of a page that differs by under 64 bytes | 1,630 | The cutter has 11 MB for 15. The second delta is 650 kB for 350 |
 
 **A wrong guess.** The first delta is 1.6 MB or 3.0, and we blamed garbage that another thread had freed. It is the program's sources, 1.1 MB compressed, which lie at other addresses than the reference's
-whenever the two heaps have drifted apart. One buffer for them all would cure that.
+whenever the two heaps have drifted apart. They now have a mapping of their own, which costs each worker 0.4 MB and made it 1.6 or 1.9.
 
 ## Smaller things
 

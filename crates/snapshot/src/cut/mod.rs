@@ -110,13 +110,14 @@ impl Cutter {
     /// one. The first index is the image's, and the others must include those that it needs. If all of a whole image
     /// is given for its index, the first delta has differences from its pages.
     pub fn begin(&mut self, images: &[&[u8]]) -> Result<(), Declined> {
-        process::trim_heap();
         let find = || -> Result<_, Refused> {
             let indexes = images.iter().map(|image| Index::read(image)).collect::<Result<Vec<_>, _>>()?;
             let base = indexes.first().filter(|index| index.image_bytes() == images[0].len());
             Ok((Tip::of_base(&indexes)?, base.and_then(|index| BasePages::of(index, images[0]))))
         };
-        self.open(|| find().map_err(|error| Declined::Failed(format!("of its base, {error}"))))
+        self.open(|| find().map_err(|error| Declined::Failed(format!("of its base, {error}"))))?;
+        process::trim_heap();
+        Ok(())
     }
 
     fn open(&mut self, find: impl FnOnce() -> Result<(Tip, Option<BasePages>), Declined>) -> Result<(), Declined> {

@@ -20,7 +20,7 @@ from importlib._bootstrap_external import _get_supported_file_loaders  # type: i
 from importlib.machinery import ExtensionFileLoader, FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from importlib.util import cache_from_source, decode_source, spec_from_file_location
 from types import CodeType, FrameType, ModuleType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from upwell._core.recording import unrecorded
 from upwell._core.sources import ownership
@@ -29,8 +29,8 @@ _MACHINERY = "importlib", "importlib._bootstrap", "importlib._bootstrap_external
 
 
 class Layer(NamedTuple):
-    files: dict[str, bytes]
-    """Compressed, by path."""
+    files: dict[str, Any]
+    """Compressed, by path. Each is bytes, or a view of them."""
     located: dict[str, str]
     """The files of the top-level modules to which the search path does not lead, as after an editable install."""
     native: set[str]

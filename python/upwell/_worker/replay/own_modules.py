@@ -74,7 +74,9 @@ def _pass_on_to_children(spawner: Any) -> None:
     def get_preparation_data(*args: Any, **keywords: Any) -> Any:
         files = (_late.taken if _late else {}) | importer.kept.files
         files |= {file: zlib.compress(source, 1) for file, source in importer.revised().items()}
-        layer = importer.kept._replace(files={file: it for file, it in files.items() if not made.is_recent(file)})
+        layer = importer.kept._replace(
+            files={file: bytes(it) for file, it in files.items() if not made.is_recent(file)}
+        )
         return real(*args, **keywords) | ({"upwell": _Inheritance(layer)} if layer.files else {})
 
     sites.replace(spawner, "get_preparation_data", get_preparation_data)
