@@ -32,6 +32,8 @@ What native code knows already, such as races, draws and replays, is tested ther
 
 A mechanism that forgot to raise the epoch would be passed over. Most are reached only through a request, which raises it for them. Six raise it themselves.
 
+Of 364 random mixtures of appends with reads, syncs, rotations, threads and reopened descriptors, 360 lost their worker. All gave the files and results of plain Python. [A test](../tests/recovery/test_mixed_appends.py) keeps six.
+
 Reading that code found [F5000](bugs/F5000-replay-takes-a-new-append-for-logged.md), a lost line.
 
 ## A pool of more than 64 threads passed for inheritance
@@ -43,7 +45,7 @@ A test shows the fault, and it is mended. That it was the cause there is likely,
 
 - **A get that rides on its submission gains nothing.** After two prompt gets in a row, the [trial](patches/early-gets.diff) sent the next with its submission, which spares 2.1 writes a step. In the runs above workers and watchers took 1,141, 1,130 and 1,194 µs with it, and 1,116, 1,204 and 1,124 without. The loops saved 1 to 49. A write is dear only if it wakes its reader.
 - **`remote()` and `get` as native calls** were not built. With cold caches a native function costs what one in Python does, and the frames are what call sites, the trial of waiters and the wrappers of `Session` go by.
-- **One word for a task's way in and out** was not built either. Of its 32 calls, the tests of idle mechanisms are a few µs. The rest is state that must be set for each task.
+- **One word for a task's way in and out** was not built either. With cold caches on a busy machine, an empty task took 550 µs, and 274 with all of that way left out. Put back in turn, its beginning cost 46, the quick check of inheritance 83, the native ends 9, the end in Python 39, and the rest 99. A word would spare only part of the 39. The others need the whole way to be native.
 - **The check of inheritance could run before the task,** which would take 0.4 ms off an episode's first step as the job times it. That moves the cost and saves none.
 
 ## What is left
