@@ -260,10 +260,24 @@ def test_a_script_is_mended_where_it_has_raised_and_goes_on_through_deaths(own_c
 
 
 def test_an_error_that_is_let_through_ends_the_script_as_it_would_have(shared_cluster, tmp_path):
-    source = "def main():\n    try:\n        1 / 0\n    finally:\n        print('finally')\n\nmain()"
+    source = """\
+        def main():
+            try:
+                1 / 0
+            finally:
+                print("finally")
+
+        def launch():
+            main()
+            print("over")
+
+        launch()
+    """
     script = write_files(tmp_path, {"job.py": source}) / "job.py"
     shared_cluster.command("submit", "--name", "through", "--pause-on-error", script)
     until(lambda: shared_cluster.job("through")["state"] == "paused")
+    edit(script, '"over"', '"done"')
+    assert "launch: the script may be in the middle" in shared_cluster.run("resume", "through", "--reload").stderr
     shared_cluster.command("resume", "through", "--raise")
     done = shared_cluster.run("wait", "through")
-    assert (done.returncode, done.stdout) == (1, "finally\n") and "line 7, in <module>" in done.stderr
+    assert (done.returncode, done.stdout) == (1, "finally\n") and "line 11, in <module>" in done.stderr

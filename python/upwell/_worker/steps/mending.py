@@ -101,6 +101,7 @@ class Mender:
 
     def hold_script(self, error: Exception, place: Place | None = None, assign: _Assign | None = None) -> bool:
         """Returns whether it is to go on from that `place`. With none, its variables can still be reached."""
+        self._note_waiters()  # Its callers may never have waited, and can take no edit either.
         return error is not self._let_through and self._pause(pauses.SCRIPT, error, self.heeded, place, assign)
 
     def edited_source(self, file: str) -> bytes | None:
