@@ -20,8 +20,11 @@ Those 5 s include the first second, which has cuts. After it a lone producer mad
 
 ## How it works
 
-A task begins as it did. Once eight calls have had cuts, and a quarter of a second has passed with no other cause for them, its threads begin to take turns. It takes a savepoint when all of them wait, and that ends its cuts.
+A task begins as it did. Once 32 calls have had cuts, and a quarter of a second has passed with no other cause for them, its threads begin to take turns. It takes a savepoint when all of them wait, and that ends its cuts.
 From there [an actor's rule](escapes.md) holds, with the same escapes. A task that makes few calls never has turns, and neither do the main job's waiters.
+A task that has cuts for what an earlier one has left in its worker goes the same way, with or without threads, since the savepoint holds that.
+
+At first the end of a task's cuts dropped their base, so the worker's next task wrote a new one. That took 0.4 to 0.6 s, mostly to compress it, and its first result came after 0.8 to 1.2 s. With the base kept it comes after 0.3 (on a crowded machine, two runs).
 
 - **A point** is a call, a `get`, a `wait`, a sleep, or a wait for a lock or a `SimpleQueue` that is not free. Each turn that follows one is an entry in the task's input log, so no record and no node has changed.
 - **A thread takes a lock only in its turn.** Whoever ends a turn asks each waiter's lock whether it is free. So no release is intercepted, and whether a wait has timed out follows from when its turn came.
@@ -32,6 +35,7 @@ From there [an actor's rule](escapes.md) holds, with the same escapes. A task th
 
 **Every thread must have joined by the savepoint.** One that was asleep in a real wait could wake at any moment of a replay. We weighed watching such threads in `/proc`, which fails for a wait with a timeout, and for the main thread, which reminders wake.
 So from a task's first thread on, its waits are made in slices of 0.1 s. A thread that an earlier task has left in a real wait keeps that worker's later tasks from turns.
+A thread that sleeps need not have joined, as it asks for a turn when it wakes. At first that went for any thread, though a bare `_thread` or an earlier task's has no name to ask by. Such a task raised `NondeterminismError` after a kill, which a second reading found.
 
 ## Running ahead of a cut
 
@@ -41,7 +45,7 @@ A signal's handler, and the threads that save the process, cannot wait for a cut
 
 ## Evidence
 
-`tests/recovery/test_task_turns.py` has threads race on a chain with no lock, through queues, timeouts, pools and brief threads. Each of three tasks is killed eleven times, around an escape and a turn that never ends, and its chain is whole.
+`tests/recovery/test_task_turns.py` has threads race to add to a chain, through queues, timeouts, pools and brief threads. Each of three tasks is killed eleven times, around an escape and a turn that never ends, and its chain is whole.
 With the log of turns ignored, none of the three ended within 200 s. The simulator's workers run ahead of their cuts under its usual oracle.
 
 ## Left

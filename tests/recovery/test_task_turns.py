@@ -3,6 +3,7 @@
 import _thread
 import contextlib
 import hashlib
+import os
 import queue
 import random
 import threading
@@ -15,7 +16,7 @@ import pytest
 
 import upwell
 from recovery.test_escapes import assert_whole, trace  # noqa: F401
-from support import until
+from support import here, on_node, until
 from upwell import get, remote
 
 KILLS = 3
@@ -28,18 +29,20 @@ def echo(value):
 
 
 class Race:
-    """No lock guards its chain, and a ticker goes into each link."""
+    """Its threads add links in whatever order they come, and each has a count that a ticker raises with no lock."""
 
     def __init__(self, book):
         self.book, self.count, self.value, self.ticks, self.order = book, 0, "", 0, None
+        self.lock = threading.Lock()
 
     def link(self, what):
-        self.count, before = self.count + 1, self.value
-        order, self.order = self.order, self.order if self.is_over else None
-        address = id(object()) if order == "escape" else 0
-        parts = before, what, self.ticks, time.time_ns(), random.random(), address
-        self.value = hashlib.sha1(repr(parts).encode()).hexdigest()[:12]
-        row = self.count, before, self.value
+        with self.lock:
+            self.count, before = self.count + 1, self.value
+            order, self.order = self.order, self.order if self.is_over else None
+            address = id(object()) if order == "escape" else 0
+            parts = before, what, self.ticks, time.time_ns(), random.random(), address
+            self.value = hashlib.sha1(repr(parts).encode()).hexdigest()[:12]
+            row = self.count, before, self.value
         if order == "spin":  # Only a thread that does not wait for this one's turn to end could end this.
             ticks = self.ticks
             while self.ticks == ticks:
@@ -190,3 +193,38 @@ def test_a_thread_that_takes_no_turns_keeps_the_cuts(trace, own_cluster):  # noq
     get(done)
     assert_whole(get(referee.read.remote()))
     assert "Cuts end" not in trace()
+
+
+@pytest.fixture
+def heirloom(tmp_path, monkeypatch):
+    (tmp_path / "heirloom.py").write_text("numbers = []")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+
+@remote(num_cpus=1, max_retries=-1)
+def run_race_with_inheritance(book):
+    """The first leaves a number in its worker's module."""
+    import heirloom
+
+    if book is None:
+        return heirloom.numbers.append(random.random())
+    race = Race(book)
+    while not race.is_over:
+        race.link(heirloom.numbers)
+    return len(heirloom.numbers)
+
+
+def test_what_a_task_has_inherited_needs_cuts_only_until_a_savepoint(heirloom, trace, own_cluster):  # noqa: F811
+    task = run_race_with_inheritance.options(**on_node(here(), soft=True))
+    for earlier in range(2):
+        referee = Referee.remote()
+        get([task.remote(None) for _ in range(50)])
+        done = task.remote(referee)
+        until(lambda: trace().count("Cuts end") > earlier)  # noqa: B023
+        enough = get(referee.count.remote()) + 100
+        until(lambda: get(referee.count.remote()) > enough)  # noqa: B023
+        if earlier:
+            kill_racer(own_cluster)
+        referee.give.remote("stop")
+        assert get(done) > 0
+        assert_whole(get(referee.read.remote()))

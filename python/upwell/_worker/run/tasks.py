@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 from upwell._core import recording
 from upwell._core.process import process, thread
-from upwell._native import Nondeterminism, Races, Recorder, TaskContext, Variables, watch_cache_fills
+from upwell._native import Nondeterminism, Races, Recorder, TaskContext, TaskTurns, Variables, watch_cache_fills
 from upwell._worker.effects import nondeterminism, randomness, variables
 from upwell._worker.effects.files import buffers
 from upwell._worker.effects.files.left_open import LeftOpen
@@ -89,6 +89,16 @@ class Tasks:
             self._snapshots.cuts.begin(is_needed=True, lasts=False)
             self._snapshots.cuts.overhead.cause = "it may use what an earlier task has left in a global or a cache"
             races.note_inheritance()
+            if not races.waiters:
+                self._count_call()
+
+    def _count_call(self) -> None:
+        """A savepoint would hold what it has inherited, and is worth its cost once there have been many."""
+        if self._snapshots.cuts.task and not TaskTurns.are_on():
+            Nondeterminism.before_first_output(self._count_call)
+            if self._snapshots.gatherer.is_interested:
+                locks.follow_waits()
+            self._snapshots.gatherer.note_call()
 
     def end(self, run: Run) -> None:
         if self.left_open or buffers.references or leftovers.has_started or _written() or "shelve" in sys.modules:

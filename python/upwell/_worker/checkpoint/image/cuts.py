@@ -251,7 +251,9 @@ class Cuts:
         with self._switch:
             if causes != self._calm.causes or not self._is_paused or Nondeterminism.is_noted():
                 return
-            self._attachment, self._stored, self._bases.own, self._obstacles = None, None, {}, Obstacles()
+            self._attachment, self._stored, self._obstacles = None, None, Obstacles()
+            if self.task is None:  # The worker's next task may well begin at the same base.
+                self._bases.own = {}
             self._is_needed = self._is_reserve = self._has_unlogged_draw = self.is_refused = False
             self._is_optional = self._needs_base = True
             outside.is_cut_in_reserve = False
@@ -521,6 +523,7 @@ class Cuts:
         self._inherited = [it._id for it in self._stored]
         self._base, self._reference = earlier[0].ref._id, earlier[1].ref._id if earlier[1:] else b""
         self._send_delta(header, changes, [it.ref for it in earlier] + self._stored)
+        self._needs_base = False
         if self._cutter.chain_bytes <= _MAX_FIRST_DELTA_BYTES:
             self._bases.own = {_kind_of(header): earlier}
 

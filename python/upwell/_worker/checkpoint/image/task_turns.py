@@ -1,4 +1,4 @@
-"""Ends the cuts of a task that keeps making calls beside its threads.
+"""Ends the cuts of a task that keeps making calls beside its threads, or with what an earlier task has left.
 
 Its threads begin to take recorded turns (`crates/python/src/task_turns`), and it takes a savepoint once they all wait.
 A replay begins there, in the very same process, and follows the turns. From then on it is as an actor: it has cuts only
@@ -30,8 +30,8 @@ if TYPE_CHECKING:
     from upwell._native import Capturer
     from upwell._worker.checkpoint.image.cuts import Cuts
 
-_LEAST_CALLS, _BACKOFF = 8, 4
-"""So many calls have cuts first. Each time that the turns end, that is multiplied."""
+_LEAST_CALLS, _BACKOFF = 32, 4
+"""So many calls have cuts first, which cost about what a savepoint does. Each time that the turns end, that is multiplied."""
 _REST_TIMEOUT_S = 0.3
 """For the threads' turns, and for their `get`s, to end."""
 _TIMEOUTS = site_of("timeout of a thread that takes turns")
@@ -54,7 +54,7 @@ class Gatherer:
         return self.calls >= _LEAST_CALLS
 
     def note_call(self) -> None:
-        """It needs a cut, for the sake of the task's threads."""
+        """It needs a cut, for the sake of the task's threads or of what it has inherited."""
         self.calls += 1
         if self.calls == _LEAST_CALLS:
             self._cuts.await_escapes()
