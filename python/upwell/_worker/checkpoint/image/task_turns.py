@@ -30,8 +30,8 @@ if TYPE_CHECKING:
     from upwell._native import Capturer
     from upwell._worker.checkpoint.image.cuts import Cuts
 
-_LEAST_CALLS, _BACKOFF = 32, 4
-"""So many calls have cuts first, which cost about what a savepoint does. Each time that the turns end, that is multiplied."""
+_LEAST_CALLS, _MAX_CALLS = 32, 4096
+"""So many calls have cuts first, which cost about what a savepoint does. That doubles each time the turns end."""
 _REST_TIMEOUT_S = 0.3
 """For the threads' turns, and for their `get`s, to end."""
 _TIMEOUTS = site_of("timeout of a thread that takes turns")
@@ -42,7 +42,8 @@ os.register_at_fork(after_in_child=TaskTurns.forget)
 class Gatherer:
     def __init__(self, cuts: Cuts, capturer: Capturer) -> None:
         self._cuts, self._capturer = cuts, capturer
-        self.calls, self._needed_calls, self._eras = 0, _LEAST_CALLS, 0
+        self.calls = self._eras = 0
+        self._needed_calls = self._gap = _LEAST_CALLS
         self._in_use = threading.Lock()
         self._clocks: list[tuple[Any, str, Any]] = []
         """The standard library's, while others are in their place."""
@@ -77,7 +78,8 @@ class Gatherer:
             setattr(module, name, types.SimpleNamespace(monotonic=_timeout_clock) if real is time else _timeout_clock)
 
     def _note_end(self) -> None:
-        self._needed_calls = _BACKOFF * self.calls
+        self._gap = min(2 * self._gap, _MAX_CALLS)
+        self._needed_calls = self.calls + self._gap
         if self.is_interested:
             escapes.note("its threads' turns have ended")
         gc.callbacks.remove(finalizing.note_phase)
@@ -88,7 +90,7 @@ class Gatherer:
     def end_task(self) -> None:
         self.calls = 0
         TaskTurns.end()
-        self._needed_calls = _LEAST_CALLS
+        self._needed_calls = self._gap = _LEAST_CALLS
 
     @contextlib.contextmanager
     def frozen(self) -> Iterator[bool]:
