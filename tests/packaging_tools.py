@@ -88,6 +88,8 @@ def make_sdist(folder, name, backend=BACKEND):
 class Index(http.server.ThreadingHTTPServer):
     """Serves a folder, on loopback. While `is_open` is clear, whoever asks for anything waits."""
 
+    request_queue_size = 256  # uv opens 50 connections at once, and one that is dropped waits a second.
+
     def __init__(self, folder):
         super().__init__(("127.0.0.1", 0), _Handler)
         folder.mkdir()
