@@ -9,6 +9,7 @@ import textwrap
 import threading
 import time
 
+import numpy as np
 import pytest
 
 import upwell
@@ -88,6 +89,20 @@ def test_a_driver_that_outlives_its_node_sends_its_provisional_calls_again(clust
         until((tmp_path / "count").exists)
         os.kill(own["pid"], signal.SIGKILL)
     assert get([*counts, counter.add.remote()]) == [1, 2, 3, 4, 5, 6]
+
+
+def test_a_large_value_is_whole_after_it_was_sent_again_and_after_it_was_read_from_disk(cluster):
+    parts = [np.random.default_rng(size).bytes(size) for size in (3, 17_000_001, 40_000_003, 15_999_999)]
+    with nothing_saved(cluster) as own:
+        ref = upwell.put([np.frombuffer(part, "u1") for part in parts])
+        os.kill(own["pid"], signal.SIGKILL)
+    assert [array.tobytes() for array in get(ref)] == parts
+    name = ref.hex()
+    upwell.shutdown()
+    cluster.down()
+    cluster.up(3, 2)
+    upwell.init(cluster.address)
+    assert [array.tobytes() for array in get(upwell.ObjectRef.from_hex(name))] == parts
 
 
 @remote(num_cpus=0)

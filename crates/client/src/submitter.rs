@@ -1,7 +1,6 @@
 //! Makes new things: gets their bytes to the node, and waits for as long as the state machine says.
 
 use std::sync::Arc;
-use std::{io, thread};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,7 +13,7 @@ use crate::state::Allocation;
 use crate::threads::context::{self, Contexts};
 use crate::threads::exchange::Exchange;
 use crate::threads::waiters::Want;
-use crate::transport::memory::Memory;
+use crate::values::filling;
 use crate::values::payload::ERROR_TAG;
 use crate::{Error, Host, Outgoing};
 
@@ -23,8 +22,6 @@ const STREAMED_BYTES: usize = 8 << 20;
 
 /// Hashing more than this takes long enough to let the host's other threads run.
 const LONG_HASH_BYTES: usize = 1 << 20;
-/// Copying more than this takes long enough to be worth a thread.
-const LONG_COPY_BYTES: usize = 2 << 20;
 
 pub struct Submitter {
     pub exchange: Arc<Exchange>,
@@ -90,7 +87,7 @@ impl Submitter {
             let (Some((memory, connection)), Some(Allocation::Granted { offset })) = (memory, allocation) else {
                 return Ok(Staged { id: blob.id, placed_in: None, bytes: Some(payload.to_bytes()) });
             };
-            let bytes = payload.with_pieces(|pieces| place(&memory, offset, pieces, self.role))?;
+            let bytes = payload.with_pieces(|pieces| filling::fill(&memory, offset, pieces, self.role))?;
             Ok::<_, Error>(Staged { id: blob.id, placed_in: Some(connection), bytes })
         })?);
         Ok(Value { body: Body::Blob(blob), refs, is_error })
@@ -161,18 +158,4 @@ impl Submitter {
             outcome => outcome?.map_err(Error::Refused),
         }
     }
-}
-
-/// Writes a blob to the shared memory. Returns a copy, if it may have to be sent again: a node may reuse the room before
-/// the blob is saved.
-fn place(memory: &Memory, offset: u64, pieces: &[&[u8]], role: Role) -> io::Result<Option<Bytes>> {
-    let (copy, must_keep) = (|| Bytes::from(pieces.concat()), role == Role::RoamingDriver);
-    if role == Role::Worker || pieces.iter().map(|piece| piece.len()).sum::<usize>() <= LONG_COPY_BYTES {
-        return memory.write(offset, pieces).map(|()| must_keep.then(copy));
-    }
-    thread::scope(|scope| {
-        let helper = must_keep.then(|| thread::Builder::new().spawn_scoped(scope, copy).ok()).flatten();
-        memory.copy_in(offset, pieces)?;
-        Ok(must_keep.then(|| helper.and_then(|helper| helper.join().ok()).unwrap_or_else(copy)))
-    })
 }

@@ -134,7 +134,7 @@ pub enum Output {
         piece: Box<Piece>,
     },
     /// More has come of a blob that is to be persisted, so its file may be written that far. No input follows.
-    DraftBlob(PartialBlob),
+    DraftBlob(PartialBlob, Purpose),
     /// All of its pieces have come, and from now on it is the blob. No input follows.
     CompleteBlob(PartialBlob),
     DropPartial(PartialBlob),

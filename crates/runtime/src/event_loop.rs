@@ -576,8 +576,8 @@ impl<C: Core> EventLoop<C> {
                     None => inbox.push(Input::PieceSent { ticket, has_arrived: false }),
                 }
             }
-            Output::DraftBlob(partial) => {
-                self.partials.get(partial).iter().for_each(|it| self.blobs.draft(partial.blob, it))
+            Output::DraftBlob(partial, purpose) => {
+                self.partials.get(partial).iter().for_each(|it| self.blobs.draft(partial.blob, purpose.into(), it))
             }
             Output::CompleteBlob(partial) => {
                 self.blobs.complete(partial.blob, &self.partials.remove(partial).expect("its pieces have arrived"))

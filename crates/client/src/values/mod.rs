@@ -2,6 +2,7 @@
 
 mod abandoned;
 pub mod digest;
+pub mod filling;
 pub mod lease;
 pub mod payload;
 pub mod recipe;

@@ -187,7 +187,7 @@ impl Blobs {
                 let askers = self.entries.get(&blob).into_iter().flat_map(|entry| &entry.askers);
                 askers.for_each(|asker| self.offer(blob, *asker, view, out));
                 if self.will_persist_at_once(blob, view.cluster_config.durability) {
-                    out.push(Output::DraftBlob(piece.of));
+                    out.push(Output::DraftBlob(piece.of, piece.purpose));
                 }
             }
             _ => {}

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::{io, mem};
 
-use upwell_protocol::{BlobId, ObjectId, Purpose};
+use upwell_protocol::{BlobId, Need, ObjectId, Purpose};
 
 use super::draft::Draft;
 use super::files::HEADER_BYTES;
@@ -19,6 +19,8 @@ use crate::disk::{self, DRAFT_SUFFIX, direct};
 use crate::os::{self, threads::Chores};
 
 const SPARES_LIMIT_BYTES: u64 = 256 << 20;
+/// The last spare may go beyond that limit, on a disk that has room for so many more of its size.
+const ROOM_PER_LARGE_SPARE: i128 = 16;
 /// A spare serves a blob that is up to this many times larger or smaller.
 const FIT_RATIO: u64 = 2;
 
@@ -46,7 +48,7 @@ pub struct BlobFile {
 pub enum WriteMode {
     /// In pieces, so that the log's syncs can pass between them.
     Gentle,
-    /// In one write, since each is a round trip to the disk.
+    /// In one write, since each is a round trip to the disk. A large blob is written two pieces at a time.
     Hurried,
     /// To the page cache, and under its own name at once, so that it outlasts the process before any sync.
     Replicated,
@@ -131,8 +133,11 @@ impl BlobFolder {
 impl Drop for BlobFile {
     fn drop(&mut self) {
         let (blob_folder, path, size_bytes) = (self.blob_folder.clone(), mem::take(&mut self.path), self.size_bytes);
-        let has_room = blob_folder.spare_bytes.fetch_add(size_bytes, Relaxed) + size_bytes <= SPARES_LIMIT_BYTES;
+        let others_bytes = blob_folder.spare_bytes.fetch_add(size_bytes, Relaxed);
         self.blob_folder.janitor.add(move || {
+            let is_roomy = || blob_folder.space.has_room(ROOM_PER_LARGE_SPARE * i128::from(size_bytes), Need::Data);
+            let has_room =
+                others_bytes + size_bytes <= SPARES_LIMIT_BYTES || (others_bytes <= SPARES_LIMIT_BYTES && is_roomy());
             let spare = as_draft(&path);
             if has_room && !blob_folder.space.is_tight() && fs::rename(&path, &spare).is_ok() {
                 blob_folder.spares.lock().unwrap().insert((size_bytes, spare), false);

@@ -158,9 +158,9 @@ impl Blobs {
     }
 
     /// Has a large blob's file written as far as its bytes have come.
-    pub fn draft(&self, blob: BlobId, partial: &Arc<Partial>) {
+    pub fn draft(&self, blob: BlobId, write_mode: WriteMode, partial: &Arc<Partial>) {
         if let Some(persistence) = self.persistence.as_ref().filter(|_| is_large(partial.size_bytes() as u64)) {
-            persistence.large.add_part(blob, partial);
+            persistence.large.add_part(blob, write_mode, partial);
         }
     }
 

@@ -27,7 +27,7 @@ const ROOM_RETRY_GAP: Duration = Duration::from_millis(50);
 
 enum Job {
     Whole(Order),
-    Part(BlobId, Weak<Partial>),
+    Part(BlobId, WriteMode, Weak<Partial>),
 }
 
 struct Order {
@@ -99,8 +99,8 @@ impl Persister {
         let _ = self.orders.send(Job::Whole(Order { blob, write_mode, content, head_start, size_bytes, space }));
     }
 
-    pub fn add_part(&self, blob: BlobId, partial: &Arc<Partial>) {
-        let _ = self.orders.send(Job::Part(blob, Arc::downgrade(partial)));
+    pub fn add_part(&self, blob: BlobId, write_mode: WriteMode, partial: &Arc<Partial>) {
+        let _ = self.orders.send(Job::Part(blob, write_mode, Arc::downgrade(partial)));
     }
 }
 
@@ -117,9 +117,9 @@ fn persist_group(
     for job in orders.take(GROUP_BLOBS) {
         let order = match job {
             Job::Whole(order) => order,
-            Job::Part(blob, partial) => {
+            Job::Part(blob, write_mode, partial) => {
                 if let Some(partial) = partial.upgrade().filter(|_| !store.is_closed()) {
-                    pulse.during(|| write_part(blob, &partial, blob_folder))?;
+                    pulse.during(|| write_part(blob, write_mode, &partial, blob_folder))?;
                 }
                 continue;
             }
@@ -131,7 +131,8 @@ fn persist_group(
             continue;
         }
         let Some(buffer) = store.load_for_copy(&content) else { continue };
-        let write_mode = if is_large(order.size_bytes) { WriteMode::Gentle } else { order.write_mode };
+        let is_too_large = is_large(order.size_bytes) && order.write_mode == WriteMode::Replicated;
+        let write_mode = if is_too_large { WriteMode::Gentle } else { order.write_mode };
         let begin = || blob_folder.draft(order.blob, buffer.bytes().len(), write_mode);
         let Some(mut draft) = begun.map_or_else(|| pulse.during(begin), |draft| Ok(Some(draft)))? else {
             waiting.push(order);
@@ -157,10 +158,10 @@ fn persist_group(
 }
 
 /// Only where there is room to spare, since the rest may never come.
-fn write_part(blob: BlobId, partial: &Partial, blob_folder: &BlobFolder) -> io::Result<()> {
+fn write_part(blob: BlobId, write_mode: WriteMode, partial: &Partial, blob_folder: &BlobFolder) -> io::Result<()> {
     let (mut draft, space) = (partial.head_start.lock().unwrap(), &blob_folder.space);
     if draft.is_none() && !space.is_tight() && space.has_room(2 * partial.size_bytes() as i128, Need::Data) {
-        *draft = blob_folder.draft(blob, partial.size_bytes(), WriteMode::Gentle)?;
+        *draft = blob_folder.draft(blob, partial.size_bytes(), write_mode)?;
     }
-    draft.as_mut().map_or(Ok(()), |draft| draft.extend(partial.beginning()))
+    draft.as_mut().map_or(Ok(()), |draft| draft.extend(partial.beginning(), write_mode))
 }

@@ -268,7 +268,7 @@ fn a_large_blob_is_written_while_it_arrives_and_has_a_file_only_once_it_is_whole
     let send = |number, range| {
         from.order([Output::SendPiece { to: to.at.address, ticket: 0, from: None, piece: piece(number, range) }]);
         hear!(to, Input::PieceArrived(_));
-        to.order([Output::DraftBlob(piece(number, 0..0).of)]);
+        to.order([Output::DraftBlob(piece(number, 0..0).of, Purpose::Awaited)]);
     };
     let is_begun = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() >= 2 << 20);
     // The last fills its pieces exactly.

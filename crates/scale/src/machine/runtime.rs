@@ -264,7 +264,7 @@ impl Runtime {
                 cx.meter.add(Count::BlobBytesSent, piece.length_bytes());
                 self.link.send(now, self.me, host_at(to), Cargo::Piece { ticket, piece, content }, cx);
             }
-            Output::DraftBlob(_) => {}
+            Output::DraftBlob(..) => {}
             Output::DropPartial(partial) => _ = self.partials.remove(&partial),
             Output::PersistBlob { blob, .. } | Output::ReplicateBlob(blob) => {
                 let Some(content) = self.content(blob, cx) else { return };

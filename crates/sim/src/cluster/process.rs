@@ -367,7 +367,7 @@ impl Process {
                 }
             }
             Output::CompleteBlob(partial) => self.blobs.complete(partial, &mut cx.oracle),
-            Output::DraftBlob(_) => {}
+            Output::DraftBlob(..) => {}
             Output::DropPartial(partial) => self.blobs.drop_partial(partial),
             Output::PersistBlob { blob, .. } | Output::ReplicateBlob(blob) => {
                 self.blobs.read(blob, "persist", &mut cx.oracle);
