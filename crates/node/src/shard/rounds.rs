@@ -46,7 +46,7 @@ pub(crate) fn is_routine(op: &Op) -> bool {
     match op {
         Op::Submit { spec, .. } => matches!(spec.kind, Kind::Task(_) | Kind::Call(_)),
         Op::Get(_) | Op::Finish(_) | Op::Release(_) | Op::Inputs { .. } | Op::Turns(_) | Op::Append(_) => true,
-        Op::Begin | Op::Follow(_) | Op::InputStream(_) => true,
+        Op::Begin | Op::Follow(_) | Op::InputStream(_) | Op::Hinted { .. } => true,
         _ => false,
     }
 }
