@@ -12,10 +12,10 @@ export PIP_DISABLE_PIP_VERSION_CHECK := 1
 PINS := tests/requirements.txt
 
 # Python is installed in place, so only Rust needs building. Folders are listed so that a deleted file counts.
-SOURCES := Cargo.toml Cargo.lock pyproject.toml $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
+SOURCES := Cargo.toml Cargo.lock pyproject.toml deploy/guided/upwell.profdata $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build test test-short test-last test-long test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
+.PHONY: build profile test test-short test-last test-long test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
 .PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba check-arm64
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
@@ -261,6 +261,12 @@ pins: .venv/dev-tools
 	touch $@.began
 	$(BIN)/maturin develop --release
 	mv $@.began $@
+
+# Takes a new profile to guide the build, after much has changed. It needs the `llvm-profdata` of rustc's LLVM on the path.
+profile: .venv/build-tools
+	UPWELL_TAKES_PROFILE=1 $(BIN)/maturin develop --release --target-dir target/instrumented
+	$(BIN)/python deploy/guided/take_profile.py
+	$(MAKE) --no-print-directory build
 
 .venv/plot-tools: .venv/build-tools
 	$(BIN)/pip install --quiet --constraint $(PINS) matplotlib

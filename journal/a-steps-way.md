@@ -33,7 +33,7 @@ The profile is flat, and is mostly cold caches: 45% is the interpreter, with the
 
 1. **A deferred append runs dozens of Python functions,** and lies between a step's reply and the next call. It needs one native call.
 2. **The rollout belongs on its simulator's core,** which is idle just when the rollout has work. That gains four points, though pinning simulators alone had gained little. The [trial](patches/rollout-on-its-simulators-core.diff) pins both from within the job, so it is a bound and no result. The engine would have to choose cores among the nodes of one machine, and keep a user's threads and children from inheriting them.
-3. **A guided build gains three points,** and takes a quarter off the loops. It was trained on `benchmarks.shapes` and the parameter server. It is a [patch](patches/guided-build.diff), since it has been through no fault test, and its steps were run one by one and not by that `make` target.
+3. **A guided build gains three points,** and takes a quarter off the loops. It was trained on `benchmarks.shapes` and the parameter server. It has since become [the product's build](guided-build.md).
 4. A rollout's step still has up to seven futex calls that the net catches, and two messages that only ask for results.
 
 ## What was not built, and wrong guesses
@@ -41,5 +41,5 @@ The profile is flat, and is mostly cold caches: 45% is the interpreter, with the
 - **One word that says which mechanisms are in use.** Some twenty would each have to set a bit wherever their state changes, and one that forgot would skip its end in silence. Their tests and ends are under a tenth of the samples, so each mechanism is tested where it is called, and a plain step still runs in Python.
 - The first profile was expected to show that way, and showed the check of inheritance. That had been made cheap for each submitter, but not for each task.
 - The first outline compared a long string by an address that nothing kept. It also drew all variables again when one changed, which a pool of watchers does in each episode.
-- A profile cannot well be kept in the repository: it has 4.7 MB, and names private functions by their units of compilation. Workers are killed and write none, so the patch reads their counters from outside. It leaves out what a fork has inherited, which had the largest counts.
+- It seemed that a profile could not well be kept in the repository: it has 4.7 MB, and names private functions by their units of compilation. Workers are killed and write none, so the trial read their counters from outside. It left out what a fork had inherited, which had the largest counts.
 - Tasks were thought to announce each beginning. Only a tracer makes them slow enough for that.

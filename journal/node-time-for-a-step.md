@@ -47,6 +47,16 @@ Timestamps in the nodes, in one run that kept 58%. These are medians and 90th pe
 
 So a call's two saves are 3 ms of its 5, and neither can go without a rollback across nodes. A batch mostly waits for a core.
 
+## Where it stands
+
+With [the guided build](guided-build.md) and the workers' changes, the loops take 400 µs and the other threads 140 to 170. **The budget of 250 is missed.** In one run that kept 68%, a save took 0.99 ms, an offer 4.2 and a deposit 4.3.
+A batch took 5.1, and one reward in a hundred waited 3.7 ms for one of its node's two free slots. So **both p99s are still about 7.5 ms.**
+
+**Sixty simulators that sleep,** all on one node of three with 64 CPUs each, made 66% of their steps in one run. The target is 93%, with the loop half idle, and it never was. Only 37% of the rewards ran on that node, which has four slots for them.
+
+Behind a round trip of 20 ms, on a busy machine, 11 of 15 operations met [their targets](round-trips.md). A put of 1 MB took 2.0 round trips for 1, calls with 200 kB 2.4 for 2, and a new actor elsewhere 5.2 for 3. That was not repeated on a quiet one.
+No message goes in advance of its save while appends are deferred, so by the code the main job's calls between nodes take three round trips.
+
 ## What gained nothing
 
 | | The loops, µs | Useful, % |
@@ -56,5 +66,6 @@ So a call's two saves are 3 ms of its 5, and neither can go without a rollback a
 | That, and two of a step's writes ride on others | 588 | 54.5 (52.0 to 55.0) |
 
 - **Huge pages for the node's heap, and for its code too,** were the first guess at those misses. Three runs had 714, 608 and 584 µs, between runs of 616, 623, 626 and 549 with none.
+- **Growing the log by 512 kB,** not 128, made those writes 3.6% of all for 8%, and took each from 0.96 ms to 1.41. The time lost was about the same.
 - **One watermark a turn** could save under 1% of the node's time, and **replies before the poll** about 12 µs of a hop of 190.
 - **A ring in shared memory** for workers' requests was not built. A worker's map is read-only, since a writable one would be a way past its output gate.
