@@ -31,7 +31,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 [long histories](long-histories.md) · [overlapping calls](overlapping-calls.md) · [comparing values](pickle-digests.md) · [comparing code](code-fingerprints.md) ·
 [images of a whole process](process-images.md) · [state goes with the output](state-with-outputs.md) · [a cut in reserve](reserve-cuts.md) · [one door for the rest](one-door.md) · [no wait gives up](no-wait-gives-up.md) · [no output without one](no-output-without-a-cut.md) · [threads without one](escapes.md) · [and a task's](task-turns.md) · [deltas of one](cuts.md) · [a failed call is unwound](unwinding.md) · [its children](process-trees.md) · [their changes to files](child-changes.md) · [their stores to maps](childrens-stores.md) · [one base for siblings](shared-bases.md) · [and a delta from it](first-snapshots.md) · [checkpoints that keep up](checkpoints-that-keep-up.md) · [climbing to full size](climbing-to-full-size.md) · [recomputing without a storm](recovery-lane.md)
 
-**Scheduling.** [Who runs next](who-runs-next.md) · [idle cores](idle-cores.md) · [crowded nodes](crowded-nodes.md) · [who goes first there](favourites.md) · [spreading again](spreading-again.md) · [machines that have left](departed-nodes.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
+**Scheduling.** [Who runs next](who-runs-next.md) · [idle cores](idle-cores.md) · [crowded nodes](crowded-nodes.md) · [who goes first there](favourites.md) · [full nodes](full-nodes.md) · [spreading again](spreading-again.md) · [machines that have left](departed-nodes.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
 
 **Speed.** [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and

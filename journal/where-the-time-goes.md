@@ -176,3 +176,6 @@ and tunnels and the driver 0.28 for 0.17. The hypervisor took twice as much. Eac
 - Over 256 pairs of nodes took their link for broken and went through a third, though no link had been cut. Nodes logged over 1,400 stalls of a shard, and as many evictions of a copy. Only each machine's last 300 warnings were kept.
 - The checkpoints of every kind of actor fell behind.
 - The launch took 54 s, and the last simulator first stepped after 72.
+
+**Why each machine sent twice as much,** by its logs. From 200 machines on a shard has four copies for three, which is half as much again. And images were still being written in the later phases, at 1.6 times the share of the cores.
+Most evictions were probably only asked for, and held back by the leader, since only 112 lines say that a shard was short of copies. [The links](broken-links.md#links-that-only-seemed-broken), [the learner](favourites.md) and [the slow machines](spreading-again.md#a-machine-whose-hypervisor-takes-its-time) have their own entries.
