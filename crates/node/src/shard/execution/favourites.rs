@@ -63,14 +63,14 @@ pub(super) struct Favourites {
 }
 
 impl Favourites {
-    /// The workers whose favours are to be granted or renewed now. `first_tasks` are those of workers that have run
-    /// nothing else, each with when it was sent. The actors that are `moving` take no calls until they have an image.
+    /// The workers whose favours are to be granted or renewed now. `silent_tasks` have made nothing yet and are not
+    /// blocked, each with when it was sent. The actors that are `moving` take no calls until they have an image.
     pub fn poll<'a>(
         &mut self,
         now: Time,
         cores: usize,
         actors: impl Iterator<Item = (SessionId, &'a Traffic)> + Clone,
-        first_tasks: impl Iterator<Item = (Time, SessionId)>,
+        silent_tasks: impl Iterator<Item = (Time, SessionId)>,
         moving: impl Iterator<Item = SessionId>,
     ) -> Vec<SessionId> {
         if now < self.review_at {
@@ -82,7 +82,7 @@ impl Favourites {
         if chosen.len() > most {
             chosen.clear();
         }
-        let slow = actors.filter_map(|(worker, it)| Some((it.straggles_since(now)?, worker))).chain(first_tasks);
+        let slow = actors.filter_map(|(worker, it)| Some((it.straggles_since(now)?, worker))).chain(silent_tasks);
         let mut stragglers = Vec::from_iter(slow.filter(|(since, _)| STRAGGLING.contains(&(now - *since))));
         stragglers.sort_unstable();
         chosen.extend(stragglers.into_iter().take(most).map(|(_, worker)| worker).chain(moving));

@@ -59,9 +59,9 @@ impl Executor {
         let Some(cores) = self.worker_pool.local.crowded_cores() else { return };
         let actors = self.instances.values().map(|instance| (instance.session, &instance.traffic));
         let tasks = self.running.values().filter_map(|task| self.attempts.get(task));
-        let first_tasks = tasks.filter(|it| !it.is_warm && it.blocked == 0).map(|it| (it.started_at, it.session));
+        let silent_tasks = tasks.filter(|it| it.outputs == 0 && it.blocked == 0).map(|it| (it.started_at, it.session));
         let moving = self.instances.values().filter(|it| it.is_rebalancing).map(|it| it.session);
-        for worker in self.favourites.poll(cx.now, cores, actors, first_tasks, moving) {
+        for worker in self.favourites.poll(cx.now, cores, actors, silent_tasks, moving) {
             cx.outbox.push(Output::Favour(worker, Favour::Awaited));
         }
     }
