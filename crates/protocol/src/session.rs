@@ -51,6 +51,8 @@ pub struct CallSite {
 
 /// A worker starts no task of a [`Reply::DispatchBatch`] later than this, and keeps no result back for longer.
 pub const DISPATCH_BATCH_LIFETIME: Duration = Duration::from_millis(1);
+/// The same after a [`Reply::Unhurried`].
+pub const UNHURRIED_BATCH_LIFETIME: Duration = Duration::from_millis(12);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -696,6 +698,8 @@ pub enum Reply {
     Unsaved,
     /// What follows may come after appends that are not in their files. They are once an [`Op::AwaitSave`] is answered.
     Appending,
+    /// The node has a backlog, so the dispatch batch that follows has [`UNHURRIED_BATCH_LIFETIME`].
+    Unhurried,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 //! in waiting follow from how long the shard's saves are taking now, and so from the round trip and the disks.
 
 use upwell_protocol::Duration;
-use upwell_protocol::session::DISPATCH_BATCH_LIFETIME;
+use upwell_protocol::session::{DISPATCH_BATCH_LIFETIME, UNHURRIED_BATCH_LIFETIME};
 
 use crate::RunTime;
 
@@ -16,6 +16,8 @@ pub const WAKE_WORK: Duration = Duration::from_micros(150);
 
 /// Well under a dispatch batch's life, so that one is seldom cut short.
 pub const MOST_BUNDLED_WORK: Duration = Duration::from_micros(DISPATCH_BATCH_LIFETIME.as_micros() as u64 * 2 / 5);
+/// The same on a node that wants batches, whose workers are often interrupted.
+pub const MOST_UNHURRIED_WORK: Duration = Duration::from_micros(UNHURRIED_BATCH_LIFETIME.as_micros() as u64 / 3);
 /// What two nodes spend on moving a task among many: it and its result are each written, sent, read and applied. A
 /// queue of briefer tasks is left to drain.
 pub const BULK_MOVE_WORK: Duration = SUBMIT_WORK.saturating_mul(8);

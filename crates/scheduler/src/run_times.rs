@@ -2,7 +2,7 @@
 
 use upwell_protocol::{Duration, Map, ObjectId};
 
-use crate::cost::{LEAST_MOVE_TIME, LONE_MOVE_WORK, MOST_BUNDLED_WORK, WAKE_WORK};
+use crate::cost::{LEAST_MOVE_TIME, LONE_MOVE_WORK, MOST_BUNDLED_WORK, MOST_UNHURRIED_WORK, WAKE_WORK};
 
 /// What is assumed of unknown code. Longer runs count as this, so that one that was held up is soon forgotten.
 const LONG_RUN: Duration = LEAST_MOVE_TIME;
@@ -104,6 +104,12 @@ impl RunTimes {
         let fitting = |work: Duration| ((work.as_nanos() as u64 / each_ns) as usize).clamp(1, MAX_TASKS);
         share.clamp(fitting(WAKE_WORK), fitting(MOST_BUNDLED_WORK))
     }
+
+    /// The same for a node that wants batches. The task at the head is no part of the `share`.
+    pub fn unhurried_batch_size(&self, code: ObjectId, share: usize) -> usize {
+        let each_ns = self.expected(code).max(self.estimate(Some(code)).quick).as_nanos().max(1);
+        ((MOST_UNHURRIED_WORK.as_nanos() / each_ns) as usize).min(share + 1).clamp(1, MAX_TASKS)
+    }
 }
 
 #[cfg(test)]
@@ -134,6 +140,17 @@ mod tests {
         assert!(times.estimate(Some(code)).quick < Duration::from_micros(600));
         (0..300).for_each(|_| times.note(code, Duration::from_secs(1)));
         assert_eq!(times.estimate(Some(code)).quick, UNKNOWN.quick);
+    }
+
+    #[test]
+    fn an_unhurried_batch_has_a_few_milliseconds_of_tasks_that_are_known_to_be_short() {
+        let code = ObjectId::from_bytes([0; ObjectId::BYTES]);
+        let sizes = [None, Some(500), Some(2_000), Some(5_000)].map(|took_us| {
+            let mut times = RunTimes::default();
+            took_us.into_iter().for_each(|us| times.note(code, Duration::from_micros(us)));
+            [2, 100].map(|share| times.unhurried_batch_size(code, share))
+        });
+        assert_eq!(sizes, [[1, 1], [3, 8], [2, 2], [1, 1]]);
     }
 
     #[test]

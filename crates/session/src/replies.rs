@@ -45,6 +45,7 @@ impl<I: RecordedInputs> Session<I> {
             }
             Reply::CaughtUp { task, has_diverged } => self.inputs.handle_caught_up(task, has_diverged),
             Reply::Differed => self.inputs.handle_difference(),
+            Reply::Unhurried => self.work.is_next_unhurried = true,
             Reply::DispatchBatch(runs) => self.work.push_dispatch_batch(now, runs, deliveries),
             Reply::Restore { spec, gpus, has_retained_log, .. } => {
                 self.work.push(Order::Restore { spec, checkpoint: deliveries.remove(0), gpus, has_retained_log })

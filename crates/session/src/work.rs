@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use upwell_protocol::session::{Backlog, DISPATCH_BATCH_LIFETIME, InputStream, Op, Run, Unwind};
+use upwell_protocol::session::{
+    Backlog, DISPATCH_BATCH_LIFETIME, InputStream, Op, Run, UNHURRIED_BATCH_LIFETIME, Unwind,
+};
 use upwell_protocol::{CallerId, Kind, Map, OnDivergence, Spec, TaskId, Time};
 
 use crate::{Context, Delivery};
@@ -84,6 +86,7 @@ pub struct Work {
     pub(crate) program_ahead: Option<CallerId>,
     orders: VecDeque<Order>,
     dispatch_batch: Option<DispatchBatch>,
+    pub(crate) is_next_unhurried: bool,
     /// The next order follows another in its dispatch batch, or is all of it.
     is_next_bundled: bool,
     steps: Map<TaskId, Step>,
@@ -128,7 +131,12 @@ impl Work {
             let values = code.into_iter().chain(deliveries.by_ref().take(run.values.len())).collect();
             (run, values)
         };
-        self.begin_next(runs.into_iter().map(complete).collect(), now + DISPATCH_BATCH_LIFETIME);
+        let lifetime = if std::mem::take(&mut self.is_next_unhurried) {
+            UNHURRIED_BATCH_LIFETIME
+        } else {
+            DISPATCH_BATCH_LIFETIME
+        };
+        self.begin_next(runs.into_iter().map(complete).collect(), now + lifetime);
     }
 
     fn begin_next(&mut self, mut followers: VecDeque<(Run, Vec<Delivery>)>, ends_at: Time) {

@@ -66,14 +66,20 @@ pub(crate) fn lead(
     shard_log: &mut ShardLog,
     local: &mut Local,
     run_times: &RunTimes,
+    session: SessionId,
     run: Run,
 ) -> (Reply, VecDeque<TaskId>) {
     let code = run.spec.code().filter(|_| local.load().queued > 0);
-    let Some(size @ 2..) = code.map(|code| run_times.dispatch_batch_size(code, local.even_share())) else {
+    let is_unhurried = local.wants_batches();
+    let size_for = if is_unhurried { RunTimes::unhurried_batch_size } else { RunTimes::dispatch_batch_size };
+    let Some(size @ 2..) = code.map(|code| size_for(run_times, code, local.even_share())) else {
         let is_brief = run.spec.code().is_some_and(|code| run_times.is_brief(code));
         return (if is_brief { Reply::DispatchBatch(vec![run]) } else { Reply::Run(run) }, VecDeque::new());
     };
     let runs = fill(cx, shard_log, local, run, size);
+    if is_unhurried {
+        cx.reply(session, Reply::Unhurried);
+    }
     let followers = runs[1..].iter().map(|run| run.spec.id).collect();
     (Reply::DispatchBatch(runs), followers)
 }

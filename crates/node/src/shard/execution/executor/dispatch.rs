@@ -140,7 +140,7 @@ impl Executor {
         let run = dispatch_batch::order(shard_log, step, values, gpus);
         let may_lead = run.deferrable && run.gpus.is_empty();
         let (reply, followers) = match may_lead {
-            true => dispatch_batch::lead(cx, shard_log, &mut self.worker_pool.local, &self.run_times, run),
+            true => dispatch_batch::lead(cx, shard_log, &mut self.worker_pool.local, &self.run_times, session, run),
             false => (Reply::Run(run), VecDeque::new()),
         };
         let is_alone = followers.is_empty();
