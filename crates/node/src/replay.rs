@@ -57,6 +57,11 @@ impl Replay {
         Replay { shard, epoch, registry, limits, contents, purpose, hook }
     }
 
+    /// Whether all of the shard's work stands still until it is done.
+    pub fn is_awaited(&self) -> bool {
+        matches!(self.purpose, Purpose::Promotion)
+    }
+
     /// Of the snapshot and the log that it reads.
     pub fn size_bytes(&self) -> usize {
         self.contents.snapshot.iter().chain(&self.contents.batches).map(Bytes::len).sum()

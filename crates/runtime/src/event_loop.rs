@@ -561,8 +561,9 @@ impl<C: Core> EventLoop<C> {
             Output::Watermarks(bytes) => self.watermarks.iter_mut().for_each(|file| file.write(bytes.clone())),
             Output::Replay(replay) => {
                 let mailbox = self.mailbox.clone();
+                let priority = if replay.is_awaited() { Priority::Urgent } else { Priority::Normal };
                 let work = move || mailbox.tell(News::Input(Input::Replayed(replay.run())));
-                if let Err(error) = threads::spawn("replay", Priority::Normal, work) {
+                if let Err(error) = threads::spawn("replay", priority, work) {
                     self.mailbox.post(Event::Failed(error.into()));
                 }
             }

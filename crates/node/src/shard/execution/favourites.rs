@@ -45,7 +45,7 @@ impl Traffic {
         }
     }
 
-    fn is_popular(&self, now: Time) -> bool {
+    pub fn is_popular(&self, now: Time) -> bool {
         let is_new =
             |index: &usize| self.callers[*index].is_some() && !self.callers[..*index].contains(&self.callers[*index]);
         now - self.called_at < MEMORY && (0..RECENT_CALLS).filter(is_new).count() >= LEAST_CALLERS

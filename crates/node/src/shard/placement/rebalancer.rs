@@ -3,7 +3,8 @@
 //!
 //! An actor moves as in a drain: it finishes its calls, takes a checkpoint and is restored elsewhere. That may cost it
 //! what a failure would. So one that has met no failure stays on a sound machine, and so does any whose recovery is more
-//! than a checkpoint and a short replay. See `journal/spreading-again.md`.
+//! than a checkpoint and a short replay. So does one that many call, since they would all wait.
+//! See `journal/spreading-again.md`.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,10 @@ use crate::shard::log::ShardLog;
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// For the recoveries that filled the node to end first.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
+/// The same for those on other nodes, after any death. A move competes with them for the same links and cores.
+const RECOVERY_TIME: Duration = Duration::from_secs(20);
+/// A move must leave the other node less full than this one by one part in so many.
+const LEAST_GAIN_ONE_IN: u32 = 8;
 const SLOW_TIME: Duration = Duration::from_secs(30);
 /// An actor takes no calls while it is about to move, so it stays if it has not got that far by then.
 const PACKING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +43,8 @@ pub(crate) struct Rebalancer {
     /// No deadline is set for it, since the node's load is reported as often.
     look_at: Time,
     view_version: u64,
+    living: usize,
+    recovers_until: Time,
     overfull_since: Option<Time>,
     slow_since: Option<Time>,
     /// How many questions it has asked.
@@ -80,6 +87,9 @@ impl Rebalancer {
         {
             let is_missing = cx.view.members.values().any(|member| !member.alive && member.info.takes_work());
             executor.worker_pool.local.set_machine_missing(is_missing);
+            if std::mem::replace(&mut self.living, cx.view.living_nodes().count()) > self.living {
+                self.recovers_until = cx.now + RECOVERY_TIME;
+            }
         }
         if self.look_at <= cx.now {
             self.look_at = cx.now + LOOK_GAP;
@@ -125,11 +135,12 @@ impl Rebalancer {
         let Some((shape, count)) = turn.and_then(|turn| shapes.into_iter().nth(turn)) else { return };
         // Actors that have too few cores between them are better off wherever there are any.
         let lacking_cpu = load.strain.owed_cpu - load.capacity.cpu;
+        let fewer = load.actors - load.actors / LEAST_GAIN_ONE_IN;
         let (count, actors) = match shape.resources.cpu {
             _ if self.has_been_slow(cx.now) => (count, None),
             cpu if cpu > 0 && lacking_cpu > 0 => (count.min(((lacking_cpu + cpu - 1) / cpu) as usize), None),
-            _ if is_shedding(executor) => (count.min(MAX_SHED), Some(load.actors)),
-            _ => (count, Some(load.actors)),
+            _ if is_shedding(executor) => (count.min(MAX_SHED), Some(fewer)),
+            _ => (count, Some(fewer)),
         };
         let want = Want { shape, count: count.min(MAX_MOVING) as u32, may_queue: false, spill_batch: None };
         if let Some(scheduler) = Schedulers::of(cx.view, cx.me()).nth(self.asked) {
@@ -145,13 +156,15 @@ impl Rebalancer {
     /// In the order of their IDs.
     fn movable(&self, cx: &Context, shard_log: &ShardLog, executor: &Executor) -> BTreeMap<TaskId, Shape> {
         let (local, has_been_slow) = (&executor.worker_pool.local, self.has_been_slow(cx.now));
-        let is_overfull = self.overfull_since.is_some_and(|since| cx.now - since >= SETTLING_TIME);
+        let is_settled = |since: Time| cx.now >= self.recovers_until.max(since + SETTLING_TIME);
+        let is_overfull = self.overfull_since.is_some_and(is_settled);
         let is_wanted = (has_been_slow || is_overfull) && !executor.is_draining;
         let movable = executor.instances.iter().filter(|_| is_wanted).filter_map(|(actor, instance)| {
             let work_item = shard_log.tables().work_item(*actor)?;
             let may_move =
                 (has_been_slow || is_shedding(executor) || local.taken_by(*actor)?.class == Class::DisplacedActor)
-                    && !self.staying.contains_key(actor)
+                    && (has_been_slow || !instance.traffic.is_popular(cx.now))
+                && !self.staying.contains_key(actor)
                     && !instance.is_leaving()
                     && !instance.is_restoring()
                     && !instance.is_catching_up(work_item);
