@@ -11,6 +11,8 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// A node becomes full once its own tasks would take this share of its cores, with their making, and stays so down to the second.
 const FULL_SHARE: f32 = 0.7;
 const ROOMY_SHARE: f32 = 0.6;
+/// Visitors slow the makers of its own tasks, so the share is not judged again until they have had time to leave.
+const TRIAL: Duration = Duration::from_millis(300);
 /// One that has passed a flood on, and is idle, has room for some of it to come back.
 const LEAST_HELD: f32 = 0.4;
 /// Each period counts for this much of the next, since bursts may be several periods apart.
@@ -29,6 +31,7 @@ pub(super) struct Fullness {
     busy_s: f32,
     own: f32,
     started: f32,
+    trial_ends_at: Time,
     pub is_full: bool,
 }
 
@@ -57,8 +60,11 @@ impl Fullness {
         let held = self.busy_s / self.length_s;
         let making_s = self.own * WAKE_WORK.as_secs_f32() / self.cores.max(1.0);
         let share = held * self.own / self.started.max(1.0) + making_s / self.length_s;
-        let least = if self.is_full { ROOMY_SHARE } else { FULL_SHARE };
-        self.is_full = share >= least && held >= LEAST_HELD && self.own >= LEAST_OWN_RATE * self.length_s;
+        if share >= FULL_SHARE && !self.is_full {
+            self.trial_ends_at = now + TRIAL;
+        }
+        let is_high = now < self.trial_ends_at || (self.is_full && share >= ROOMY_SHARE);
+        self.is_full = is_high && held >= LEAST_HELD && self.own >= LEAST_OWN_RATE * self.length_s;
         let decay = DECAY.powi((period.as_micros() / PERIOD.as_micros()).min(64) as i32);
         [&mut self.length_s, &mut self.busy_s, &mut self.own, &mut self.started]
             .into_iter()

@@ -164,7 +164,7 @@ impl Rebalancer {
             let may_move =
                 (has_been_slow || is_shedding(executor) || local.taken_by(*actor)?.class == Class::DisplacedActor)
                     && (has_been_slow || !instance.traffic.is_popular(cx.now))
-                && !self.staying.contains_key(actor)
+                    && !self.staying.contains_key(actor)
                     && !instance.is_leaving()
                     && !instance.is_restoring()
                     && !instance.is_catching_up(work_item);
