@@ -144,6 +144,14 @@ def test_a_requirements_file_is_read_as_pip_reads_it(index, tmp_path, monkeypatc
     assert versions_with({"pip": "project/all.txt"}, "walker", "legs", "eyes") == ["1.0", "1.0", "3.0"]
 
 
+def test_a_task_can_call_a_function_whose_requirements_file_it_lacks(index, tmp_path):
+    (file := tmp_path / "requirements.txt").write_text("arms")
+    child = upwell.remote(runtime_env={"pip": str(file)})(look)
+    file.unlink()
+    upwell.init(num_cpus=1)
+    assert upwell.get(upwell.remote(lambda: upwell.get(child.remote("arms"))).remote()) == ["1.0"]
+
+
 def test_an_environment_that_is_passed_on_as_it_is_described_is_the_same(index):
     @upwell.remote
     def prefixes(depth):
@@ -425,7 +433,7 @@ TRAIN = """
     while not os.path.exists(sys.argv[1]):
         time.sleep(0.05)
     import legs
-    print("after", legs.VERSION, ray.get(reach.options(num_cpus=2).remote(2)))
+    print("after", legs.VERSION, ray.get(ray.remote(lambda: ray.get(reach.remote(2))).remote()))
     """
 
 

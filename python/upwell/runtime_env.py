@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 from typing import Any
 
 from upwell._core import environments
@@ -46,10 +47,16 @@ class RuntimeEnv(dict[str, Any]):
         return bool(self.get("uv"))
 
     def pip_config(self) -> dict[str, Any]:
-        return dict(environments.with_full_paths({"pip": self.get("pip")}).get("pip", {}))
+        return self._config_of("pip")
 
     def uv_config(self) -> dict[str, Any]:
-        return dict(environments.with_full_paths({"uv": self.get("uv")}).get("uv", {}))
+        return self._config_of("uv")
+
+    def _config_of(self, installer: str) -> dict[str, Any]:
+        from upwell._installer import requirements
+
+        given = self.get(installer)
+        return requirements.parse(installer, given).unfolded(os.getcwd()).describe() if given else {}
 
     def py_executable(self) -> str | None:
         return self.get("py_executable")

@@ -138,7 +138,7 @@ class Script:
 
     as_submitted = staticmethod(submitted_folders.as_submitted)
     read = staticmethod(submitted_folders.read)
-    requirements_in = staticmethod(submitted_folders.requirements_in)
+    has_written = staticmethod(submitted_folders.has_written)
 
     def __init__(self, run: Run, path: str, source: str, argv: list[str], brief_lives: int) -> None:
         from upwell._commands.own_changes import OwnChanges  # `upwell submit` has no use for a worker's modules.

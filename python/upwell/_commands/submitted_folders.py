@@ -14,19 +14,16 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from upwell._core import environments
-from upwell._core.errors import value_of
-from upwell._core.process import Attachment, Package, Program, Submitter, attached, process
+from upwell._core import environments, interpreters
+from upwell._core.process import Attachment, Package, Program, Submitter, process
 from upwell._core.recording import unrecorded
 from upwell._core.sources import importer
-from upwell._installer.requirements import INSTALLERS, Requirements, file_in, parse
+from upwell._installer.requirements import INSTALLERS, file_in, parse
 from upwell._native import Recorder
 from upwell.exceptions import RuntimeEnvSetupError
 
 _KEYS = "working_dir", "py_modules"
 _COMPUTED = object()
-_REQUIREMENTS = ("<requirements>",)
-"""In place of what is excluded, among the keys of `Submitter.packages`."""
 
 
 def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) -> Submitter | None:
@@ -54,23 +51,16 @@ def send_folders(sources: Iterable[bytes], script: str, attachment: Attachment) 
             with contextlib.suppress(OSError, TypeError, ValueError):
                 if (file := file_in(fields.get(installer))) and os.path.isfile(file := os.path.expanduser(file)):
                     pickled = pickle.dumps(parse(installer, file).unfolded(directory))
-                    key = os.path.abspath(file), False, _REQUIREMENTS
+                    key = os.path.abspath(file), False, interpreters.SENT
                     submitter.packages[key] = environments.store(pickled, attachment)
     names_folders = any(key.encode() in source for source in sources for key in _KEYS)
     return submitter if names_folders else submitter._replace(places={})
 
 
-def requirements_in(file: str, program: Program) -> Requirements | None:
-    """As they were submitted, unless the script has written that file itself."""
+def has_written(path: str) -> bool:
     from upwell._worker.replay import made
 
-    here, file = os.path.abspath(os.path.expanduser(file)), os.path.expanduser(file)
-    path = os.path.abspath(os.path.join(program.directory, file)) if process.stray_directory == os.getcwd() else here
-    package = program.submitter and program.submitter.packages.get((path, False, _REQUIREMENTS))
-    if not package or made.is_recent(here):
-        return None
-    sent: Requirements = pickle.loads(value_of(*attached().session.get([package.archive], None)))
-    return sent
+    return made.is_recent(path)
 
 
 class Sent(NamedTuple):

@@ -64,6 +64,18 @@ def installer_in(runtime_env: dict[str, Any]) -> str | None:
     return "pip" if runtime_env.get("pip") else "uv" if runtime_env.get("uv") else None
 
 
+def with_requirements_read(runtime_env: dict[str, Any]) -> dict[str, Any]:
+    """A driver reads a file as it is named, since a task that goes on to use these options may not have that."""
+    if process.is_worker or not (installer := installer_in(runtime_env)):
+        return runtime_env
+    from upwell._installer import requirements
+
+    if (file := requirements.file_in(runtime_env[installer])) and not os.path.isfile(os.path.expanduser(file)):
+        return runtime_env  # It may yet be written.
+    read = requirements.parse(installer, runtime_env[installer]).unfolded(os.getcwd())
+    return runtime_env | {installer: read.describe()}
+
+
 def with_full_paths(runtime_env: dict[str, Any]) -> dict[str, Any]:
     """As plain data, which means the same in another process and in another directory."""
 
@@ -72,11 +84,7 @@ def with_full_paths(runtime_env: dict[str, Any]) -> dict[str, Any]:
 
         return str(archives.path_of(source))
 
-    plain = {key: value for key, value in runtime_env.items() if value}
-    if installer := installer_in(plain):
-        from upwell._installer import requirements
-
-        plain[installer] = requirements.parse(installer, plain[installer]).unfolded(os.getcwd()).describe()
+    plain = {key: value for key, value in with_requirements_read(runtime_env).items() if value}
     if "config" in plain:
         plain["config"] = dict(plain["config"])
     if "working_dir" in plain:

@@ -32,6 +32,8 @@ if TYPE_CHECKING:
     """With the files that it carries."""
 
 _INSTALLERS_VARIABLES = "PIP_", "UV_"
+SENT = ("<requirements>",)
+"""Marks such a file among the keys of `Submitter.packages`, in place of what is excluded."""
 _NOTE = "<lock>"
 _RETRIES = 3
 
@@ -88,7 +90,7 @@ def _read(installer: str, runtime_env: dict[str, Any], program: Program) -> Requ
 
     @unrecorded()
     def unfolded() -> Requirements | str:
-        if file and process.script and (sent := process.script.requirements_in(file, program)):
+        if file and (sent := _as_submitted(os.path.expanduser(file), program)):
             return given._replace(lines=sent.lines, constraints=(*sent.constraints, *given.constraints))
         if file and "$" not in file and not os.path.isfile(os.path.expanduser(file)):
             return f"runtime_env[{installer!r}] names {os.path.abspath(file)}, which is not a valid file."
@@ -99,6 +101,17 @@ def _read(installer: str, runtime_env: dict[str, Any], program: Program) -> Requ
     if folder := runtime_env.get("working_dir"):  # What lies in that is sent with it.
         found = found.replaced(rf"(?<![^\s=]){re.escape(os.path.abspath(folder))}(?=/|$)", requirements.WORKING_DIR)
     return found
+
+
+def _as_submitted(file: str, program: Program) -> Requirements | None:
+    """If `upwell submit` has sent this file, and the script has not written it since."""
+    here = os.path.abspath(file)
+    path = os.path.abspath(os.path.join(program.directory, file)) if process.stray_directory == os.getcwd() else here
+    package = program.submitter and program.submitter.packages.get((path, False, SENT))
+    if not package or (process.script and process.script.has_written(here)):
+        return None
+    sent: Requirements = pickle.loads(value_of(*attached().session.get([package.archive], None)))
+    return sent
 
 
 def _name_of(requirements: Requirements, environment: Environment) -> str:

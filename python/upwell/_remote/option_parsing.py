@@ -136,6 +136,8 @@ class Vocabulary(NamedTuple):
                 self.checks[name](name, value)
         if changes.get("placement_group", True) is None:  # Alone among options, it then means more than its default.
             changes = changes | {"placement_group": PlacementGroup.empty()}
+        if changes.get("runtime_env"):
+            changes = changes | {"runtime_env": environments.with_requirements_read(changes["runtime_env"])}
         return {name: value for name, value in (base | _copied(changes)).items() if value is not None}
 
 
