@@ -27,8 +27,23 @@ If they then cannot, the work waits, as its replay would have to.
 A node knows an environment only by a hash, and learns the rest from a *scout*, as it does for `env_vars`. A scout that installed for minutes would hold its task's core, and so would one for each other core. If it only blocked, as in `get`, the node would start a process for every queued task.
 So the scout says `Preparing`, and the node sets the tasks with that hash aside until its step ends. 300 tasks behind an index that does not answer have one process and no core.
 
+## What it costs
+
+`python -m benchmarks.environments`, on a quiet machine of 32 cores, in seconds. It is one run. Each package has 50 files and 1 MB, and comes from an index on loopback.
+
+| | 20 packages | 200 |
+|---|---|---|
+| The first task, with the lock | 4.2 | 14.2 |
+| The first on another node | 3.4 | 7.8 |
+| The first of the next program | 4.0 | 6.1 |
+| The error for a bad name | 1.4 | 2.9 |
+| 1,000 more tasks; the same with no packages | 0.41; 0.37 | 0.46; 0.43 |
+
+The index then dropped some of uv's connections, each for a second, so the first four rows are too high.
+
 ## Wrong guesses
 
+- A stub's receipt first listed no files, so uv left each in place, and the node's version passed for the one that had been installed over it. Only a test of an upgrade showed that.
 - `uv run SCRIPT` looks for its project beside the script, and so found Upwell's own. Workers are given `UV_PROJECT=.`.
 - uv reads none of pip's settings. With `pip`, a private index in `pip.conf` would have been passed over for the public one, so those settings are handed on.
 
