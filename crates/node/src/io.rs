@@ -237,6 +237,8 @@ pub enum MemoryPressure {
 pub enum Favour {
     /// It is redoing lost work.
     Replay,
-    /// Many wait for it, or one has waited long.
+    /// Many wait for it, or it has stopped for a snapshot.
     Awaited,
+    /// It is taking long over one thing.
+    Straggler,
 }

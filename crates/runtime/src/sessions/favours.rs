@@ -10,6 +10,8 @@ use crate::os::process::Process;
 
 /// How long a favour outlasts the last sign that it is needed.
 const AFTERGLOW: Duration = Duration::from_secs(1);
+/// Others are chosen four times a second, and few are to be favoured at once.
+const STRAGGLERS_AFTERGLOW: Duration = Duration::from_millis(350);
 /// A worker gives no such sign while it fetches and loads a checkpoint.
 const LONGEST_RESTORE: Duration = Duration::from_secs(15);
 
@@ -23,11 +25,11 @@ struct Grant {
     usual: i32,
 }
 
-/// In steps of niceness. A replay outweighs thirty other workers, and an awaited worker nine. Both give way to the node.
+/// In steps of niceness. A replay outweighs thirty other workers, and any other favourite nine. All give way to the node.
 fn steps(favour: Favour) -> i32 {
     match favour {
         Favour::Replay => 15,
-        Favour::Awaited => 10,
+        Favour::Awaited | Favour::Straggler => 10,
     }
 }
 
@@ -50,13 +52,19 @@ impl Favours {
     }
 
     pub fn grant(&mut self, now: Time, id: SessionId, worker: &Process, favour: Favour) {
-        self.grant_until(now + AFTERGLOW, id, worker, favour);
+        match favour {
+            // Beside replays all are slow, and would take the core back from them.
+            Favour::Straggler if self.has_replays() => {}
+            Favour::Straggler => self.grant_until(now + STRAGGLERS_AFTERGLOW, id, worker, favour),
+            Favour::Replay | Favour::Awaited => self.grant_until(now + AFTERGLOW, id, worker, favour),
+        }
     }
 
     /// Only a privileged node can.
     fn grant_until(&mut self, until: Time, id: SessionId, worker: &Process, favour: Favour) {
         match self.0.get_mut(&id) {
             Some(grant) if grant.favour == favour => grant.until = until,
+            Some(grant) if steps(grant.favour) == steps(favour) => grant.until = grant.until.max(until),
             Some(grant) if steps(grant.favour) > steps(favour) => {}
             earlier => {
                 let Some(usual) = earlier.map(|grant| grant.usual).or_else(|| worker.niceness()) else { return };

@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use upwell_protocol::{CallerId, Duration, SessionId, Time};
 
+use crate::Favour;
+
 /// An actor is popular if so many of its last calls...
 const RECENT_CALLS: usize = 16;
 /// ...came from this many processes, and the last is no older than this.
@@ -72,20 +74,23 @@ impl Favourites {
         actors: impl Iterator<Item = (SessionId, &'a Traffic)> + Clone,
         silent_tasks: impl Iterator<Item = (Time, SessionId)>,
         moving: impl Iterator<Item = SessionId>,
-    ) -> Vec<SessionId> {
+    ) -> Vec<(SessionId, Favour)> {
         if now < self.review_at {
             return Vec::new();
         }
         self.review_at = now + REVIEW_GAP;
         let most = MOST_PER_CORE * cores;
-        let mut chosen = Vec::from_iter(actors.clone().filter(|(_, it)| it.is_popular(now)).map(|(worker, _)| worker));
+        let mut chosen = Vec::from_iter(
+            actors.clone().filter(|(_, it)| it.is_popular(now)).map(|(worker, _)| (worker, Favour::Awaited)),
+        );
         if chosen.len() > most {
             chosen.clear();
         }
         let slow = actors.filter_map(|(worker, it)| Some((it.straggles_since(now)?, worker))).chain(silent_tasks);
         let mut stragglers = Vec::from_iter(slow.filter(|(since, _)| STRAGGLING.contains(&(now - *since))));
         stragglers.sort_unstable();
-        chosen.extend(stragglers.into_iter().take(most).map(|(_, worker)| worker).chain(moving));
+        let stragglers = stragglers.into_iter().take(most).map(|(_, worker)| worker).chain(moving);
+        chosen.extend(stragglers.map(|worker| (worker, Favour::Straggler)));
         chosen
     }
 }
@@ -117,7 +122,7 @@ mod tests {
     fn chosen(actors: &[Traffic], tasks_since_ms: &[u64]) -> Vec<u64> {
         let tasks = tasks_since_ms.iter().map(|ms| ago(*ms)).zip((100..).map(SessionId));
         let workers = Favourites::default().poll(NOW, 1, (0..).map(SessionId).zip(actors), tasks, std::iter::empty());
-        workers.into_iter().map(|worker| worker.0).collect()
+        workers.into_iter().map(|(worker, _)| worker.0).collect()
     }
 
     #[test]

@@ -61,8 +61,8 @@ impl Executor {
         let tasks = self.running.values().filter_map(|task| self.attempts.get(task));
         let silent_tasks = tasks.filter(|it| it.outputs == 0 && it.blocked == 0).map(|it| (it.started_at, it.session));
         let moving = self.instances.values().filter(|it| it.is_rebalancing).map(|it| it.session);
-        for worker in self.favourites.poll(cx.now, cores, actors, silent_tasks, moving) {
-            cx.outbox.push(Output::Favour(worker, Favour::Awaited));
+        for (worker, favour) in self.favourites.poll(cx.now, cores, actors, silent_tasks, moving) {
+            cx.outbox.push(Output::Favour(worker, favour));
         }
     }
 
