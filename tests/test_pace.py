@@ -37,6 +37,17 @@ def test_twenty_actors_on_one_core_spend_no_more_of_it_than_one_would(clocks):
     assert 0.02 < 20 * DELTA_S / seconds_until_due(clocks, it, running=0.03, queued=0.9) <= 0.027
 
 
+@pytest.mark.parametrize(("cost_s", "chances"), [(DELTA_S, 1), (10 * DELTA_S, 11)])
+def test_a_crowded_actor_that_is_seldom_asked_takes_the_nearest_chance(clocks, cost_s, chances):
+    (it := pace.Pace()).note_cost(cost_s)
+    it.note_snapshot()
+    answers = []
+    for _ in range(chances):
+        clocks.wall_s, clocks.ran_s, clocks.queued_s = clocks.wall_s + 6.5, clocks.ran_s + 0.2, clocks.queued_s + 6
+        answers.append(it.is_due(0, has_history=True, is_pressing=True))
+    assert answers == [False] * (chances - 1) + [True]
+
+
 def test_a_crowded_actors_first_image_is_not_put_off(clocks):
     assert seconds_until_due(clocks, pace.Pace(), running=0.03, queued=0.9) <= 1
 

@@ -200,6 +200,7 @@ class Snapshotter:
                 if cutter:
                     self._has_borrowed_cutter = True
                     self._writing.begin_chain(cutter)
+            _await_threads(self.cuts.ident)  # The one that asked for the base may have yet to end.
         return True
 
     def _would_end_cuts(self) -> bool:
@@ -626,7 +627,7 @@ class Snapshotter:
                 sleep_while(self._is_being_written)
         if self.open_files.maps or (run and is_task_or_script() and self._scratch.has_native(run)):
             Nondeterminism.set_holds_lock(True)
-        self._pace.restart()
+        self._pace.note_snapshot()
         self._made = self.capturer.made
         return isinstance(outcome, _native.Resumed)
 

@@ -74,7 +74,7 @@ class Pace:
     def __init__(self) -> None:
         self._cpu_s, self._slept_s, self._at_s = 0.0, clocks.slept_s, time.monotonic()
         self._interval_s: float | None = None
-        self._owed_s = 0.0
+        self._owed_s = self._asked_s = 0.0
         self._queued_before_s: float | None = None
         self._early_s, self._follows_whole = 0.0, False
         self._args_bytes = Checkpoint.args_bytes()
@@ -84,10 +84,16 @@ class Pace:
     def restart(self) -> None:
         """A replay would now begin here."""
         self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
-        self._slept_s, self._args_bytes = clocks.slept_s, Checkpoint.args_bytes()
+        self._slept_s, self._args_bytes, self._asked_s = clocks.slept_s, Checkpoint.args_bytes(), 0.0
+
+    def note_snapshot(self) -> None:
+        """The next question may be long in coming, and the waits for a core until then are no work."""
+        self.restart()
+        self._queued_before_s = _queued_s()
 
     def is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool = False) -> bool:
         waited_s = time.monotonic() - self._at_s
+        asked_s, self._asked_s = self._asked_s, waited_s
         if (chosen_s := chosen_interval_s()) is not None:
             return waited_s >= chosen_s
         if is_pressing and self._do_arguments_cost_more():
@@ -102,7 +108,9 @@ class Pace:
         work_s = max(ran_s + (clocks.slept_s - self._slept_s if has_history else 0), idle_s)
         replay_s = work_s + queued_s  # On a crowded machine a replay would queue for a core as well.
         if self._interval_s is not None:
-            return replay_s >= _LEAST_REPLAY_S and work_s >= self._interval_s
+            # A crowded node asks seldom, so this may be nearer the right moment than the next chance will be.
+            stretch = 1 + (waited_s - asked_s) / waited_s / 2 if waited_s else 1
+            return replay_s >= _LEAST_REPLAY_S and work_s * stretch >= self._interval_s
         self._early_s = max(first_after_s - replay_s, 0) / 2
         return replay_s >= first_after_s and work_s >= first_image_after_s()
 

@@ -182,6 +182,8 @@ impl Schedule {
     /// When a checkpoint that would cover so many steps becomes this urgent, if no more finish.
     pub fn due_at(&self, urgency: Urgency, steps: u64) -> Option<Time> {
         let Cost { pause, blob_bytes } = self.cost.unwrap_or_default();
+        // Its worker weighs images by their processor time. The pause is mostly a wait for a core.
+        let pause = if self.takes_images { Duration::ZERO } else { pause };
         let copying = Duration::from_nanos(blob_bytes * COPY_COST_NS_PER_BYTE);
         let max_steps = (MAX_STEPS_IN_SHARD / self.crowding.actors.max(1) as u64).clamp(MIN_STEPS, MAX_STEPS);
         let rest = match urgency {
@@ -256,6 +258,15 @@ mod tests {
         assert!(is_due(&schedule, Urgency::Overdue));
         schedule.may_take_image = true;
         assert_eq!([Urgency::Overdue, Urgency::Wanted].map(|urgency| is_due(&schedule, urgency)), [false, true]);
+    }
+
+    #[test]
+    fn images_that_have_waited_for_a_core_do_not_put_off_the_next() {
+        let mut schedule = Schedule::new(Time(0), 0);
+        (0..2).for_each(|_| schedule.note_checkpoint(Time(0), Cost { pause: SECOND, blob_bytes: 0 }));
+        assert!(!is_due(&schedule, Urgency::Wanted));
+        schedule.takes_images = true;
+        assert!(is_due(&schedule, Urgency::Wanted));
     }
 
     #[test]
