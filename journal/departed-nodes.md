@@ -23,3 +23,5 @@ The view still has every member and shard, so joins, the voters' writes and each
 - **To drop it and make it afresh when it is next needed** keeps every meaning, since a new shard is an empty one. But its channels' counts go with it. So it must first refuse further messages, and tell each peer how many of that peer's it has applied.
   Both ends must then drop batches from before the rebirth, and a returning disk's copy of the old log must never be taken for the new one's.
 - **Neither helps within a job.** A shard keeps a forwarding address for each living actor that has passed through it, so a spot node's shard is not empty until that job ends.
+- **To close it as a lost one is closed, behind a barrier,** needs every other shard's word that it has nothing unacknowledged for it. Each of them then logs each closing, the ID must be refused for ever, and a node with a fixed `--id` could not return.
+- **To give a newcomer the ID of a node that has left** needs no protocol, since that is a node which returns with an empty disk. The view would then be as large as the cluster at its largest. But work that is pinned to the old ID would run on another machine, and an operator's own IDs cannot be reused so.

@@ -12,7 +12,7 @@ The same share explains two more tails. A new worker imports its program for 0.1
 | A worker goes first if | At most |
 |---|---|
 | Its actor is *popular*: six processes made its last sixteen calls | Two for each core. If there are more, none does, since they would only starve the tasks |
-| It *straggles*: its first task has run for 0.4 s, or its actor has taken that long over a call, and three times as long as usual | The two for each core that began first, and none after 4 s |
+| It *straggles*: its task has run for 0.4 s and made nothing, or its actor has taken that long over a call, and three times as long as usual | The two for each core that began first, and none after 4 s, or beside a replay |
 
 Like the favour for [replays](crowded-replays.md), this needs root or `CAP_SYS_NICE`.
 
@@ -27,5 +27,9 @@ Eight pinned nodes, one run of 45 s each, on a machine that others kept busy:
 | Longest stall, s | 11.6 | 9.0 | 6.7 |
 
 What is left of an offer is mostly its caller's own wait for a core. The longest stalls that are left come when all twenty simulators take their first images together.
+
+On a quiet machine with all of that, four such clusters side by side had offers of 1.9 to 2.8 s at p99, the start included, and 27 to 37 updates. [On 128 nodes](full-size-runs.md#the-answers) that p99 was 4.4 s.
+
+**A mistake.** A straggler's favour lasted a second, through four choices. So in a recovery, when all are slow, six of them shared the core with the replays. It now lasts 0.35 s. The table is from before that, and from when only a new worker's first task counted.
 
 **Weighed, and not built.** To make the crowd nicer needs no privilege, but cannot be undone, and a trial of it lost five points of useful work. A shorter time slice helps an actor to start, but not through 30 ms of work.

@@ -32,6 +32,13 @@ Clusters of eight or ten one-core nodes ran side by side on a quiet machine, for
 - **Patience made one row worse.** A task then holds its core for less time, so nodes no longer counted as full. The making of each task now counts too.
 - Patience at all times gained nothing more, and none for crowded simulators: 47.2% useful for 48.8, and 43.8 for 47.1 where nodes shared their cores.
 
+Two things came after that table:
+
+- **A small full node's worker gets 4 ms of tasks at a time,** where it got 0.4 ms, and has 12 ms for them. A task of 0.5 ms then cost nodes 290 and 320 µs for 388 and 401, and workers 821 and 841 for 901 and 905. That is two runs each on a busy machine, where the rate did not change beyond the noise. No quiet machine has timed it.
+- **A node stays full for 0.3 s at least.** Visitors slow its own producer, so in two seeds of eight one node kept seeming to have room, and 11 and 16% of all tasks moved.
+
+The target of 10,000 empty tasks a second is missed: the best that was measured is 7,663.
+
 **Wrong guesses.** That 80% would do: a node that is trading waits for results, and holds its core for less than that. And that a period with no new task shows an idle node: bursts may be further apart.
 The simulator showed both. Its four producers moved 30% of their tasks, and now move 2 to 4% (`nodes_that_are_all_full_of_their_own_tasks_do_not_trade_them`).
 

@@ -69,3 +69,29 @@ One machine has no network, and shares its disk and its kernel. So these need si
 1. Does a section's herald keep up with 860 rollouts, now that it [goes first](favourites.md)? See the offers' p99, and the learner's updates.
 2. Where does a stall's time go after each fault: to the verdict, the takeover, the placing or the restore? See `timeline`. Do slow heartbeats lengthen the verdict, as they cannot on one machine?
 3. Do 750 logged tasks a second for each node hold, when each packet costs a tunnel's time too? Do tasks stay where they were made when the load is even, and is any node over twice the median when it is skewed? See `done`.
+
+### The answers
+
+One run of `up ordinary up lasting-rate` at `aded9bca`, on sixteen slow machines whose network carried 1,640 Mbit/s. [The manual](../docs/scale.md) has its figures, and `16-machines-running-ahead.jsonl` its report. Every answer was right, and no living node was declared dead.
+
+1. **Better, and not cured.** Offers took 4.4 s at p99, where they had taken 9. The learner made 20 updates, through the faults too. Why the rest is slow was not traced.
+2. **Recovery is the miss, and nearly all of it is the restore.** No slow heartbeat lengthened a verdict.
+
+   | Seconds after the fault | Four nodes | A machine | Two machines are cut off |
+   |---|---|---|---|
+   | The deaths are known | 1.5 | 1.6 | 1.7 |
+   | Their shards are rebuilt: the median; the last | 1.7; 3.1 | 1.9; 4.0 | 3.7; 4.6 |
+   | A restore takes: the median; the longest | 5.4; 14 | 6.6; 16 | 8.5; 40 |
+   | A simulator stalls: the median; p99 | 1.8; 13 | 2.2; 18 | 3.7; 30 |
+
+   - Simulators were placed within a tenth of a second of the rebuilding, at first about one to a node. A restore still took roughly 4 s, and 55 ms for each step that it replayed. A quarter of them had no image yet.
+   - The machine that had taken over sent at about its link's limit for seconds, to twenty readers and to three shards' new copies.
+   - Cores were never idle, and the survivors' useful work fell to 67, 55 and 23%. After the partition each machine touched over 300 MB of new memory a second, which a hypervisor makes dear.
+   - A shard with two of its three copies behind the partition saved nothing for 12 s, until a new copy was whole. It had a herald, which was back after 28 s. Each rollout of that section kept its worker until then.
+   - Of the first 80 lost simulators, about a quarter were moved again between the eighth and the eighteenth second. The rule allowed that for a difference of two actors. Heralds and replay shards were moved too.
+3. **The rate was 615 for each node,** with the machines 91% busy. Producers warned that they spent over half of their time on snapshots: with a backlog the reading thread was never at rest for the savepoint that begins its turns.
+   A fifth of the tasks moved, and the busiest node ran 1.16 times as many as the median one. The skewed step had not ended after 85 s, and was given up.
+
+**Changed since, and not timed.** No actor moves for 20 s after a death, nor for a gain of under an eighth, and none that many call. A takeover's replay of its log is urgent. [No straggler](favourites.md) is favoured beside a replay.
+
+**Weighed, and not built.** A shard with no backup could send its large values as awaited ones, and not as repairs. But only repairs have a bound on what waits for the disk, and in a cluster of two copies every repair is of that kind.

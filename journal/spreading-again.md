@@ -35,6 +35,8 @@ That limit kept every actor on a machine with a tenth of its time, where one ima
 Each of these is one run, on a busy machine. When 15 spot nodes of 18 were drained and replaced, the actors were on 16 nodes half a minute later, where all had stayed on three.
 With a spot node vanishing every four seconds, the longest episode took 3.6 s, where it had taken 6 to 17.
 
+[On 128 nodes](full-size-runs.md#the-answers) such moves began in the midst of the recovery. So none now comes within 20 s of a death, or for a gain of under an eighth, and an actor that many call stays.
+
 ## A machine whose hypervisor takes its time
 
 On 2,000 nodes the last three machines lost 35 to 50% of their time to the hypervisor, kept all their simulators, and made a tail of 38% of the run. The median machine lost 6%, and one in ten over 19%.

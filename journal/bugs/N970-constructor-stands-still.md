@@ -54,7 +54,9 @@ A node that is marked as ten times slower is now granted only work that has wait
 
 After 30 s of that, or of waking late, its plain actors [move away](../spreading-again.md). And a crowded node's tasks [no longer queue for one slot](../crowded-nodes.md).
 
-**Still open.** It keeps its running tasks and its other actors, and may be given bundles. None of this has been run on hundreds of machines.
+One whose hypervisor takes a quarter of its time [gives up that share](../spreading-again.md#a-machine-whose-hypervisor-takes-its-time), and a worker that straggles on a crowded node [goes first](../favourites.md).
+
+**Still open.** It keeps its running tasks and its other actors, and may be given bundles. None of this has been run on hundreds of machines. [On sixteen](../full-size-runs.md#the-answers), restores still stalled simulators for up to 53 s.
 
 ## The end of the run is not this bug
 
