@@ -34,6 +34,26 @@ Medians for the main job's simulator, on four pinned cores of a busy machine. Ti
 **A wrong guess.** The first delta is 1.6 MB or 3.0, and we blamed garbage that another thread had freed. It is the program's sources, 1.1 MB compressed, which lie at other addresses than the reference's
 whenever the two heaps have drifted apart. They now have a mapping of their own, which costs each worker 0.4 MB and made it 1.6 or 1.9.
 
+## The stall was the node's pacing
+
+On 32 quiet nodes, of which four froze, a simulator replayed 194 steps at the median. We had expected 40, and had looked for the stall in the fetch and the restore.
+
+| Seconds after the death | Median | Last |
+|---|---|---|
+| A worker has the order to restore | 2.6 | 4.5 |
+| It has fetched the chain | 2.8 | 4.9 |
+| It runs, after 160 ms of processor time | 3.9 | 7.4 |
+| Its next step has been answered | about 7 | 13.7 |
+
+The node put the next order off for fifty times as long as the last two had taken, by the clock. A delta of 20 ms takes most of a second on a crowded core, so most simulators had two and then none for a minute.
+That rule is now only for pickles. It had hidden another fault: the worker counted its waits for a core only from the first order on, so one that came late always found a snapshot due.
+It now counts them from the last snapshot, and takes the chance that is nearest to its interval, since a crowded node gives one only every seven seconds.
+
+## A learner of 1 GB
+
+With default settings it was back in 8.6 s, in one run on a quiet machine, 25 s after its start and with 76 updates to replay. That holds for that moment only: its images are still spaced by their cost.
+With one every 3 s it outgrew the test's 6 GB of disk. Nothing was changed for it.
+
 ## Smaller things
 
 | | Gain |

@@ -204,8 +204,9 @@ def test_rollouts_whose_node_dies_are_replayed_beside_their_actors(testbed):
 
 def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed, tmp_path):
     class World:
-        def __init__(self, seed):
-            sign(tmp_path)
+        def __init__(self, seed, *, is_twin=False):
+            if not is_twin:
+                sign(tmp_path)
             self.cells = bytearray(random.Random(seed).randbytes(self.size_bytes))
 
         def step(self):
@@ -236,7 +237,7 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
     later = {actor: upwell.get(actor.step.remote()) for actor in list(replies)[1:]}
     assert beginnings(tmp_path) == 5
     for actor, reply in later.items():
-        twin = replies[actor][0](replies[actor][1])
+        twin = replies[actor][0](replies[actor][1], is_twin=True)
         assert reply == [twin.step(), twin.step()][1]
 
 
