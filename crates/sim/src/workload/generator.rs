@@ -90,6 +90,7 @@ impl Workload {
             let write = |library: &mut _| stepping::busy_simulator(library, &mut rng, Function::default(), placement);
             self.scripts.push(self.library.undeclared(write).script);
             self.scripts.push(stepping::noisy_simulator(&mut self.library, &mut rng, placement).script);
+            self.scripts.push(stepping::acting_rollout(&mut self.library, placement).script);
         }
     }
 
