@@ -202,9 +202,11 @@ fn rollout(
 /// A rollout computes both while its step runs and after it. So it may act on a reply when all else that it knows is
 /// saved. The star is the step.
 pub fn acting_rollout(library: &mut Library, placement: Placement) -> Scene {
-    let [simulator, star] = [vec![], vec![Compute(Duration::from_millis(30))]].map(|it| library.add(Function::of(it)));
-    let chore = || Compute(Duration::from_micros(100));
-    let turn = |reply| [Call(0, star.with(&[], &[])), chore(), Get(vec![reply]), chore()];
+    let (step, chore) = (Duration::from_millis(30), Duration::from_micros(100));
+    let [simulator, star] = [vec![], vec![Compute(step)]].map(|body| library.add(Function::of(body)));
+    // After a long chore the hint may be there already, and the node is then never asked.
+    let meanwhile = |reply: usize| Compute(if reply.is_multiple_of(4) { chore } else { step });
+    let turn = |reply| [Call(0, star.with(&[], &[])), meanwhile(reply), Get(vec![reply]), Compute(chore)];
     let rollout = library.add(Function::of((1..=FEW_STEPS).flat_map(turn)));
     let body =
         [Actor(simulator.with(&[], &[]), placement, None), Task(rollout.with(&[], &[0]), placement), Get(vec![1])];
