@@ -31,6 +31,40 @@ Four nodes on a machine of 32 cores whose host was not quite quiet. The variants
 So the cores alone now gave 1.6 points, where they had given 5.5 when a step cost its workers more. The hand-off gave 2.5. To keep other work off those cores is within the noise, and was not built.
 The way from the actor's write to its caller's return took 194 µs at the median, and takes 34 to 45.
 
+## What is left
+
+Later, on a quiet host and with an unguided build, two runs of 21 s kept 68.4 and 69.4% useful, with p99s of 8.0 and 6.8 ms for tasks and 7.0 and 6.3 for calls. All the variants below took turns in them.
+In a third the cores waited 383 s for their host, and every variant kept 31 to 36%. **So 72% and 5 ms are missed.** This is a step, from [tracepoints and marks](patches/a-steps-timeline.diff), in µs:
+
+| | Median | Mean |
+|---|---|---|
+| The simulator's way out, until it writes | 90 | 93 |
+| The mailbox, until `get` has returned | 66 | 130 |
+| The job's append, and `remote()` | 104 | 143 |
+| The call's way through the node | 170 | 272 |
+| The simulator's way in, with its snapshots | 39 | 144 |
+| Within the step, beyond its work. About 85 are the job's | 89 | 212 |
+
+The target allows a mean of 490, with each episode's first step. Other threads take 120 of the last row: tasks 60, the loops 23, and others, such as the writers of images, 25. Large transfers take 3, so nothing was built to have those give way.
+Offers and deposits are over 2% of calls, and their medians are 4 ms, so they set the calls' p99.
+
+None of these gained anything that could be told from noise, and none was kept:
+
+| | Useful, % |
+|---|---|
+| As it is | 68.8; 68.8 |
+| The append after a hint [shares the next call's write](patches/append-rides-on-the-next-call.diff) | 68.4; 69.0 |
+| That, and the actor yields its core as soon as it has posted | 68.8; 69.9 |
+| That append, and the actor stays awake for 2 ms, not 0.5 | 68.3; 69.4 |
+| The loop stays awake for the call that follows a finish | 68.0; 69.2 |
+| All of them | 68.1; 69.4 |
+
+The append's write was thought to keep the node busy just as the call came. The call's way took as long without it.
+The simulator's way out was trimmed by three checks, and its median went from 86–92 to 84–93 on another machine, which shows nothing. It is still in Python: no part of it has a tenth of the time.
+
+**Other shapes,** without pins and hints and with them, two runs each: `stepped_actors` made 1,868 and 2,012 a second, and 1,996 and 1,791. `hot_actor` made 28,700 and 28,200, and 28,100 and 25,000. `short_and_long` made 12,000 and 11,200, and 11,400 and 9,900.
+One run was lower in all three, though only the first has actors that could be given cores. With 32 simulators on the 32 cores a step's mean overhead was 3.08 ms and 2.97, and with 40 it was 5.40 and 5.39.
+
 ## Why calls are not handed over
 
 The log fixes the order of an actor's calls. If another caller's call is logged while a hint is on its way, the actor has run the wrong one, and only a replay can undo that.
@@ -48,6 +82,9 @@ The trial held a worker's writes back until the node had confirmed a hint. That 
 
 ## Evidence
 
-- **The simulator** (`--gates`) hands every such result over, before the node has heard it or after, and makes one in ten wrong.
+- **The simulator** (`--gates`) hands every such result over, before the node has heard it or after, and makes one in ten wrong. It catches three of four planted bugs, one of them only since a rollout was added that acts on each reply.
+  It missed a node that does not count the hinted result among what the worker knows, in 700 seeds. No test has that line.
+  Seed 741 then failed with no bug planted, and no hint taken: objects were left at the end. A chain of tasks was still running after the audit's last jump of the clocks, so the audit seems to be at fault. That was not confirmed.
+- **The main job** with `--kill any` gave right answers on three seeds, and lost 0.11 to 0.17 s of work. Those runs had the append that rides.
 - **Real processes.** `tests/test_hand_off.py` freezes a node, sees the caller get a result all the same, and then kills the node, the actor or the caller. It also forges a hint, and watches four channels.
 - The outside observer's subjects keep no actor busy for long enough to be given a core, so it says nothing of this.

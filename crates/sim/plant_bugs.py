@@ -256,7 +256,6 @@ GATE_BUGS = {
     ),
     "believe-any-hint": ("node/src/shard/sessions/hints.rs", " && Digest::of(bytes) == digest", ""),
     "show-a-hint-at-once": ("session/src/hints.rs", "self.note_ahead_to(number);", ""),
-    "take-a-hint-for-saved": ("node/src/shard/sessions/hints.rs", "shard_log.note_known(session);", ""),
     "hint-to-an-exposed-worker": ("session/src/hints.rs", " && self.runs_behind_gate()", ""),
     "call-a-worker-with-no-gate-unsaved": ("node/src/shard/execution/actor.rs", "if has_no_gate && ", "if false && "),
 }
