@@ -28,7 +28,7 @@ At first the end of a task's cuts dropped their base, so the worker's next task 
 
 - **A point** is a call, a `get`, a `wait`, a sleep, or a wait for a lock or a `SimpleQueue` that is not free. Each turn that follows one is an entry in the task's input log, so no record and no node has changed.
 - **A thread takes a lock only in its turn.** Whoever ends a turn asks each waiter's lock whether it is free. So no release is intercepted, and whether a wait has timed out follows from when its turn came.
-- **Nothing is preempted.** A turn of over 1 ms that keeps another thread waiting is charged to a credit, to which each call adds 5 ms. When that is spent the turns end, and begin again after twice as many calls, up to 4,096.
+- **Nothing is preempted.** A turn of over 1 ms that keeps another thread waiting is charged to a credit, to which each call adds 5 ms. When that is spent the turns end, and begin again after twice as many calls, up to 4,096. A replay's last turn [is given longer](bugs/B5800-replay-cuts-its-last-turn-short.md).
 - **A replay begins in the same process,** so imports, addresses and pools are as they were.
 - **A thread keeps its last turn until it has gone,** so that `join` and `is_alive` are repeatable.
 - **The standard library's timeouts** go by a recorded clock meanwhile. The older records of queues, events and futures rest, since their replays wait in other ways.

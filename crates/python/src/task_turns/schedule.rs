@@ -20,6 +20,8 @@ const MAX_CREDIT: Duration = Duration::from_millis(200);
 const MAX_EXCUSE: Duration = Duration::from_secs(2);
 /// Nothing tells a replay that is slow from one that has gone another way, and will never come to its next turn.
 const MAX_REPLAYED_TURN: Duration = Duration::from_secs(600);
+/// The last turn in the log may have printed, which leaves no trace there. Or it may never have ended.
+const MAX_LAST_TURN: Duration = Duration::from_secs(10);
 
 pub type Name = u64;
 
@@ -187,7 +189,17 @@ impl Schedule {
         } else if self.next_in_log().is_some() {
             held > MAX_REPLAYED_TURN && self.due.is_some_and(|due| self.holder.is_some() || !self.has_waiter(due))
         } else {
-            self.holder.is_some() && (!self.is_excused || held > MAX_EXCUSE) && self.is_wanted(py)
+            self.holder.is_some() && held > self.grace() && self.is_wanted(py)
+        }
+    }
+
+    /// Beyond the credit. What a replay's last turn has shown, it showed with no other thread running.
+    fn grace(&self) -> Duration {
+        match self.is_replayed {
+            true if recorder().is_some_and(|it| it.is_replaying()) => MAX_REPLAYED_TURN,
+            true => MAX_LAST_TURN,
+            false if self.is_excused => MAX_EXCUSE,
+            false => Duration::ZERO,
         }
     }
 
