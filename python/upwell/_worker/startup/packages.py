@@ -142,7 +142,8 @@ def _is_locked(folder: Path) -> bool:
 @contextlib.contextmanager
 def _turn_at(folder: Path) -> Iterator[None]:
     """It only spares work, since a job's workers start together. So one that is frozen is not waited for for ever."""
-    os.makedirs(sign := f"{folder}-turn", exist_ok=True)
+    with contextlib.suppress(FileExistsError):  # `exist_ok` raises too, if another removes it at that moment.
+        os.makedirs(sign := f"{folder}-turn")
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(FileNotFoundError):  # Another has just finished.
             stack.callback(os.close, descriptor := os.open(sign, os.O_RDONLY))
