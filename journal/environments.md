@@ -46,6 +46,7 @@ The index then dropped some of uv's connections, each for a second, so the first
 - A stub's receipt first listed no files, so uv left each in place, and the node's version passed for the one that had been installed over it. Only a test of an upgrade showed that.
 - `uv run SCRIPT` looks for its project beside the script, and so found Upwell's own. Workers are given `UV_PROJECT=.`.
 - uv reads none of pip's settings. With `pip`, a private index in `pip.conf` would have been passed over for the public one, so those settings are handed on.
+- A lock's `legs==1.0` also matches `1.0+cu128`, and uv prefers that. So a second machine had another build once the index had gained one. Pins are now `===`.
 
 ## Left
 

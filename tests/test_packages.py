@@ -136,7 +136,7 @@ def test_a_requirements_file_is_read_as_pip_reads_it(index, tmp_path, monkeypatc
             >=1  # It needs legs.
         gone ; sys_platform == "win32"
         """
-    files = {"needs/base.txt": "--find-links wheels\n-c pins.txt\neyes", "needs/pins.txt": "legs<2", "all.txt": text}
+    files = {"needs/base.txt": "--pre --find-links wheels -c pins.txt\neyes", "needs/pins.txt": "legs<2", "all.txt": text}
     file = write_files(tmp_path / "project", files) / "all.txt"
     file.write_text(file.read_text(), encoding=encoding, newline="\r\n")
     monkeypatch.chdir(tmp_path)
@@ -299,7 +299,7 @@ def test_each_node_installs_once_and_all_have_the_versions_that_were_locked(mach
 
     upwell.init(machines.address)
     assert upwell.get(near(machines, 1, versions, runtime_env={"pip": ["walker"]}).remote("legs")) == ["1.0"]
-    index.add("walker", "2.0", needs=["legs"]), index.add("legs", "2.0")
+    index.add("walker", "2.0", needs=["legs"]), index.add("legs", "2.0"), index.add("legs", "1.0+cu128")
     refs = [
         near(machines, number, versions, runtime_env={"pip": ["walker"], "env_vars": {"RANK": str(rank)}}).remote(
             "legs"

@@ -45,7 +45,7 @@ def make(
 
     `own_folder` is the `working_dir`. With an `earlier` lock, it has the same versions and the same name.
     """
-    pins = [f"{name}=={version}" for name, version in (earlier.versions if earlier else {}).items()]
+    pins = [_pin(name, version) for name, version in (earlier.versions if earlier else {}).items()]
     engine = drafts.nodes_packages().get("upwell")
     constraints = *requirements.constraints, *pins, *([f"upwell=={engine.version}"] if engine else [])
     draft.add_stubs()
@@ -100,7 +100,7 @@ def install(lock: Lock, folder: Path, shell: Shell, fetch_carried: Callable[[], 
         at_hand = {name: it.version for name, it in drafts.nodes_packages().items()}
         borrowed = {name: lock.versions[name] for name in lock.borrowed if at_hand.get(name) == lock.versions[name]}
         pins = [
-            f"{name} @ {lock.urls[name]}" if name in lock.urls else f"{name}=={version}"
+            f"{name} @ {lock.urls[name]}" if name in lock.urls else _pin(name, version)
             for name, version in lock.versions.items()
             if name not in borrowed and name not in lock.carried
         ]
@@ -110,6 +110,11 @@ def install(lock: Lock, folder: Path, shell: Shell, fetch_carried: Callable[[], 
             if lock.carried:
                 _unpack(fetch_carried(), draft)
             shelf.publish(draft, folder, borrowed)
+
+
+def _pin(name: str, version: str) -> str:
+    """`==1.0` would also take `1.0+cu128`, and prefer it."""
+    return f"{name}==={version}"
 
 
 def _hash(value: object) -> str:

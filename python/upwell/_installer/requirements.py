@@ -16,6 +16,7 @@ _OPTIONS = {"pip": "pip_install_options", "uv": "uv_pip_install_options"}
 _DESTINATIONS = re.compile(r"(--target|-t|--prefix|--root|--user|--system|--python|-p|--dry-run)(=|$)")
 _COMMENT = re.compile(r"(^|\s)#.*")
 _OPTION = re.compile(r"(--[\w-]+|-\w)[\s=]*(.*)")
+_NEXT_OPTION = re.compile(r"\s+(?=--[a-z]|-[cfir]\s)")
 _LONG_NAMES = {
     "-c": "--constraint",
     "-e": "--editable",
@@ -112,7 +113,13 @@ def _unfold(
 
 def _lines_of(text: str) -> list[str]:
     lines = "\n".join(_COMMENT.sub("", line).rstrip() for line in text.splitlines())
-    return [line.strip() for line in f"{lines}\n".replace("\\\n", "").splitlines() if line.strip()]
+    whole = filter(None, map(str.strip, f"{lines}\n".replace("\\\n", "").splitlines()))
+    return [it for line in whole for it in (_NEXT_OPTION.split(line) if _is_of_options(line) else [line])]
+
+
+def _is_of_options(line: str) -> bool:
+    """pip takes several on a line."""
+    return option_in(line)[0] not in ("", "--editable")
 
 
 def _read(path: str) -> str:
