@@ -44,6 +44,21 @@ No statement begins again if the error has come through a function that had wait
 
 `tests/test_reentry.py` fails each statement of a program of nested loops, `with`s and closures in turn, and compares all that it does with a run that has no error.
 
+### A statement that had half run
+
+At first the statement was begun again whole. So after the typo in `print(ray.get(learner.update.remote(batch))["los"])` was mended, the batch was learnt twice, with no word of it.
+
+| Option | Why not |
+|---|---|
+| Refuse if the statement has made a call | The commonest mend would have no exact way on |
+| Keep the value of every call that has returned | A helper that returned the wrong thing could not be mended, and each large temporary would live to the statement's end |
+| **Keep those that submit, wait or take an item, by their text; refuse the other repeats that can be seen** | Chosen |
+
+A kept value serves once, and only in the statements that stand for the failed one: a first draft offered it to the whole block, where a later call with the same text would have had stale weights. A ref that has failed is not kept.
+Refused are a comprehension that has submitted or read an iterator in part, a function of another module that has waited, a call whose text was edited, and a statement that was moved past the script's place in a loop. A plain helper that had changed something before it raised does so again, as an actor's call does.
+
+The same reading found three faults of the handover. An inner function took over the `with` of the one around it, which then never exited. A second handover lost `self` for `super()`. A generator stayed open after an error had left its loop.
+
 **Left out.** A function that calls the one which has raised keeps its code, so an edit to it is refused. So is an edit to the script's loop while it is a *call* that has paused. A library that would have caught the error, as one that retries does, is not seen, and the job pauses in vain.
 
 ## What its first user met

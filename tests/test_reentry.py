@@ -6,6 +6,7 @@ import textwrap
 import pytest
 
 from support import until, write_files
+from upwell._commands import carrying_over
 from upwell._commands.reentry import holding, places, rewriting
 from upwell._core.process import process
 
@@ -92,17 +93,20 @@ SHAPES = '''
 class Retrier:
     """In the place of an operator who answers each pause with `upwell resume`."""
 
-    pauses = 0
+    pauses, place, edited = 0, None, None
 
-    def hold_script(self, *_):
-        self.pauses += 1
+    def hold_script(self, _error, place, _assign):
+        self.pauses, self.place = self.pauses + 1, place
         return True
 
     def has_waited_in(self, _frame):
         return False
 
+    def names_of_waiters(self):
+        return {"elsewhere"}
+
     def edited_source(self, _file):
-        return None
+        return self.edited
 
 
 @pytest.fixture
@@ -136,6 +140,97 @@ def test_a_script_does_the_same_whichever_of_its_statements_are_begun_again(retr
         assert retrier.pauses == len(failing)
 
 
+PRELUDE = (
+    textwrap.dedent(SHAPES).partition("class Base")[0]
+    + """
+class Learner:
+    def remote(self, value):
+        trace.append(("learnt", value))
+        return value
+
+update, items = Learner(), iter(range(50))
+elsewhere = lambda: update.remote(0)
+
+def main():
+    for number in 1, 2:
+"""
+)
+
+
+def rewritten(source):
+    return holding._noted(rewriting.compiled(source, "job.py", is_script=True), source)
+
+
+def looping(body):
+    return f"{PRELUDE}{textwrap.indent(body, ' ' * 8)}\nmain()\n"
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "note(update.remote(number))",
+        "note(update.remote(update.remote(next(items))))\nnote(next(items))",
+        "trace.append((next(items), next(items), note(0), next(items)))",
+        "note([update.remote(it) for it in (1, 2)])\nnote([update.remote(it) for it in (1, 2)])",
+        "while note(next(items)) % 3: note(update.remote(number))",
+        "if note(update.remote(number)) == 1: note(update.remote(number))",
+        "for it in note([next(items)]): note(it)",
+        "with opened(note(next(items))): note(0)",
+        "note([update for update in (1, 2)])\nnote(update.remote(0))",
+        "def epoch(): return update.remote(number)\nnote(epoch())",
+        "def step():\n wait()\n if number:\n  if number: note(1)\nwith opened('log'): step()",
+        "class Old:\n def __init__(self): trace.append(0)\n"
+        "class New(Old):\n def __init__(self):\n  note(wait())\n  super().__init__()\nNew()",
+        "def rows():\n try: yield 1\n finally: trace.append('closed')\n"
+        "try:\n for row in rows(): {}[note(row)]\nexcept KeyError: trace.append('caught')",
+    ],
+)
+def test_nothing_is_done_twice_or_left_out_when_a_statement_has_half_run(retrier, body):
+    for source in looping(body), looping(body).replace("def main():", "if True:").removesuffix("main()\n"):
+        expected, count = trace_of(compile(source, "job.py", "exec"), ())
+        for failing in [(), *({it} for it in range(count)), *({it, it + 1} for it in range(count))]:
+            assert trace_of(rewritten(source), failing)[0] == expected, failing
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "refusal"),
+    [
+        ("update.remote(number).rea", "update.remote(number).real", None),
+        ("update.remote(number).rea", "result = update.remote(number)\nresult.real", None),
+        ("update.remote(number).rea", "ready = len('')\nupdate.remote(number).real", None),
+        ("update.remote(number).rea", "update.remote(number + 1).real", "Leave it as it was"),
+        ("update.remote(numbr)", "update.remote(number)", None),
+        ("elsewhere().rea", "elsewhere().real", "would do so again"),
+        ("elsewhere().rea", "pass", None),
+        ("[update.remote(it).rea for it in (1, 2)]", "[update.remote(it) for it in (1, 2)]", "would do so again"),
+        ("sum(it.rea for it in items)", "sum(it.real for it in items)", "would do so again"),
+        ("list(map(lambda it: it.rea, items))", "list(map(lambda it: it.real, items))", "would do so again"),
+        ("[it.rea for it in (1, 2)]", "[it.real for it in (1, 2)]", None),
+    ],
+)
+def test_a_mended_statement_takes_what_it_had_or_is_refused(retrier, old, new, refusal):
+    retrier.edited = looping(new)
+    found = trace_of(rewritten(looping(old)), ())[0]
+    obstacles = carrying_over.repeats_of(retrier.place, retrier.edited)
+    if refusal:
+        assert refusal in obstacles[0]
+    else:
+        expected = [("learnt", 0)] if new == "pass" else trace_of(retrier.edited, ())[0]
+        assert (obstacles, found) == ([], expected)
+
+
+@pytest.mark.parametrize("mended", ["", "if not number: next(items)"])
+def test_a_value_that_the_mended_statement_does_not_take_goes_to_no_later_one(retrier, mended):
+    later = "\nnote(next(items))\nbreak"
+    retrier.edited = looping(mended + later)
+    assert trace_of(rewritten(looping("next(items).rea" + later)), ())[0] == [1]
+
+
+def test_a_value_is_kept_though_a_line_ahead_of_its_statement_raises(retrier):
+    retrier.edited = looping("note(0)\nnote(next(items).real)")
+    assert trace_of(rewritten(looping("note(next(items).rea)")), {0})[0] == [0, 0, 0, 1]
+
+
 @pytest.mark.parametrize(
     "source",
     [
@@ -165,6 +260,8 @@ def test_no_statement_is_begun_again_if_the_error_is_expected_or_has_ended_work_
         ("    step()", "    first()\n    step()", "bad()"),
         ("step()\n    bad()", "all()\n    is_()\n    new()", "too much has changed"),
         ("range(3)", "range(4)", "has entered it as it was"),
+        ("step()\n    bad()\n    after()", "bad()\n    after()\n    step()", "run it twice"),
+        ("step()\n    bad()\n    after()", "after()\n    step()\n    bad()", "skip it"),
         ("setup()", "setup(2)", "line 1: the script has passed it"),
     ],
 )
@@ -257,6 +354,62 @@ def test_a_script_is_mended_where_it_has_raised_and_goes_on_through_deaths(own_c
     done = own_cluster.run("wait", "run")
     assert (done.returncode, done.stdout) == (0, "first 1\nlast 96\nbest 96\n"), done.stderr
     assert log.read_text() == "1 0\n2 3\n3 6\n4 46\n5 96\n" and "left out" not in done.stderr
+
+
+def test_a_call_of_the_failed_statement_is_made_once_through_a_death_unless_it_has_failed(own_cluster, tmp_path):
+    source = """\
+        import os, sys, time, ray
+
+        @ray.remote(num_cpus=0)
+        class Learner:
+            total = 0
+
+            def update(self, number):
+                self.total += number
+                return {"total": self.total}
+
+        @ray.remote
+        def report():
+            return 1 / 0
+
+        def main():
+            learner = Learner.remote()
+            for number in 1, 10:
+                print(ray.get(learner.update.remote(number))["totl"])
+            while not os.path.exists(sys.argv[1]):
+                time.sleep(0.05)
+            print(ray.get(report.remote()))
+            print([ray.get(learner.update.remote(it))["total"] // it for it in (100, 0)])
+
+        main()
+    """
+
+    def await_pause(cause):
+        until(lambda: cause in own_cluster.command("explain", "run"))
+
+    own_cluster.up(3, 1)
+    script, gate = write_files(tmp_path, {"job.py": source}) / "job.py", tmp_path / "gate"
+    own_cluster.command("submit", "--name", "run", "--pause-on-error", script, gate)
+    await_pause("the script raised KeyError")
+    edit(script, "totl", "total")
+    own_cluster.command("resume", "run", "--reload")
+    until(lambda: "11" in own_cluster.command("logs", "run").split())
+    own_cluster.kill(own_cluster.node_of("SubmittedScript"))
+    gate.touch()
+
+    await_pause("report raised ZeroDivisionError")
+    own_cluster.command("resume", "run", "--raise")
+    await_pause("the script raised")
+    edit(script, "1 / 0", "'mended'")
+    own_cluster.command("resume", "run", "--reload")
+
+    until(lambda: "mended" in own_cluster.command("logs", "run").split())
+    await_pause("the script raised ZeroDivisionError")
+    edit(script, " // it", "")
+    for flags in [], ["--reload"]:
+        assert "would do so again" in own_cluster.run("resume", "run", *flags).stderr
+    own_cluster.command("resume", "run", "--reload", "--force")
+    assert own_cluster.run("wait", "run").stdout == "1\n11\nmended\n[211, 211]\n"
 
 
 def test_an_error_that_is_let_through_ends_the_script_as_it_would_have(shared_cluster, tmp_path):

@@ -9,7 +9,7 @@ import inspect
 from collections.abc import Iterable, Iterator
 from types import CodeType
 
-from upwell._commands.reentry import places
+from upwell._commands.reentry import places, repeats
 from upwell._core.pauses import Place
 from upwell._worker.steps import edited_file
 
@@ -100,6 +100,15 @@ def _of_place(place: Place, source: bytes) -> list[str]:
         return places.follow(old, new, place.path)[1]
     except places.LostError as why:
         return [str(why)]
+
+
+def repeats_of(place: Place, source: bytes | str) -> list[str]:
+    """What the failed statement would do a second time."""
+    with contextlib.suppress(places.LostError):
+        old, new = (places.scope_of(places.parse(it), place.names) for it in (place.source, source))
+        after, rest = places.block_at(old, place.path)[1:], places.block_at(new, places.follow(old, new, place.path)[0])
+        return list(dict.fromkeys(repeats.obstacles_in(place.deeds, after, rest)))
+    return []
 
 
 def passed_part(place: Place, source: bytes) -> bytes:

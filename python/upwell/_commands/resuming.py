@@ -65,6 +65,8 @@ def resume(driver: str, result: str, verb: str, argument: str = "") -> int:
         ast.parse(source, argument)
     elif verb in ("reload", "force"):
         answer = Answer("retry", _edits(plan, answers, notes.waiters(), place, argument, is_forced=verb == "force"))
+    elif verb == "retry" and place and (repeated := carrying_over.repeats_of(place, place.source)):
+        raise Refusal(f"{repeated[0]}. The job stays paused. --reload --force goes on all the same")
     else:
         answer = Answer(verb)
     if (standing := notes.answer(len(answers) + 1, answer)) != answer:
@@ -124,10 +126,14 @@ def _edits(
             before, source = (carrying_over.passed_part(place, it) for it in code[plan.script])
             code[plan.script] = before, source
         obstacles += edited_file.stale_uses(code)
+    repeated = []
+    if place:
+        source_now = next((it for file, it in now.items() if _is_copy_of(file, place.file, plan)), None)
+        obstacles += (repeated := carrying_over.repeats_of(place, source_now or place.source))
     if obstacles and not is_forced:
         listed = "".join(f"\n  {it}" for it in obstacles)
         raise Refusal(f"this cannot be carried over:{listed}\nThe job stays paused. --force carries over the rest.")
-    if not edits:
+    if not (edits or repeated):
         raise Refusal(
             "none of the job's code has been edited. It stays paused; without --reload it tries again as it is"
         )

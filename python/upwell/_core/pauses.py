@@ -46,6 +46,16 @@ Path = tuple[tuple[str, int], ...]
 """Leads to a statement: for each block on the way, its field in the syntax tree, and an index in that."""
 
 
+class Deed(NamedTuple):
+    """What a statement had done before it raised, and must not do twice."""
+
+    text: str
+    word: str
+    """The name of the function that it has called, or of the iterator that it has read."""
+    is_kept: bool
+    """Whether its value stands in for the same text."""
+
+
 class Place(NamedTuple):
     """From which a script that has raised can go on."""
 
@@ -55,6 +65,7 @@ class Place(NamedTuple):
     names: tuple[str, ...]
     """Of the function, after those of the definitions that it lies in. Empty for the script's own statements."""
     path: Path
+    deeds: tuple[Deed, ...] = ()
 
 
 class Edit(NamedTuple):

@@ -13,15 +13,17 @@ from types import CellType, CodeType, FrameType, FunctionType
 from typing import Any
 
 from upwell._commands import handled_errors
-from upwell._commands.reentry import places, rewriting
+from upwell._commands.reentry import places, repeats, rewriting
 from upwell._core.pauses import Path, Place
 from upwell._core.process import process
 from upwell._core.sources import importer
 from upwell._worker.steps import edited_file
-from upwell.exceptions import NondeterminismError, SessionLost
+from upwell.exceptions import NondeterminismError, RayError, SessionLost
 
 _sources: dict[int, tuple[CodeType, bytes | str]] = {}
 """Of all the user's code in this process, by its `id`. A frame may outlast several edits of its file."""
+_INLINE = "<listcomp>", "<setcomp>", "<dictcomp>"
+"""They are parts of their statement, and from Python 3.12 on have no frame."""
 _catchers_in = functools.cache(handled_errors.catchers_in)
 
 
@@ -37,7 +39,14 @@ def _noted(code: CodeType, source: bytes | str) -> CodeType:
     return code
 
 
-def hold(names: tuple[str, ...], path: Path, last_line: int, closure: FunctionType | None) -> Callable[[], Any] | None:
+def hold(
+    names: tuple[str, ...],
+    path: Path,
+    last_line: int,
+    closure: FunctionType | None,
+    done: list[repeats.Entry],
+    unused: repeats.Left | None,
+) -> Callable[[], Any] | None:
     """Returns the rest of its caller, or None if the error is to take its course."""
     frame, error = sys._getframe(1), sys.exc_info()[1]
     is_scripts = process.is_script and threading.current_thread() is threading.main_thread()
@@ -55,21 +64,29 @@ def hold(names: tuple[str, ...], path: Path, last_line: int, closure: FunctionTy
             frame.f_globals[name] = value
             cells.update({name: CellType(value)} if closure else {})
 
-    if not process.mender.hold_script(error, Place(file, source, names, path), assign):
+    done = repeats.without_failures(done) if isinstance(error, RayError) else done
+    effects = {"remote", *repeats.TAKERS, *process.mender.names_of_waiters()}
+    variables = frame.f_globals | {name: _content(cell) for name, cell in cells.items()}
+    failed, *later = places.block_at(places.scope_of(places.parse(source), names), path)
+    deeds = *repeats.deeds_in(done, effects, variables), *repeats.iterators_given_by(failed, done, variables)
+    if not process.mender.hold_script(error, Place(file, source, names, path, deeds), assign):
         return None
+    left = repeats.Left((it for it in (*done, *(unused or ())) if it[1:]), unused.later if unused else later)
     edited = process.mender.edited_source(file) or source
     try:
         old, new = (places.scope_of(places.parse(it), names) for it in (source, edited))
         source, path = edited, places.follow(old, new, path)[0]
     except places.LostError as why:  # It has been forced.
         print(f"upwell: {'.'.join(names) or file} goes on as it was; {why}", file=sys.stderr)
-    code = _noted(rewriting.rest_of(source, file, names, path, cells), source)
+    code = _noted(rewriting.rest_of(source, file, names, path, cells, left.later), source)
     values = {name: _content(cell) for name, cell in cells.items()} if closure else frame.f_globals
     for name in (f"{rewriting.PREFIX}{depth}" for depth in range(len(path) - 1)):
         if isinstance(values.get(name), contextlib.ExitStack):
             assign(name, values[name].pop_all())
     if not closure:
+        frame.f_globals[repeats.LEFT] = left
         return functools.partial(exec, code, frame.f_globals)
+    cells[repeats.LEFT] = CellType(left)
     shared = tuple(cells.setdefault(name, CellType()) for name in code.co_freevars)
     first = frame.f_code.co_varnames[0] if frame.f_code.co_argcount else ""
     instance = values.get(first)
@@ -91,7 +108,7 @@ def _can_begin_again(error: Exception, last_line: int) -> bool:
         and not isinstance(error, StopIteration | SessionLost | NondeterminismError)
         and not any(it.co_flags & inspect.CO_GENERATOR and not it.co_name.startswith("<") for it in codes)
         and not any(rewriting.REST in it.co_varnames for it in codes)
-        and not any(process.mender.has_waited_in(frame) for frame, _ in inner)
+        and not any(process.mender.has_waited_in(frame) for frame, _ in inner if frame.f_code.co_name not in _INLINE)
     )
 
 

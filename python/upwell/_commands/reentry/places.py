@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import ast
 import difflib
+from collections import Counter
 from collections.abc import Iterator
+from typing import Any
 
 from upwell._core.pauses import Path
 from upwell._worker.steps import edited_file
@@ -70,11 +72,42 @@ def follow(old: Scope, new: Scope, path: Path) -> tuple[Path, list[str]]:
             if list(map(ast.dump, before)) != list(map(ast.dump, after)):
                 line = next((f"line {it.lineno}" for it in after if ast.dump(it) not in known), "a line that is gone")
                 passed.append(f"{line}: the script has passed it. Put it just ahead of the line that has raised")
+        passed += _moved_past(was, now, index, at) if is_in_loop else ()
         followed.append((field, at))
         if depth < len(path):
             former, present = was[index], now[at]
             is_in_loop |= isinstance(former, ast.For | ast.While) and path[depth][0] == "body"
     return tuple(followed), passed
+
+
+def block_at(scope: Scope, path: Path) -> list[ast.stmt]:
+    """From the statement at that place to the end of its block."""
+    block: list[Any] = [scope]
+    for field, index in path:
+        block = getattr(block[0], field)[index:]
+    return block
+
+
+def in_its_stead(rest: list[ast.stmt], later: list[ast.stmt]) -> list[ast.stmt]:
+    """The first statements of the `rest` of a block, up to those that had come `later` than the failed one."""
+    unseen, end = Counter(map(_heading, later)), len(rest)
+    for index in reversed(range(len(rest))):
+        if unseen[heading := _heading(rest[index])]:
+            unseen[heading] -= 1
+            end = index
+    return rest[:end]
+
+
+def _moved_past(was: list[ast.stmt], now: list[ast.stmt], index: int, at: int) -> Iterator[str]:
+    """In a loop any edit is carried over, but this round must not miss a statement, or run one twice."""
+    behind, ahead = (
+        Counter(map(ast.dump, present)) - Counter(map(ast.dump, former))
+        for former, present in ((was[:index], now[:at]), (was[index:], now[at:]))
+    )
+    added = Counter(map(ast.dump, now)) - Counter(map(ast.dump, was))
+    for statements, gained, fate in (now[:at], behind, "skip it"), (now[at:], ahead, "run it twice"):
+        for it in (it for it in statements if (gained - added)[ast.dump(it)]):
+            yield f"line {it.lineno}: it has been moved past the script, which would {fate} in this round"
 
 
 def _not_carried(scope: Scope, statements: list[ast.stmt]) -> list[ast.stmt]:

@@ -10,24 +10,26 @@ from __future__ import annotations
 import ast
 import collections
 import copy
-from collections.abc import Iterable
+import dis
+from collections.abc import Collection, Iterable
 from types import CodeType
-from typing import Any
+from typing import Any, TypeVar
 
 from upwell._commands import handled_errors
-from upwell._commands.reentry import places
+from upwell._commands.reentry import places, repeats
 from upwell._core.pauses import Path
 from upwell._worker.steps import edited_file
 
 PREFIX = "_upwell_"
 """Of each name that is added. With a depth, it names the iterator or the `ExitStack` of the block at that depth."""
 REST = PREFIX + "rest"
-_CELLS = PREFIX + "cells"
+_CELLS, _SELF = PREFIX + "cells", PREFIX + "self"
 _HOLD = f"__import__('{__package__}.holding', None, None, ['hold']).hold"
 _MAX_DEPTH = 20
 """Python compiles no more blocks within each other."""
 _LOOKS_AT_ITS_FRAME = {"locals", "vars", "eval", "exec", "savepoint"}
 _UNGUARDED = ast.Global, ast.Nonlocal, ast.Pass, ast.Break, ast.Continue, *places.DEFINITIONS
+_Node = TypeVar("_Node", bound=ast.AST)
 
 
 def compiled(source: bytes | str, file: str, *, is_script: bool) -> CodeType:
@@ -36,25 +38,28 @@ def compiled(source: bytes | str, file: str, *, is_script: bool) -> CodeType:
     if not _rewrite_functions(tree, plain) and not is_script:
         return plain
     if is_script:
-        tree.body = _Rewriter(()).whole(tree.body, None)
+        tree.body = _Rewriter((), _drivers_in(tree)).whole(tree.body, None)
     try:
         return compile(ast.fix_missing_locations(tree), file, "exec", dont_inherit=True)
     except SyntaxError:  # Its blocks lie too deep.
         return plain
 
 
-def rest_of(source: bytes | str, file: str, names: tuple[str, ...], path: Path, variables: Iterable[str]) -> CodeType:
+def rest_of(
+    source: bytes | str, file: str, names: tuple[str, ...], path: Path, variables: Iterable[str], later: list[ast.stmt]
+) -> CodeType:
     """A function's has its `variables`, and any that an edit has added, as free ones. Its argument is for `super`."""
     tree, plain = places.parse(source), compile(source, file, "exec", dont_inherit=True)
     nesting, scope = places.nesting_of(tree, names), places.scope_of(tree, names)
+    rewriter = _Rewriter(names, _drivers_in(tree), places.in_its_stead(places.block_at(scope, path), later))
     _rewrite_functions(tree, plain, but=scope)
     futures = [it for it in tree.body if isinstance(it, ast.ImportFrom) and it.module == "__future__"]
     if isinstance(scope, ast.Module):
-        tree.body = [*futures, *_Rewriter(()).whole(tree.body, None, path)]
+        tree.body = [*futures, *rewriter.whole(tree.body, None, path)]
         return compile(ast.fix_missing_locations(tree), file, "exec", dont_inherit=True)
     own = list(_own_nodes(scope))
     declared = {name for it in own if isinstance(it, ast.Global) for name in it.names}
-    shared = sorted({*variables, *_variables_of(scope, plain), *_block_names()} - declared)
+    shared = sorted({*variables, *_variables_of(scope, plain), *_block_names(), repeats.LEFT} - declared - {_SELF})
     for node in own:
         if isinstance(node, ast.Global | ast.Nonlocal):
             node.names = [PREFIX + "declared"]
@@ -62,10 +67,10 @@ def rest_of(source: bytes | str, file: str, names: tuple[str, ...], path: Path, 
         elif isinstance(node, ast.AnnAssign):
             node.simple = 0  # Or it could not be nonlocal.
     declarations = [ast.Nonlocal(shared), *([ast.Global(sorted(declared))] if declared else [])]
-    body = [*declarations, *_Rewriter(names).whole(scope.body, shared, path)]
+    body = [*declarations, *rewriter.whole(scope.body, [*shared, _SELF], path)]
     # It lies in what the function lay in, so that what it defines is named alike, and private names are mangled alike.
     for outer in reversed(nesting):
-        text = f"class {PREFIX}: BODY" if isinstance(outer, ast.ClassDef) else f"def {PREFIX}({PREFIX}self): BODY"
+        text = f"class {PREFIX}: BODY" if isinstance(outer, ast.ClassDef) else f"def {PREFIX}({_SELF}): BODY"
         body = _template(text, outer, BODY=body)
         vars(body[0])["name"] = vars(outer)["name"]
     bound = [it for it in shared if it != "__class__"]
@@ -80,7 +85,7 @@ def rest_of(source: bytes | str, file: str, names: tuple[str, ...], path: Path, 
 def _rewrite_functions(tree: ast.Module, plain: CodeType, but: ast.AST | None = None) -> bool:
     """Those that may drive the cluster from the script's process. Returns whether there are any."""
     nestings = list(places.definitions_in(tree))
-    counts, drivers = collections.Counter(map(places.names_of, nestings)), _drivers_among([it[-1] for it in nestings])
+    counts, drivers = collections.Counter(map(places.names_of, nestings)), _drivers_in(tree)
     chosen = [
         (function, names)
         for nesting in nestings
@@ -92,14 +97,14 @@ def _rewrite_functions(tree: ast.Module, plain: CodeType, but: ast.AST | None = 
         and _can_be_handed_over(function)
     ]
     for function, names in chosen:
-        function.body = _Rewriter(names).whole(function.body, _variables_of(function, plain))
+        function.body = _Rewriter(names, drivers).whole(function.body, _variables_of(function, plain))
     return bool(chosen)
 
 
-def _drivers_among(definitions: list[ast.stmt]) -> set[str]:
+def _drivers_in(tree: ast.Module) -> set[str]:
     """The names of those that submit, get or wait, however indirectly. A `main` is taken to."""
     calls: dict[str, set[str]] = collections.defaultdict(set)
-    for it in definitions:
+    for *_, it in places.definitions_in(tree):
         calls[vars(it)["name"]] |= {handled_errors.name_of(node) for node in ast.walk(it) if isinstance(node, ast.Call)}
         if handled_errors.has_get(it):
             calls[vars(it)["name"]].add("remote")
@@ -134,7 +139,11 @@ def _own_nodes(node: ast.AST) -> Iterable[ast.AST]:
 def _variables_of(function: ast.FunctionDef, plain: CodeType) -> list[str]:
     place = function.name, min([function.lineno, *(it.lineno for it in function.decorator_list)])
     code = next((it for it in edited_file.codes_in(plain) if (it.co_name, it.co_firstlineno) == place), None)
-    return [*code.co_varnames, *code.co_cellvars, *code.co_freevars] if code else []  # Dead code is not compiled.
+    if not code:  # Dead code is not compiled.
+        return []
+    # From Python 3.12 on, a comprehension's variables are listed too, though the function may read such a global.
+    read = {it.argval for it in dis.get_instructions(code) if it.opname == "LOAD_GLOBAL"}
+    return [it for it in (*code.co_varnames, *code.co_cellvars, *code.co_freevars) if it not in read]
 
 
 def _block_names() -> list[str]:
@@ -161,8 +170,10 @@ def _template(text: str, at: ast.AST, **parts: Any) -> list[ast.stmt]:
 
 
 class _Rewriter:
-    def __init__(self, names: tuple[str, ...]) -> None:
-        self._names, self._depths = names, 0
+    def __init__(self, names: tuple[str, ...], drivers: set[str], mended: Collection[ast.stmt] = ()) -> None:
+        self._names, self._depths, self._keeps = names, 0, drivers | repeats.TAKERS
+        self._mended, self._reuses = mended, False
+        """Within the statements that stand for the failed one, for that one pass."""
 
     def whole(self, body: list[ast.stmt], variables: list[str] | None, start: Path = ()) -> list[ast.stmt]:
         """`variables` is None for the script's own statements. With `start`, only what follows from there."""
@@ -170,21 +181,23 @@ class _Rewriter:
         if not body[head:]:
             return body
         inner = self._block(body, "body", (), start, head)
-        text = f"{REST} = None\ntry: BODY\nexcept BaseException:\n if not {REST}: raise\n"
+        text = f"{REST} = {repeats.DONE} = None\ntry: BODY\nexcept BaseException:\n if not {REST}: raise\n"
         if variables is None:
             text += f"if {REST}: {REST}()"
         else:
             shared = ", ".join(sorted({*variables, *_block_names()[: self._depths]}))
+            if not start:  # Or an inner function would share those of the one around it.
+                text = f"{' = '.join(_block_names()[: self._depths])} = None\n{text}"
             text = f"def {_CELLS}(): [{shared}]\n{text}if {REST}: return {REST}()"
         return [*body[:head], *_template(text, body[head], BODY=inner)]
 
     def _block(self, body: list[ast.stmt], field: str, outer: Path, start: Path = (), first: int = 0) -> list[ast.stmt]:
-        first = start[0][1] if start else first
-        return [
-            it
-            for index, statement in list(enumerate(body))[first:]
-            for it in self._statement(statement, (*outer, (field, index)), start[1:] if index == first else ())
-        ]
+        first, reuses, block = start[0][1] if start else first, self._reuses, []
+        for index, statement in list(enumerate(body))[first:]:
+            self._reuses = reuses or (len(start) == 1 and statement in self._mended)
+            block += self._statement(statement, (*outer, (field, index)), start[1:] if index == first else ())
+        self._reuses = reuses
+        return block
 
     def _inner(self, node: Any, field: str, path: Path, start: Path = ()) -> list[ast.stmt]:
         return self._block(getattr(node, field), field, path, start)
@@ -203,7 +216,8 @@ class _Rewriter:
             if start:
                 return _template(f"with {own}: BODY", node, BODY=body)
             text = f"{'TARGET = ' if item.optional_vars else ''}{own}.enter_context(VALUE)"
-            entry = self._guarded(_template(text, node, TARGET=item.optional_vars, VALUE=item.context_expr), node, path)
+            (entering,) = _template(text, node, TARGET=item.optional_vars, VALUE=item.context_expr)
+            entry = self._simple(entering, node, path)
             return _template(f"with __import__('contextlib').ExitStack() as {own}: BODY", node, BODY=[*entry, *body])
         if isinstance(node, ast.Try):
             node = copy.copy(node)
@@ -215,9 +229,11 @@ class _Rewriter:
             return [node]
         if isinstance(node, ast.If):
             body, orelse = self._inner(node, "body", path), self._inner(node, "orelse", path)
-            return self._guarded([ast.copy_location(ast.If(node.test, body, orelse), node)], node.test, path)
+            return self._guarded(
+                [ast.copy_location(ast.If(self._test(node.test), body, orelse), node)], node.test, path
+            )
         # Any other compound statement could only be begun again as a whole.
-        return [node] if hasattr(node, "body") or hasattr(node, "cases") else self._guarded([node], node, path)
+        return [node] if hasattr(node, "body") or hasattr(node, "cases") else self._simple(node, node, path)
 
     def _loop(self, node: ast.For | ast.While, path: Path, start: Path, own: str) -> list[ast.stmt]:
         parts = {"BODY": self._inner(node, "body", path), "ELSE": self._inner(node, "orelse", path)}
@@ -225,19 +241,35 @@ class _Rewriter:
         going_on = f" if {first}:\n  {first} = False\n  REST\n  continue\n" if start else ""
         if isinstance(node, ast.While):
             text = f"{first} = True\nwhile {first} or TEST:\n" if start else "while TEST:\n"
-            loop = _template(f"{text}{going_on} BODY\nelse: ELSE", node, TEST=node.test, **parts)
+            loop = _template(f"{text}{going_on} BODY\nelse: ELSE", node, TEST=self._test(node.test), **parts)
             return self._guarded(loop, node.test, path)
         if start:
             items = f"__import__('itertools').chain([None], {own})"
             text = f"{first} = True\nfor {PREFIX}item in {items}:\n{going_on} TARGET = {PREFIX}item\n"
-            return _template(f"{text} BODY\nelse: ELSE\n{own} = None", node, TARGET=node.target, **parts)
-        entry = _template(f"{own} = __import__('builtins').iter(ITEMS)", node, ITEMS=node.iter)
-        loop = _template(f"for TARGET in {own}: BODY\nelse: ELSE\n{own} = None", node, TARGET=node.target, **parts)
-        return [*self._guarded(entry, node, path), *loop]
+            return self._releasing(own, _template(f"{text} BODY\nelse: ELSE", node, TARGET=node.target, **parts))
+        (entry,) = _template(f"{own} = __import__('builtins').iter(ITEMS)", node, ITEMS=node.iter)
+        loop = _template(f"for TARGET in {own}: BODY\nelse: ELSE", node, TARGET=node.target, **parts)
+        return [*self._simple(entry, node, path), *self._releasing(own, loop)]
+
+    def _releasing(self, iterator: str, loop: list[ast.stmt]) -> list[ast.stmt]:
+        """A generator is closed as its loop is left, also by an error."""
+        return _template(f"try: BODY\nfinally:\n if not {REST}: {iterator} = None", loop[0], BODY=loop)
+
+    def _listing(self, node: _Node) -> _Node:
+        return repeats.listing(node, self._keeps, reuses=self._reuses)
+
+    def _test(self, test: ast.expr) -> ast.expr:
+        (line,) = _template(f"({repeats.DONE} := [], TEST)[1]", test, TEST=self._listing(test))
+        return vars(line)["value"]  # type: ignore[no-any-return]
+
+    def _simple(self, node: ast.stmt, heading: ast.stmt, path: Path) -> list[ast.stmt]:
+        body = _template(f"{repeats.DONE} = []\nBODY\n{repeats.DONE} = None", node, BODY=[self._listing(node)])
+        return self._guarded(body, heading, path)
 
     def _guarded(self, body: list[ast.stmt], heading: ast.stmt | ast.expr, path: Path) -> list[ast.stmt]:
         """An error that is not from the lines of the `heading` has come from a block within, and is let pass."""
         arguments = f"{self._names}, {path}, {heading.end_lineno}, {_CELLS if self._names else None}"
+        arguments += f", {repeats.DONE}, {repeats.LEFT if self._reuses else None}"
         text = f"try: BODY\nexcept Exception:\n {REST} = {REST} or {_HOLD}({arguments})\n raise"
         return _template(text, heading, BODY=body)
 

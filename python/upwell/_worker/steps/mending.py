@@ -40,6 +40,7 @@ _FRESH_FOR_S = 2.0
 """A process asks for news no more often than this. So a step that is resumed with edits waits as long for the rest."""
 _POLL_S = 0.5
 _MAX_WHY_CHARS = 300
+_ENGINE = os.path.dirname(os.path.dirname(pauses.__file__)) + os.sep
 _RUNNING = "<module>", "_upwell_rest", "_upwell_cells"
 """Python makes a function of a script in order to run it, and `_commands/reentry` makes these of a running function."""
 _HEEDED, _AFTER_WAIT, _ANSWERED = site_of("answers heeded"), site_of("answers since"), site_of("answered")
@@ -193,6 +194,9 @@ class Mender:
 
     def has_waited_in(self, frame: FrameType) -> bool:
         return _function_of(frame) in self._waiters and _is_users(frame)
+
+    def names_of_waiters(self) -> set[str]:
+        return {name.rpartition(".")[2] for file, name in self._waiters if not file.startswith(_ENGINE)}
 
     def _note_waiters(self) -> None:
         """The script's running functions can take no edit."""
