@@ -136,7 +136,7 @@ def test_a_requirements_file_is_read_as_pip_reads_it(index, tmp_path, monkeypatc
             >=1  # It needs legs.
         gone ; sys_platform == "win32"
         """
-    files = {"needs/base.txt": "--pre --find-links wheels -c pins.txt\neyes", "needs/pins.txt": "legs<2", "all.txt": text}
+    files = {"needs/base.txt": "-f wheels -c pins.txt\neyes", "needs/pins.txt": "legs<2", "all.txt": text}
     file = write_files(tmp_path / "project", files) / "all.txt"
     file.write_text(file.read_text(), encoding=encoding, newline="\r\n")
     monkeypatch.chdir(tmp_path)
