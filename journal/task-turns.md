@@ -52,4 +52,3 @@ With the log of turns ignored, none of the three ended within 200 s. The simulat
 
 - R804 is as it was. The main job's waiters outlive their tasks, so no task's log can hold their order.
 - A ref's future, or an `await`, ends the turns, since the thread that completes those takes none.
-- From Python 3.13 on `Thread.join` is no point. A task whose main thread only joins the others keeps its cuts there.

@@ -45,6 +45,8 @@ running = _Running()
 def install() -> None:
     races.install()
     _follow_threads()
+    if sys.version_info >= (3, 13):
+        _join_by_locks()
     when_imported("concurrent.futures", _follow_callbacks)
     when_imported("concurrent.futures.thread", _follow_executors)
     when_imported("multiprocessing.pool", _follow_thread_pools)
@@ -135,6 +137,29 @@ def _follow_threads() -> None:
     sites.replace(_thread, "start_new_thread", start_new_thread)
     sites.replace(threading.Thread, "start", starting)
     sites.replace(threading.Thread, "_bootstrap_inner", run)
+
+
+def _join_by_locks() -> None:
+    """As earlier versions of Python did, so that a task's thread can hand over its turn there."""
+    real_join, real_run = threading.Thread.join, threading.Thread._bootstrap_inner  # type: ignore[attr-defined]
+    running: dict[int, _thread.LockType] = {}
+
+    def run(self: threading.Thread) -> None:
+        with running.setdefault(id(self), _thread.allocate_lock()):
+            try:
+                real_run(self)
+            finally:
+                del running[id(self)]
+
+    def join(self: threading.Thread, timeout: float | None = None) -> None:
+        if locks.waits and (lock := running.get(id(self))) and self.ident != threading.get_ident():
+            if not lock.acquire(timeout=-1 if timeout is None else max(timeout, 0)):
+                return
+            lock.release()
+        real_join(self, timeout)
+
+    sites.replace(threading.Thread, "_bootstrap_inner", run)
+    sites.replace(threading.Thread, "join", join)
 
 
 def _follow_executors(module: Any) -> None:
