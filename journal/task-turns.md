@@ -37,6 +37,8 @@ At first the end of a task's cuts dropped their base, so the worker's next task 
 So from a task's first thread on, its waits are made in slices of 0.1 s. A thread that an earlier task has left in a real wait keeps that worker's later tasks from turns.
 A thread that sleeps need not have joined, as it asks for a turn when it wakes. At first that went for any thread, though a bare `_thread` or an earlier task's has no name to ask by. Such a task raised `NondeterminismError` after a kill, which a second reading found.
 
+**A reader behind a backlog** stays in its `get` for longer than the 0.3 s that a savepoint waits. On 128 nodes that kept producers in their cuts, which kept the backlog. So a second try waits for 3 s, if only readers are in its way.
+
 ## Running ahead of a cut
 
 A submission that is held for a cut has not reached the node, so the output gate's question would overtake it. The gate now first waits for that cut, and so does `os._exit`.

@@ -228,3 +228,28 @@ def test_what_a_task_has_inherited_needs_cuts_only_until_a_savepoint(heirloom, t
         referee.give.remote("stop")
         assert get(done) > 0
         assert_whole(get(referee.read.remote()))
+
+
+@remote(num_cpus=0)
+def nap():
+    time.sleep(1)
+
+
+@remote(num_cpus=0)
+def produce_beside_a_slow_reader(referee):
+    def read():
+        while not race.is_over:
+            get(nap.remote())
+
+    race = Race(referee)
+    (reader := threading.Thread(target=read)).start()
+    while not race.is_over:
+        race.link(None)
+    reader.join()
+
+
+def test_a_reader_of_slow_tasks_does_not_keep_the_cuts(trace):  # noqa: F811
+    done = produce_beside_a_slow_reader.remote(referee := Referee.remote())
+    until(lambda: "Cuts end" in trace())
+    referee.give.remote("stop")
+    get(done)

@@ -18,7 +18,7 @@ import types
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
-from upwell._core import ref_futures
+from upwell._core import objects, ref_futures
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder, TaskTurns, current_frames
 from upwell._worker.checkpoint.image.pace import sleep_while
@@ -34,6 +34,9 @@ _LEAST_CALLS, _MAX_CALLS = 32, 4096
 """So many calls have cuts first, which cost about what a savepoint does. That doubles each time the turns end."""
 _REST_TIMEOUT_S = 0.3
 """For the threads' turns, and for their `get`s, to end."""
+_BACKLOG_TIMEOUT_S = 3.0
+"""For a `get` alone, if the last try has failed. Cuts slow the node, so its backlog may last for as long as they do."""
+_READS = objects.get.__code__, objects.wait.__code__
 _TIMEOUTS = site_of("timeout of a thread that takes turns")
 
 os.register_at_fork(after_in_child=TaskTurns.forget)
@@ -99,10 +102,18 @@ class Gatherer:
             if is_frozen := TaskTurns.freeze():
                 with unrecorded():
                     sleep_while(lambda: not self._is_at_rest(), _REST_TIMEOUT_S)
+                    if self._gap > _LEAST_CALLS and self._cuts.have_begun():
+                        sleep_while(lambda: not self._is_at_rest() and self._has_only_readers(), _BACKLOG_TIMEOUT_S)
             yield is_frozen and self._is_at_rest()
         finally:
             self.parked = []
             TaskTurns.thaw()
+
+    def _has_only_readers(self) -> bool:
+        others = current_frames()
+        for ident in threading.get_ident(), self._cuts.ident, *self.parked:
+            others.pop(ident, None)
+        return all(top.f_code in _READS for top in others.values())
 
     def _is_at_rest(self) -> bool:
         """A thread that sleeps will ask for a turn as it wakes, if it is one of this task's input streams."""
