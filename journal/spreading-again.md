@@ -36,6 +36,7 @@ Each of these is one run, on a busy machine. When 15 spot nodes of 18 were drain
 With a spot node vanishing every four seconds, the longest episode took 3.6 s, where it had taken 6 to 17.
 
 [On 128 nodes](full-size-runs.md#the-answers) such moves began in the midst of the recovery. So none now comes within 20 s of a death, or for a gain of under an eighth, and an actor that many call stays.
+Deaths that never cease hold moves up for two minutes at a time. Run again after that first change, on a busy machine, the vanishing spot nodes made a longest episode of 3.8 s. When fifteen vanished at once, that was 10.9 s, and the actors ended on fifteen nodes of eighteen.
 
 ## A machine whose hypervisor takes its time
 

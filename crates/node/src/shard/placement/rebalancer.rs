@@ -7,6 +7,7 @@
 //! See `journal/spreading-again.md`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use upwell_protocol::{Class, Duration, NodeId, PlacementMessage, SessionId, Shape, TaskId, Time, Want};
 use upwell_scheduler::{Mobility, Schedulers};
@@ -22,6 +23,8 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 /// The same for those on other nodes, after any death. A move competes with them for the same links and cores.
 const RECOVERY_TIME: Duration = Duration::from_secs(20);
+/// Where deaths never cease, actors may move after this long, until the next.
+const LONGEST_RECOVERY_TIME: Duration = Duration::from_secs(120);
 /// A move must leave the other node less full than this one by one part in so many.
 const LEAST_GAIN_ONE_IN: u32 = 8;
 const SLOW_TIME: Duration = Duration::from_secs(30);
@@ -44,7 +47,7 @@ pub(crate) struct Rebalancer {
     look_at: Time,
     view_version: u64,
     living: usize,
-    recovers_until: Time,
+    recovery: Range<Time>,
     overfull_since: Option<Time>,
     slow_since: Option<Time>,
     /// How many questions it has asked.
@@ -88,7 +91,8 @@ impl Rebalancer {
             let is_missing = cx.view.members.values().any(|member| !member.alive && member.info.takes_work());
             executor.worker_pool.local.set_machine_missing(is_missing);
             if std::mem::replace(&mut self.living, cx.view.living_nodes().count()) > self.living {
-                self.recovers_until = cx.now + RECOVERY_TIME;
+                let start = if self.recovery.contains(&cx.now) { self.recovery.start } else { cx.now };
+                self.recovery = start..(cx.now + RECOVERY_TIME).min(start + LONGEST_RECOVERY_TIME);
             }
         }
         if self.look_at <= cx.now {
@@ -156,7 +160,7 @@ impl Rebalancer {
     /// In the order of their IDs.
     fn movable(&self, cx: &Context, shard_log: &ShardLog, executor: &Executor) -> BTreeMap<TaskId, Shape> {
         let (local, has_been_slow) = (&executor.worker_pool.local, self.has_been_slow(cx.now));
-        let is_settled = |since: Time| cx.now >= self.recovers_until.max(since + SETTLING_TIME);
+        let is_settled = |since: Time| cx.now >= self.recovery.end.max(since + SETTLING_TIME);
         let is_overfull = self.overfull_since.is_some_and(is_settled);
         let is_wanted = (has_been_slow || is_overfull) && !executor.is_draining;
         let movable = executor.instances.iter().filter(|_| is_wanted).filter_map(|(actor, instance)| {
