@@ -178,7 +178,7 @@ def looping(body):
         "with opened(note(next(items))): note(0)",
         "note([update for update in (1, 2)])\nnote(update.remote(0))",
         "def epoch(): return update.remote(number)\nnote(epoch())",
-        "def step():\n wait()\n if number:\n  if number: note(1)\nwith opened('log'): step()",
+        "def step():\n wait()\n if number:\n  if number: note(1)\nwith opened('log'): step()\nnote(2)",
         "class Old:\n def __init__(self): trace.append(0)\n"
         "class New(Old):\n def __init__(self):\n  note(wait())\n  super().__init__()\nNew()",
         "def rows():\n try: yield 1\n finally: trace.append('closed')\n"
