@@ -180,6 +180,10 @@ impl Session {
 
     /// Returns whether the arguments are to be kept out of the node's memory.
     fn pace(&self, host: &impl Host, args_bytes: usize) -> Result<bool, Error> {
+        // The gate would hold its question behind the outputs that are waiting for its checkpoint.
+        if crate::is_checkpointing() {
+            return Ok(false);
+        }
         let mut state = self.submitter.exchange.open()?;
         if let Some(op) = state.session.pace(args_bytes) {
             drop(state);
