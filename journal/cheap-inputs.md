@@ -37,6 +37,7 @@ All together, on a quiet machine, in medians of three runs with the worst in bra
 
 The rows ran side by side, and `arithmetic`, which records nothing, ranged from 0.79 to 1.12. So a ratio under 1 is noise. `humanoid` was no better in any pair of runs, and may have become worse. A profile has 10% of it in clocks. Many of its readings come 5 µs after the last, and so must be true, and each of those now reads the counter twice as well.
 The main job with MuJoCo kept 36.4% useful in the one run that ended in the time allowed.
+The other five had most likely only run out of time. A run of 8 s takes 39: 13 to warm up, and 16 for its check, which does all the physics again. Three more ended, and were right, with 49.1, 47.2 and 36.3%.
 
 ## Native clocks
 

@@ -61,6 +61,29 @@ In turns, as the load fell, `examples/ppo` made 1,837 and 4,874 samples a second
 
 `examples/ppo` was run once through the deaths of its inference actor's node and its script's, after that actor's cuts had ended. It learnt each of 180 fragments once and in order, and TensorBoard had each of 60 points once, as printed.
 
+### On a quiet machine
+
+[The table](../benchmarks/interfaces/README.md#beside-ray) has the last figures. These changes led to them.
+
+| Change | Row | Before | After |
+|---|---|---|---|
+| A read of a file that is recorded whole is no escape | A script with an idle thread, over Ray's time | 52, crowded | 0.09 in one run; 0.29 on a shared disk |
+| An async actor's loop is woken by a lock. The write to asyncio's own socket passed the output gate, so each call waited for a save before it began | A task's call to one, over Ray's time | 0.57 (one run) | 0.28 |
+| A plain script's cuts end at its next savepoint, if their cause has passed. One odd event beside a temporary folder had given it cuts for life | A step with four points for TensorBoard, ms of processor time, crowded | 53 | 3.5, as measured with no such folder |
+| Memory that asks for huge pages has them again. The allocator had turned them off for the whole process | Page faults for an array of 256 MB | 65,546 | 138 |
+
+The second row's figures are some dozens of commits apart, so not all of that gain is its own.
+
+**The PPO makes 1.05 of Ray's samples, and the target was 1.5.** A simulator's step there, in mean ms of one run:
+
+| The way to the server | Its wait for a batch | The forward pass | The way back | 32 environments |
+|---|---|---|---|---|
+| 1.6; 0.9 on its own node | 1.6 | 0.7 | 1.4; 0.6 | 6.7 to 7.9 |
+
+So an engine that cost nothing would make about 1.3 times as many as this one, which is still short of the target. Each way between nodes has a save in it. The environments' median is 5.8, and their mean includes the pauses between rollouts, of up to 0.3 s, which were not traced.
+
+A threaded actor that computes takes 2.3 times Ray's time. Its calls queue behind one another, which is an escape, so each reply has a cut of arrays that have all changed.
+
 ## Holes that the trials had
 
 | Hole | What closes it |
@@ -86,7 +109,10 @@ A write still waits for one save, since its event has the time in it. So a step 
 Two earlier tries had lost or repeated points. One gathered events for a second, and made each batch one append. It read the clock in the engine's own code, which is not recorded, so a replay would split its batches elsewhere than its log had.
 That is from reading, and was not reproduced. The writer that was kept reads no clock, and has each point once through six kills (`tests/recovery/test_escapes.py`).
 
-**wandb is as it was.** It has threads, a socket and a child process, and each `log` reaches all three.
+On a quiet machine a script's step took 2.1 ms, and 7.0 with four points (one run). The target of 1 ms more is missed.
+To open the file for appending would let the node make the writes with no wait. But on a shared disk each would then take two saves and a sync, and a local file would no longer follow its job. A buffer would hold the last points back for as long as the script logs nothing. Neither was kept.
+
+**wandb is as it was:** that step took 240 ms. It has threads, a socket and a child process, and each `log` reaches all three. Every cut stops the child's threads one by one, and a step had 75 ms of processor time. To spare it, a restored script would have to resume the run in a new child.
 
 ## What failed, and wrong guesses
 

@@ -17,6 +17,7 @@ Nothing recorded the order of a task's threads, so each of its calls waited for 
 
 The last row is of eight nodes of one core on a quiet machine, with two producers on each, in one run of 5 s. A plain loop made 7,183 there, and asyncio 1,852.
 Those 5 s include the first second, which has cuts. After it a lone producer made 14,000 a second with a reader, and 9,000 with a pool.
+Over 12 s, and with the base kept and full nodes no longer trading tasks, the same nodes made 5,285 and 4,510 (one run). The target was 3,000. asyncio, whose profile is flat, was not timed again.
 
 ## How it works
 
