@@ -95,3 +95,9 @@ One run of `up ordinary up lasting-rate` at `aded9bca`, on sixteen slow machines
 **Changed since, and not timed.** No actor moves for 20 s after a death, nor for a gain of under an eighth, and none that many call. A takeover's replay of its log is urgent. [No straggler](favourites.md) is favoured beside a replay.
 
 **Weighed, and not built.** A shard with no backup could send its large values as awaited ones, and not as repairs. But only repairs have a bound on what waits for the disk, and in a cluster of two copies every repair is of that kind.
+
+## A second run on 128 nodes
+
+Since `aded9bca`, snapshots are paced by processor time, no actor moves a second time in a recovery, a reading thread takes turns under a backlog,
+and the throttle no longer holds a savepoint's writer (B5801, a hang). Do these shorten the stalls? Does the rate hold, even and skewed?
+The stalls came of links, disks and new memory on separate machines, so this needs the same sixteen as before.
