@@ -33,13 +33,13 @@ So the scout says `Preparing`, and the node sets the tasks with that hash aside 
 
 | | 20 packages | 200 |
 |---|---|---|
-| The first task, with the lock | 4.2 | 14.2 |
-| The first on another node | 3.4 | 7.8 |
-| The first of the next program | 4.0 | 6.1 |
-| The error for a bad name | 1.4 | 2.9 |
-| 1,000 more tasks; the same with no packages | 0.41; 0.37 | 0.46; 0.43 |
+| The first task, with the lock | 1.2 | 5.5 |
+| The first on another node | 1.1 | 5.3 |
+| The first of the next program | 1.0 | 4.0 |
+| The error for a bad name | 0.2 | 1.9 |
+| 1,000 more tasks; the same with no packages | 0.46; 0.37 | 0.51; 0.55 |
 
-The index then dropped some of uv's connections, each for a second, so the first four rows are too high.
+A first run gave 3 to 4 s for 20 packages, which looked like a node's timeout. It was the benchmark's own index, which dropped some of uv's connections.
 
 ## Wrong guesses
 

@@ -57,6 +57,18 @@ The bare writes took 29 to 31 ms and 340 to 373.
 The network was never the limit. One writer left the disk idle between its pieces, and the driver spent 0.4 s on new pages for the copy that it keeps in case its node dies.
 The numbered rows were kept, without the huge pages, which this virtual machine is slow to supply. A piece is a sixty-fourth of its blob, from 256 kB to 1 MB. Only a blob that somebody waits for is written so: images stay at one small piece at a time, since a log's sync waits behind what the disk has been given.
 
+All together, in three runs of each in turn on a quiet machine: the median in milliseconds, and the worst.
+
+| | `192cf166` | `dc98ec1c` | Three bare writes |
+|---|---|---|---|
+| 1 MB, which is unchanged | 4.6 (4.8) | 4.5 (4.6) | |
+| 25 MB | 68 (75) | 48 (49) | 17 to 22 |
+| 500 MB | 1,553 (1,600) | 584 (586) | 354 (701) |
+| 25 MB in a task | 78 (81) | 60 (62) | 17 to 22 |
+| 25 MB to 24 actors | 145 (146) | 110 (111) | |
+
+The target of 1.3 times the bare writes is missed: 500 MB takes 1.65 times, and 25 MB 2.7 on that machine's disk, which was quicker than the first's. What two larger pieces at a time cost the saves beside them was not measured.
+
 ## Not done
 
 - **The driver's own copy** is a sixth of a large `put`. It could be made while the driver waits, or not at all if a node never reused the room of a driver that it has dropped.
