@@ -49,6 +49,22 @@ The node put the next order off for fifty times as long as the last two had take
 That rule is now only for pickles. It had hidden another fault: the worker counted its waits for a core only from the first order on, so one that came late always found a snapshot due.
 It now counts them from the last snapshot, and takes the chance that is nearest to its interval, since a crowded node gives one only every seven seconds.
 
+On four nodes of a busy machine, with the node's rule changed, each simulator had a delta every 7 s and replayed 15 steps at the median, and 41 at most. **The final rule has not been run on 32 nodes.**
+Deltas will take about 3% of a crowded core, where they took almost none.
+
+## On 32 nodes
+
+One run of each, on a quiet machine of 32 cores that had just started, with probes on four cores. Four nodes froze after about 70 s. The later commit has other changes to nodes and workers too, and neither run checked its answers.
+
+| | Before | With all but the pacing | Target |
+|---|---|---|---|
+| Useful in the first minute, % | 41.9 | 47.8 | 55 |
+| In the 20 s before the death | 48 to 57 | 58 to 64 | 65 |
+| Tasks' p99, ms | 922 | 379 | 150 |
+| Longest stall before the death; after it, s | 18.5; 19.3 | 4.5; 13.7 | 4 |
+
+A run between them kept 41.3%. In it, an actor that began at another class's image offered that as its own class's reference, and its node ended it for naming what was not its own. It now offers nothing.
+
 ## A learner of 1 GB
 
 With default settings it was back in 8.6 s, in one run on a quiet machine, 25 s after its start and with 76 updates to replay. That holds for that moment only: its images are still spaced by their cost.
