@@ -40,11 +40,6 @@ def name_process(name):
     ctypes.CDLL(None).prctl(PR_SET_NAME, name.encode())
 
 
-def is_frozen(pid):
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
-
-
 def name_of(pid):
     return Path(f"/proc/{pid}/comm").read_text().strip()
 
@@ -54,11 +49,11 @@ class Drawer:
     def __init__(self):
         self._drawn = []
 
-    def step(self, is_named=True):
+    def step(self, flag=None, is_named=True):
         end = time.thread_time() + STEP_S
         while time.thread_time() < end:
             pass
-        self._drawn.append(secrets.token_hex(6))
+        self._drawn.append("!" * bool(flag and os.path.exists(flag)) + secrets.token_hex(6))
         if is_named:
             name_process(self._drawn[-1])
         return self._drawn[-1]
@@ -71,16 +66,16 @@ class Drawer:
 
 
 @upwell.remote(num_cpus=0)
-def roll(drawer, node_pid, folder, stop):
-    """To show every value would keep the actor idle for most of its time."""
+def roll(drawer, flag, folder, stop):
+    """Shows what is drawn while the flag exists. To show every value would keep the actor idle."""
     values, shown = [], []
     while not upwell.wait([stop[0]], timeout=0)[0]:
         try:
-            values.append(upwell.get(drawer.step.remote()))
+            values.append(upwell.get(drawer.step.remote(flag)))
         except RayActorError:
             break
         name_process(values[-1])
-        if len(values) % 16 == 0 or is_frozen(node_pid):
+        if values[-1].startswith("!"):
             shown.append(values[-1])
             os.mkdir(folder / values[-1])
     return values, shown
@@ -114,17 +109,20 @@ def pid_of(node, title):
     return until(find)
 
 
-def freeze_ahead_of_a_hint(node):
+def freeze_ahead_of_a_hint(node, flag):
     """Returns a value that the caller has had since its node was frozen."""
-    actor, caller = pid_of(node, "Drawer"), pid_of(node, "roll")
+    caller = pid_of(node, "roll")
 
     def attempt():
         node.suspend()
-        until(lambda: node.status() == psutil.STATUS_STOPPED)
-        before = name_of(actor)
+        while node.status() != psutil.STATUS_STOPPED:
+            pass
+        before = name_of(caller)
+        flag.touch()
         time.sleep(3 * STEP_S)
-        if before != name_of(actor) == name_of(caller):
+        if name_of(caller).startswith("!") and name_of(caller) != before:
             return name_of(caller)
+        flag.unlink()
         node.resume()
         time.sleep(2 * GRACE_S)  # It has lost its core meanwhile.
         return None
@@ -139,8 +137,8 @@ def test_a_result_that_has_passed_the_node_shows_nowhere_until_it_is_saved(clust
     there = on_node(home["id"], soft=True)
     drawer, stop = Drawer.options(**there).remote(), once_exists.remote(tmp_path / "stop")
     node = psutil.Process(home["pid"])
-    rolling = roll.options(**there).remote(drawer, node.pid, folder, [stop])
-    hinted = freeze_ahead_of_a_hint(node)
+    rolling = roll.options(**there).remote(drawer, str(tmp_path / "flag"), folder, [stop])
+    hinted = freeze_ahead_of_a_hint(node, tmp_path / "flag")
     time.sleep(GRACE_S)
     assert not (folder / hinted).exists()
 
