@@ -31,10 +31,13 @@ One further run of each met a busy host, and kept 50.3% and, guided, 47.5%. The 
 
 LLVM checks a hash of each function's control flow. One that has changed, or is new, is compiled as it would be with no profile. So is one that never ran, since the profile is sparse: recovery is not optimised for size. A new compiler changes every symbol, so take a profile with each.
 
+Cargo rebuilds every crate when the profile changes, but knows it by its absolute path. So a `target` that is moved to a checkout with another profile fails to link, with "conflicting values" of `ProfileSummary`, until `cargo clean`.
+
 ## The programs
 
 They are `benchmarks.shapes`, the parameter server, and `shop.py`. The last was written for this, since the others never log a line, sleep or have a thread. The main job is not among them, though it has those habits too.
 
 - Each program's counts are scaled to one sum. Otherwise batches of empty tasks would make the path of a lone call seem cold.
 - `shop.py` first had a thread pool beside its draws and its files. So it took a snapshot for each output, and the hottest function in the profile was the snapshot's.
+- The kept profile, which the figures above are of, is from that version. One from the present `shop.py` has more of the appends, and passed the main job through a death, but has not been timed and so was not kept. Both were taken on a busy machine, where no result was handed from worker to worker. Take the next on a quiet one.
 - The instrumentation can keep its counters in a shared map, which would outlast a killed worker. But a worker with such a map does not run ahead, so they are read from `/proc`.
