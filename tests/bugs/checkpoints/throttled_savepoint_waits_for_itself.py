@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-TASKS, CALLS = 8, 50
+TASKS, CALLS, PATIENCE_S = 4, 60, 90
 
 
 @ray.remote(num_cpus=0)
@@ -20,7 +20,9 @@ class Sink:
 
 @ray.remote(max_calls=1)
 def feed(sink):
-    for _ in range(CALLS):
+    for number in range(CALLS):
+        if number == 4:  # Its savepoint then needs more than its first cut, so other machines are asked.
+            __import__("sqlite3")
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(abs, range(2)))
         ray.get(sink.add.remote())
@@ -39,8 +41,11 @@ def main():
     assert CONTROL or until(lambda: "held back" in Path(DIR, "run/node-1.log").read_text(), 60)
     here = NodeAffinitySchedulingStrategy(ray.get_runtime_context().get_node_id(), soft=False)
     sink, task = Sink.remote(), feed.options(scheduling_strategy=here)
-    ended, _ = ray.wait([task.remote(sink) for _ in range(TASKS)], num_returns=TASKS, timeout=150)
-    return differs(len(get(ended)), TASKS)
+    for number in range(TASKS):
+        if not (ended := ray.wait([task.remote(sink)], timeout=PATIENCE_S)[0]):
+            return differs(number, TASKS)
+        get(ended)
+    return False
 
 
 run(main)
