@@ -49,7 +49,8 @@ The node put the next order off for fifty times as long as the last two had take
 That rule is now only for pickles. It had hidden another fault: the worker counted its waits for a core only from the first order on, so one that came late always found a snapshot due.
 It now counts them from the last snapshot, and takes the chance that is nearest to its interval, since a crowded node gives one only every seven seconds.
 
-On four nodes of a busy machine, with the node's rule changed, each simulator had a delta every 7 s and replayed 15 steps at the median, and 41 at most. **The final rule has not been run on 32 nodes.**
+On four nodes of a busy machine, with the node's rule changed, each simulator had a delta every 7 s and replayed 15 steps at the median, and 41 at most. With the worker's changed too it was 20, and 142 for one whose cause was not traced. Every answer of that run was right.
+**The final rule has not been run on 32 nodes.**
 Deltas will take about 3% of a crowded core, where they took almost none.
 
 ## On 32 nodes
