@@ -3,6 +3,38 @@
 **Problem.** The engine's own tests share its assumptions. So the checks in `chaos/` judge it from outside, through the Python API and the `upwell` command, with a checker that imports neither.
 This entry lists their runs and what they found. [Testing](../docs/testing.md) says how to run them.
 
+## After turns, hand-offs and native appends
+
+These were run by a reader who wrote none of those, on 32 cores at a load of 40 to 240. Every run is listed. The builds were not guided, and all had the default mode.
+
+| Commit | Seed | Kinds and faults | Requests | Faults | Broken | Forgiven |
+|---|---|---|---|---|---|---|
+| `39fc81a3` | 8101 | All | 9,048 | 83 | **B2, B7, B9, D7, D23** | |
+| `39fc81a3` | 8103 | `feed-dict`, with drains | 3,457 | 7 | None | |
+| `6b2f3825` | 8104 | All | 13,433 | 80 | **B3, B9, E6** | Two out of retries |
+| `7db70e21` | 8106 | `child-fork:threads`, with kills | 1,937 | 42 | **B3, E6**, by 11 of 102 | Three out of retries |
+| `7db70e21` | 8107 | The same, with nodes killed or cut off | 1,631 | 18 | **B3, E6**, by 2 of 69 | |
+| `2819dc96` | 8107 | The same | 1,627 | 18 | **B3, E6**, by 2 of 59 | |
+
+- B9 is S1609 again.
+- **B2, B7, D7 and D23 were one task that hung** until its node was killed. It then gave the right answer. A program with its symptoms showed [B5801](bugs/B5801-throttled-savepoint-waits-for-itself.md), which is fixed. The second run did not meet it, since nothing was held back.
+- **B3 and E6 are open, and older than these changes.** A task whose threads fork children that write files raised `NondeterminismError` in its recovery, since no snapshot held those children. The whole run had one such. It is loud, and no book was wrong. F11 describes the outcome, but why no snapshot held them is not traced.
+
+The observer held twice with `--expect-ahead`: seed 8102 on `39fc81a3`, and 8105 on `7db70e21`. Each had 369 subjects, of which 7 and 12 ran ahead.
+
+Small programs then tried the reader's guesses.
+
+| Guess | Tried | Outcome |
+|---|---|---|
+| A replay of turns differs | 17 styles of threads on one unguarded chain, each through four kills of its worker and one of its node | All right |
+| A replay's turns end too soon | A long turn that ends in a yield | **An error:** [B5800](bugs/B5800-replay-cuts-its-last-turn-short.md), fixed |
+| An output passes a call that waits for its cut | Datagrams, appends, names and prints, through six kills each | All right |
+| A sibling's memory or files spoil a restore | Six actors with unlike maps and libraries. The first was killed and its files removed, and the rest died three times | Right twice. A first, longer run met its time limit |
+| A large value is written wrongly | 18 of 1 to 70 MB, with every node killed | All right |
+| An appended descriptor changes unseen | Duplicates, closings, renames, links, truncation and a fork, through kills | **Lost writes** if the file is renamed while open: [B5802](bugs/B5802-replay-writes-to-an-old-name.md), open and older |
+
+**Not shown.** The hand-off and the driver's gate were only read, and no run is known to have reached them. No kind of request of the promise check is known to make the 32 calls after which a task's threads now take turns.
+
 ## Before 0.3.0
 
 These were run independently of the fixes, with nothing skipped, on 32 cores at a load of 10 to 140. Every such run is listed, and none was repeated. Only `47c5b895` has [workers that run ahead](workers-run-ahead.md), appends that do not wait, and the new scheduling. First [the promise check](#the-promise-check), with all its kinds of request and of fault:
