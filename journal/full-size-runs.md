@@ -101,3 +101,43 @@ One run of `up ordinary up lasting-rate` at `aded9bca`, on sixteen slow machines
 Since `aded9bca`, snapshots are paced by processor time, no actor moves a second time in a recovery, a reading thread takes turns under a backlog,
 and the throttle no longer holds a savepoint's writer (B5801, a hang). Do these shorten the stalls? Does the rate hold, even and skewed?
 The stalls came of links, disks and new memory on separate machines, so this needs the same sixteen as before.
+
+### The answers
+
+One run of `up ordinary up lasting-rate skewed-lasting-rate` at `6b2f3825`, whose report is `16-machines-no-verdict.jsonl`. Its machines were others, and their network carried 2,850 Mbit/s for the earlier 1,640, so no gain below is surely the engine's.
+
+**The main job has no verdict (B5950).** It ended with 17,848 episodes, and then the judge of its last section raised in `figures.tally`: `IndexError: index 10590 is out of bounds for axis 0 with size 854`.
+So a sample of timing named simulator 12,296, of 2,560. Whether the answers were right is not known, and nor are the utilisation, the work lost and the stalls.
+
+Tasks and actors append those samples of 32 bytes to one file for each machine, `trace.take` reads it, and the engine carries the pieces. **Bytes went wrong on that way, and we have not found where.**
+A short or stray write would shift all later samples. So the engine is a suspect, above all its deferred appends, which `90984560` changed after the last right run. That is a guess: the files were not kept, and it has not been reproduced.
+To look for it, keep each machine's `samples` and `taken` through freezes and a partition, and find the first sample that is out of range.
+
+The chains, the cut-off drivers' 176 submissions and both rates were right, and no living node was declared dead.
+
+1. **The stalls were not measured, and the restores that made them are no shorter.** A cell with three parts is for the three faults.
+
+   | | `aded9bca` | `6b2f3825` |
+   |---|---|---|
+   | The deaths are known after, s | 1.5; 1.6; 1.7 | 1.7; 1.7; 2.0 |
+   | The last shard is rebuilt after, s | 3.1; 4.0; 4.6 | 2.1; 2.1; 2.8 |
+   | Restores that end before the next event | 98; 171; 443 | 81; 149; 341 |
+   | The median restore takes, s | 5.4; 6.6; 8.5 | 5.7; 7.4; 8.2 |
+   | The longest takes, s | 14; 16; 40 | 15; 28; 39 |
+   | The longest that a shard saved nothing in the partition, s | 12 | 16 |
+   | Sampled simulators with a checkpoint | 75% | 75% |
+   | The median checkpoint's age, s | 21 | 10 |
+   | Lost chains are back after, s | 25 | 12 |
+
+   Takeovers were quicker, and restores fewer. One restore that ended after the last fault took 59 s.
+2. **The rate of 750 for each node does not hold.** The skewed step now ends, which fits B5801 but does not prove it.
+
+   | | Even, `aded9bca`, 40 s | Even, 30 s | Skewed, 30 s |
+   |---|---|---|---|
+   | Tasks a second for each node | 615 | 643 | 536 |
+   | Overhead, which is mostly backlog: p50; p99, s | 6.9; 32 | 5.5; 29 | 12; 42 |
+   | The median machine was busy | 91% | 92% | 91% |
+   | Tasks that moved | 20% | 23% | 56% |
+   | The busiest node's tasks over the median one's | 1.16 | 1.41 | 1.41 |
+
+   The last two rows are from `done`, whose total exceeds 128 times its largest count in all three, so they are rough.
