@@ -71,6 +71,11 @@ def is_whole(folder: Path) -> bool:
         return False
 
 
+def end_rest(folder: Path) -> None:
+    """For a while after each look, whatever that found, `is_whole` says yes without another."""
+    _next_look_s.pop(folder, None)
+
+
 def _missing(folder: Path) -> set[str]:
     began_s = time.thread_time()
     missing = {name for name in _read(folder.with_suffix(_LIST)) if not os.path.lexists(f"{folder}/{name}")}

@@ -66,6 +66,7 @@ def folder_of(package: Package, job: str, session: Session, cache_folder: Path |
             _sweep(folder.parent)
             if not is_whole:
                 with _turn_at(folder):
+                    inventory.end_rest(folder)
                     if not is_intact(folder):
                         _unpack(archive, folder)
             revisions.add(folder, package, *_reloaded_in(archive))
