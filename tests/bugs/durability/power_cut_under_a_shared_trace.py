@@ -37,7 +37,7 @@ def main():
         for host in hosts:
             host.start()
     get(done, 90)
-    wrong = ["equal"] * (equal.read_text() != "done\n" * len(hosts) * STEPS)
+    wrong = [("equal", equal.stat().st_size)] * (equal.read_text() != "done\n" * len(hosts) * STEPS)
     for path in own, second:
         due = [f"{name} {step:03}" for name in sorted(names) if path.name in names[name] for step in range(STEPS)]
         lines = sorted(path.read_text().splitlines(), key=lambda line: line[:-3])
