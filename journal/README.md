@@ -242,7 +242,7 @@ One file for each: how it showed, its cause, its fix and its tests. [What the fi
 - [F5000](bugs/F5000-replay-takes-a-new-append-for-logged.md): a recovered actor left out one line of a long run of appends.
 - [B5800](bugs/B5800-replay-cuts-its-last-turn-short.md): a replay ended the turns of a task's threads ahead of its last yield.
 - [B5801](bugs/B5801-throttled-savepoint-waits-for-itself.md): a task with cuts hung if it took a savepoint while its program was held back.
-- [B5802](bugs/B5802-replay-writes-to-an-old-name.md), open: a replay writes to the old name of a file that was renamed while open.
+- [B5802](bugs/B5802-replay-writes-to-an-old-name.md): a replay wrote to the old name of a file that was renamed while open.
 - [F5900](bugs/F5900-a-name-that-is-not-utf-8-panics.md): a file whose name is not UTF-8 raised a panic.
 - [F4650](bugs/F4650-orphan-stores-with-no-cut.md): a worker stored to a map after its node had died.
 - [F4651](bugs/F4651-replay-draws-what-its-map-lacks.md): a task returned draws that its map lacked.

@@ -31,7 +31,7 @@ Small programs then tried the reader's guesses.
 | An output passes a call that waits for its cut | Datagrams, appends, names and prints, through six kills each | All right |
 | A sibling's memory or files spoil a restore | Six actors with unlike maps and libraries. The first was killed and its files removed, and the rest died three times | Right twice. A first, longer run met its time limit |
 | A large value is written wrongly | 18 of 1 to 70 MB, with every node killed | All right |
-| An appended descriptor changes unseen | Duplicates, closings, renames, links, truncation and a fork, through kills | **Lost writes** if the file is renamed while open: [B5802](bugs/B5802-replay-writes-to-an-old-name.md), open and older |
+| An appended descriptor changes unseen | Duplicates, closings, renames, links, truncation and a fork, through kills | **Lost writes** if the file is renamed while open: [B5802](bugs/B5802-replay-writes-to-an-old-name.md), older, and since fixed |
 
 **Not shown.** The hand-off and the driver's gate were only read, and no run is known to have reached them. No kind of request of the promise check is known to make the 32 calls after which a task's threads now take turns.
 

@@ -1,5 +1,4 @@
-# Bug B5802: open.
-# Symptom: "lines: got {'report': 2, 'draft': 3}"
+# Bug B5802: fixed.
 """A task opens a file, renames it, goes on writing through the same descriptor, and loses its worker. The replay opens
 a new file under the old name, and the rest goes there, with no warning. Right: the renamed file has every line."""
 

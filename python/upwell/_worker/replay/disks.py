@@ -220,6 +220,12 @@ def identity_of(path: str) -> Identity | None:
     return None
 
 
+def is_at(identity: Identity, path: str) -> bool:
+    """A server need not say when a file was made, even if its own disk does."""
+    found = identity_of(path)
+    return bool(found and found[0] == identity[0] and (found[1] == identity[1] or not (found[1] and identity[1])))
+
+
 @excused
 def date_ns() -> int:
     """That which a file would be given now."""

@@ -216,12 +216,6 @@ def _make_by_parts(frame: FrameType, real: Any, args: tuple[Any, ...], keywords:
         Nondeterminism.set_excuse(excuse)
 
 
-def _is_at(identity: disks.Identity, path: str) -> bool:
-    """A server need not say when a file was made, even if its own disk does."""
-    found = disks.identity_of(path)
-    return bool(found and found[0] == identity[0] and (found[1] == identity[1] or not (found[1] and identity[1])))
-
-
 @contextlib.contextmanager
 def _dooming(path: str, name: str) -> Iterator[None]:
     path = os.path.join(path, "") if name == "rmtree" else path.rstrip(os.sep) if name in _REMOVERS + _MOVERS else ""
@@ -287,6 +281,10 @@ class _Change:
             lost_folders.note_removal(self._removed)
             handles.note_move(self._removed, owned.find(target) if target and self._is_move else None)
             owned.note_move(self._removed, None)
+        elif self._name in _LINKERS and handles.by_descriptor:
+            original = self._first if self._name == "link" else self._argument("target", 1, None)
+            if source := folders.path_in(self._act.keywords.get("src_dir_fd"), original):
+                handles.note_link(owned.find(source), self._path)
         return done.value
 
     def _follow_displacements(self, *, is_logged: bool) -> None:
@@ -455,9 +453,9 @@ class _Change:
         is_rebuilt = owned.is_rebuilt(source) or owned.is_rebuilt(self._path)
         is_rebuilt |= disks.is_put_back(source) and not self._is_move
         if intent.removed and not is_rebuilt and not disks.is_another(source, intent.disk):
-            if self._is_move and _is_at(intent.removed, self._path):
+            if self._is_move and disks.is_at(intent.removed, self._path):
                 return True
-            is_gone |= disks.is_remade(source) or not (self._is_move or _is_at(intent.removed, source))
+            is_gone |= disks.is_remade(source) or not (self._is_move or disks.is_at(intent.removed, source))
         elif not intent.removed:  # Formats 35 and 36 do not say.
             is_gone |= disks.is_remade(source) and disks.is_folder(self._path) and bool(os.listdir(self._path))
         return is_gone and (not self._is_move or disks.exists(self._path))

@@ -184,11 +184,24 @@ def placeholder(size_bytes: int = 0) -> int:
 
 def note_move(source: str, target: str | None) -> None:
     """The step has moved a file or a folder, or removed it."""
+
+    def moved(path: str) -> str | None:
+        is_within = (path + os.sep).startswith(source + os.sep)
+        return target and os.path.normpath(target) + path[len(source) :] if is_within else path
+
     source = os.path.normpath(source)
     for handle in list(by_descriptor.values()):
+        handle.links = [it for it in map(moved, handle.links) if it]
         if handle.path and (handle.path + os.sep).startswith(source + os.sep):
             handle.end_run()
-            handle.path = target and os.path.normpath(target) + handle.path[len(source) :]
+            handle.follow_move(moved(handle.path))
+
+
+def note_link(source: str, target: str) -> None:
+    """The step has given a file a second name, which it may keep when it loses the first."""
+    for handle in list(by_descriptor.values()):
+        if handle.path == os.path.normpath(source):
+            handle.links.append(os.path.normpath(target))
 
 
 def note_relocation(source: str, target: str) -> None:
@@ -203,6 +216,9 @@ class Handle:
     def __init__(self, descriptor: int, path: str, flags: int, token: int, *, is_real: bool = True) -> None:
         self.descriptor, self.inode = descriptor, fstat(descriptor).st_ino
         self.path: str | None = os.path.normpath(owned.find(path))
+        self.links: list[str] = []
+        self._stand_in: str | None = None
+        """Where a replay has made a file, since the first was no longer there."""
         self.has_object = False
         self.is_lost = False
         """What the log says was written to it is not there, and is written again."""
@@ -1219,8 +1235,41 @@ class Handle:
         if self.await_file:
             self.await_file()
         if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
+            if flags & os.O_CREAT and not disks.exists(self.path):
+                self._stand_in = self.path
             with unrecorded(), io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
                 self._take(real.fileno(), is_real=True)
+
+    def follow_move(self, path: str | None) -> None:
+        """If an earlier attempt made the move, this one may have opened another file under the old name."""
+        self.path = path
+        if not self._is_writable or self.is_lost or (self._is_real and self.inode == self.first_inode):
+            return
+        with unrecorded():
+            if path is None and self.links:
+                self.path = path = self.links.pop()
+            if not self._is_real or find(self.descriptor) is not self or (path and not self._is_first_at(path)):
+                return
+            stand_in, self._stand_in = self._stand_in, None
+            found = disks.identity_of(stand_in) if stand_in else None
+            stand_in = stand_in if found and found[0] == self.inode else None
+            if path:
+                self._return_to(path, stand_in)
+            if stand_in:
+                os.unlink(stand_in)
+
+    def _is_first_at(self, path: str) -> bool:
+        return disks.is_at((self.first_inode, self.first_birth_ns), path)
+
+    def _return_to(self, path: str, stand_in: str | None) -> None:
+        """An author's earlier writes may not all have reached the first file."""
+        with io.FileIO(open_for_real(path, self._flags & ~_CREATING), "w") as first:
+            if stand_in and self._is_author:
+                with io.FileIO(stand_in) as written:
+                    written.seek(first.seek(0, os.SEEK_END))
+                    while piece := written.read(_SMALL_FILE_BYTES):
+                        _write_at(first.fileno(), piece, written.tell() - len(piece))
+            self._take(first.fileno(), is_real=True)
 
     def _require_path(self) -> None:
         if self.path is None:
