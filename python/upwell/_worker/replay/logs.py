@@ -17,6 +17,7 @@ import dataclasses
 import io
 import os
 import pickle
+import re
 import shutil
 import struct
 from collections.abc import Callable, Iterator
@@ -34,6 +35,8 @@ _PROGRESS = struct.Struct("<2q")
 _INLINE_BYTES, _JOINED_BYTES = 16 << 10, 2 << 10
 _MAX_SHORT_BATCHES, _BATCH_BYTES = 16, 16 << 20
 """So many in a row are joined, unless they would be larger than this."""
+_BINARY = re.compile(rb"[\x00-\x06\x0e-\x1a\x1c-\x1f]")
+"""The control bytes that text lacks, even a terminal's. Among them, 0x0a is a number and ends no line."""
 
 
 class Piece(NamedTuple):
@@ -234,10 +237,12 @@ def _given_bytes(file: io.FileIO, attribute: str, piece: Piece) -> int:
 
 
 def _found_bytes(file: io.FileIO, piece: Piece) -> int:
-    """How much of it is at its position. Unless one ends where the other goes on, only whole lines count."""
+    """How much of it is at its position. Unless one ends where the other goes on, only whole lines of text count."""
     there = os.pread(file.fileno(), len(piece.data), piece.position)
     if piece.data.startswith(there):
         return len(there)
+    if _BINARY.search(piece.data):  # Another writer's record may begin as this one does.
+        return 0
     first_unlike = next(at for at, (one, other) in enumerate(zip(there, piece.data, strict=False)) if one != other)
     return there.rfind(b"\n", 0, first_unlike) + 1
 
