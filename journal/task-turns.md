@@ -55,3 +55,8 @@ With the log of turns ignored, none of the three ended within 200 s. The simulat
 
 - R804 is as it was. The main job's waiters outlive their tasks, so no task's log can hold their order.
 - A ref's future, or an `await`, ends the turns, since the thread that completes those takes none.
+
+## A spin as the turns began
+
+`by_pool` sometimes never saw its cuts end, which was first put down to load. On a quiet machine three of six runs hung, with a thread that spun in `acquire` and held the interpreter.
+By reading, another had won the `RLock` in a real wait just before the turns began, and needed the interpreter to say so. The lock looked free, so the spinner was given turn after turn. A thread whose turn ends in a refusal now lets go of the interpreter once.

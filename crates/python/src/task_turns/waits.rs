@@ -144,6 +144,10 @@ impl WaitMethod {
                     left = left.and(Some(Duration::ZERO));
                 }
                 outcome = kind.take_within(&thing, Some(Duration::ZERO));
+                if kind.is_refusal(py, &outcome) {
+                    // A thread that won it in a real wait leaves it looking free until it has the interpreter again.
+                    py.detach(std::thread::yield_now);
+                }
             } else {
                 let (slice, was_in_wait) = (left.map_or(TICK, |it| it.min(TICK)), IS_IN_REAL_WAIT.replace(true));
                 outcome = kind.take_within(&thing, Some(slice));
