@@ -6,7 +6,7 @@ use upwell_protocol::{Body, NodeId, Placement, Purpose, SessionId, TaskId};
 use upwell_store::tables::{Prefix, Record, StepId};
 
 use super::checkpoints::{Point, retained_logs};
-use super::executor::Executor;
+use super::executor::{Assignment, Executor};
 use super::interruptions::Interruptions;
 use super::{cuts, dispatch_batch};
 use crate::context::Context;
@@ -106,7 +106,7 @@ pub(super) fn restore_task(cx: &mut Context, shard_log: &mut ShardLog, executor:
         return true;
     }
     let Some(worker) = executor.worker_pool.claim_unused(id, tenant) else { return false };
-    executor.restoring.insert(worker, id);
+    executor.workers.assign(worker, Assignment::RestoringTask(id));
     executor.testimony.hand_over(worker);
     cx.reply(
         worker,
@@ -126,7 +126,7 @@ fn restore_task_from_chain(cx: &mut Context, shard_log: &mut ShardLog, executor:
     };
     let Some((chain, work_item)) = fetched.zip(shard_log.tables().work_item(id)) else { return false };
     let Some(worker) = executor.worker_pool.claim_unused(id, work_item.demand().tenant) else { return false };
-    executor.restoring.insert(worker, id);
+    executor.workers.assign(worker, Assignment::RestoringTask(id));
     executor.testimony.hand_over(worker);
     chain.send(cx, work_item, worker, executor.worker_pool.local.gpus_of(id));
     true
@@ -147,9 +147,8 @@ pub(crate) fn handle_restored(
         }
         return executor.pump(cx, shard_log, blob_replicator, actor);
     }
-    let Some(&id) = executor.restoring.get(&worker) else { return };
+    let Some(id) = executor.workers.assignment(worker).restoring_task() else { return };
     let Some(work_item) = shard_log.tables().work_item(id) else { return interruptions.silence(worker) };
-    executor.restoring.remove(&worker);
     if let Some(begun) = work_item.current_chain().and_then(|chain| chain.begun.first()) {
         executor.begin_task(cx.now, shard_log, id, worker, Default::default());
         executor.attempts.entry(id).and_modify(|attempt| attempt.go_on_from_cut(begun.outputs, work_item.yielded(0)));
@@ -164,7 +163,7 @@ pub(crate) fn handle_restored(
 /// The work item whose checkpoint or savepoint the worker is loading.
 fn being_restored(executor: &mut Executor, worker: SessionId) -> Option<TaskId> {
     let actor = executor.host_on(worker).filter(|instance| instance.is_restoring()).map(|instance| instance.work_item);
-    actor.or(executor.restoring.get(&worker).copied())
+    actor.or(executor.workers.assignment(worker).restoring_task())
 }
 
 /// The worker has given up. Returns whether that was in loading a checkpoint, and its work item can do without that.

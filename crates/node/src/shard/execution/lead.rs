@@ -26,8 +26,8 @@ pub(crate) fn may_run_ahead(cx: &Context, shard_log: &ShardLog, executor: &Execu
     let work_item = executor.work_item_on(worker).and_then(|id| shard_log.tables().work_item(id));
     let is_restoring = |id| executor.instances.get(&id).is_some_and(|instance| instance.is_restoring());
     work_item.is_some_and(|it| suits(cx, it) && !is_restoring(it.spec().id))
-        && !executor.older_engines.contains(&worker)
-        && !executor.restoring.contains_key(&worker)
+        && !executor.workers.is_older_engine(worker)
+        && executor.workers.assignment(worker).restoring_task().is_none()
 }
 
 /// How far the log must get for the step's submitter to have waited for it. It is 0 unless that may have run ahead.

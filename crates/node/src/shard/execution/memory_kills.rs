@@ -139,7 +139,7 @@ pub(super) fn holds_back(now: Time, shard_log: &ShardLog, executor: &mut Executo
     let is_rival =
         |attempt: &&Attempt| attempt.depth >= work_item.depth && limit.covers(shard_log, attempt.step.work_item);
     let (mut blocked, mut taken) =
-        (Map::default(), executor.restoring.values().filter(|it| limit.covers(shard_log, **it)).count());
+        (Map::default(), executor.workers.restoring_tasks().filter(|(_, it)| limit.covers(shard_log, *it)).count());
     for attempt in executor.attempts.values().filter(is_rival) {
         let earlier = limit.blocked.get(&attempt.step.work_item).filter(|(_, outputs)| *outputs == attempt.outputs);
         let since = earlier.filter(|_| attempt.blocked > 0).map_or(now, |(since, _)| *since);

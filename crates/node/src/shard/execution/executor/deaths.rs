@@ -30,11 +30,10 @@ impl Executor {
         let crashed = crashed && !kill.is_some_and(|kill| memory_kills::handle(cx, shard_log, self, session, kill));
         let crashed = crashed && !captures::handle_crash(cx, shard_log, self, session);
         self.worker_pool.withhold(session);
-        self.redone.remove(&session);
-        self.followed.remove(&session);
         self.pending_checkpoints.drop(shard_log, blob_replicator, session);
         let death = self.testimony.take(session);
-        if let Some(task) = self.restoring.remove(&session) {
+        if let Some(task) = self.workers.assignment(session).restoring_task() {
+            self.workers.remove(session);
             if let Some(crash) = death.in_restore().filter(|_| crashed && shard_log.tables().work_item(task).is_some())
             {
                 shard_log.commit(cx, Record::Crash { work_item: task, crash });
@@ -67,9 +66,8 @@ impl Executor {
             ended.push((task, attempt));
         }
         self.worker_pool.forget(session);
-        self.older_engines.remove(&session);
 
-        if let Some(actor) = self.hosted_by.remove(&session) {
+        if let Some(actor) = self.workers.remove(session).actor() {
             let mut instance = self.instances.remove(&actor).expect("a hosted actor has a host");
             self.checkpoints.withdraw(actor);
             if let Some(blob) = instance.drop_checkpoint() {

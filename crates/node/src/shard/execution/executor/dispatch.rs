@@ -7,7 +7,7 @@ use upwell_protocol::{Failure, SessionId, TaskId, Time};
 use upwell_scheduler::{Mobility, RunTime};
 use upwell_store::tables::{Record, StepId, WorkItem};
 
-use super::Executor;
+use super::{Assignment, Executor};
 use crate::context::Context;
 use crate::shard::execution::actor::ActorInstance;
 use crate::shard::execution::attempt::{Attempt, Waking};
@@ -58,7 +58,7 @@ impl Executor {
     fn grant_favours(&mut self, cx: &mut Context) {
         let Some(cores) = self.worker_pool.local.crowded_cores() else { return };
         let actors = self.instances.values().map(|instance| (instance.session, &instance.traffic));
-        let tasks = self.running.values().filter_map(|task| self.attempts.get(task));
+        let tasks = self.workers.running_tasks().filter_map(|task| self.attempts.get(&task));
         let silent_tasks = tasks.filter(|it| it.outputs == 0 && it.blocked == 0).map(|it| (it.started_at, it.session));
         let moving = self.instances.values().filter(|it| it.is_rebalancing).map(|it| it.session);
         for (worker, favour) in self.favourites.poll(cx.now, cores, actors, silent_tasks, moving) {
@@ -105,7 +105,7 @@ impl Executor {
             instance.trial = unwinding::Trial::of(cx.now, work_item);
             instance.arrange_turns(cx, work_item, self.never_sent.remove(&id));
             self.instances.insert(id, instance);
-            self.hosted_by.insert(session, id);
+            self.workers.assign(session, Assignment::Actor(id));
             self.testimony.hand_over(session);
             carriers::tell_of_all(cx, shard_log, session, &left_behind);
             self.pump(cx, shard_log, blob_replicator, id);
@@ -131,7 +131,7 @@ impl Executor {
         };
         let must_be_cold = self.cold_tasks.contains(&id) || self.evicted.contains_key(&id);
         let Some((session, is_warm)) = self.worker_pool.claim_for_task(id, tenant, must_be_cold) else { return false };
-        if self.redone.values().any(|last| last.caller == id.caller && id.position <= last.position) {
+        if self.workers.is_redone(id) {
             cx.outbox.push(Output::Favour(session, Favour::Replay));
         }
         carriers::tell_of_all(cx, shard_log, session, &left_behind);
@@ -177,7 +177,7 @@ impl Executor {
         }
         self.worker_pool.end_wait(id);
         self.attempts.insert(id, attempt);
-        self.running.insert(session, id);
+        self.workers.assign(session, Assignment::Task(id));
     }
 
     /// Several tasks may have been given workers before any said this. All but the first wait without theirs.
@@ -271,7 +271,7 @@ impl Executor {
         }
         instance.warn_if_far_behind(cx, shard_log);
         let session = instance.session;
-        let is_older = self.older_engines.contains(&session);
+        let is_older = self.workers.is_older_engine(session);
         while let Some((step, values)) =
             self.instances.get_mut(&actor).and_then(|instance| instance.next_step(cx, shard_log, is_older))
         {

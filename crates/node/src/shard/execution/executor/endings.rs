@@ -6,7 +6,7 @@ use upwell_protocol::session::Finish;
 use upwell_protocol::{Duration, Failure, SessionId, TaskId, Time, Value};
 use upwell_store::tables::{Progress, Record, StepId, WorkItem};
 
-use super::Executor;
+use super::{Assignment, Executor};
 use crate::context::Context;
 use crate::shard::execution::attempt::Attempt;
 use crate::shard::execution::checkpoints::{Effort, retained_logs};
@@ -150,7 +150,7 @@ impl Executor {
         shard_log.private.remove_all(&attempt.private);
         self.preparations.end(shard_log, task);
         if !self.instances.contains_key(&attempt.step.work_item) {
-            self.running.remove(&attempt.session);
+            self.workers.assign(attempt.session, Assignment::None);
             if attempt.blocked > 0 {
                 self.worker_pool.unblock(&attempt);
             }

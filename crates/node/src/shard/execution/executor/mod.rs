@@ -4,6 +4,7 @@ mod deaths;
 mod dispatch;
 mod endings;
 mod saving;
+mod workers;
 
 use std::collections::BTreeSet;
 
@@ -12,6 +13,8 @@ use upwell_protocol::{CallerId, Map, ObjectId, Resources, SessionId, Set, TaskId
 use upwell_scheduler::{Arrival, Mobility, RunTimes};
 use upwell_store::tables::{MoveReason, Reach, Record, StepId, WorkItem};
 
+pub(crate) use self::workers::Assignment;
+use self::workers::Workers;
 use super::actor::ActorInstance;
 use super::attempt::{Attempt, Waking};
 use super::blame::Testimony;
@@ -37,18 +40,12 @@ pub(crate) struct Executor {
     /// By the ID of the step's own spec, which is what a worker quotes.
     pub attempts: Map<TaskId, Attempt>,
     pub instances: Map<TaskId, ActorInstance>,
-    hosted_by: Map<SessionId, TaskId>,
-    /// The task that each other worker is running.
-    running: Map<SessionId, TaskId>,
+    pub workers: Workers,
     /// The tasks that have been evicted and have not run since, with what each has printed.
     evicted: Map<TaskId, Lines>,
     checkpoints: Pacer,
     pub pending_checkpoints: PendingCheckpoints,
     pub references: References,
-    /// The workers that are loading a task's savepoint.
-    pub restoring: Map<SessionId, TaskId>,
-    /// Restored workers that have not said [`upwell_protocol::session::Op::KnowsLead`].
-    pub older_engines: Set<SessionId>,
     pub testimony: Testimony,
     pub memory_kills: MemoryKills,
     /// The tasks whose replays have differed, and that get no worker which has run others.
@@ -63,10 +60,6 @@ pub(crate) struct Executor {
     pub parked_at: Map<CallerId, Time>,
     favourites: Favourites,
     preparations: Preparations,
-    /// What each worker has said in an [`upwell_protocol::session::Op::Follow`], until its next submission.
-    pub followed: Map<SessionId, TaskId>,
-    /// For each worker, the last task that it submitted while it was replaying. Such tasks redo lost work too.
-    pub redone: Map<SessionId, TaskId>,
     /// When to look at a work item again, for the sake of an actor's checkpoint.
     pub alarms: BTreeSet<(Time, TaskId)>,
     /// Large results are always copied, and actors take no more calls unless they cannot move.
@@ -84,14 +77,11 @@ impl Executor {
             run_times: RunTimes::default(),
             attempts: Map::default(),
             instances: Map::default(),
-            hosted_by: Map::default(),
-            running: Map::default(),
+            workers: Workers::default(),
             evicted: Map::default(),
             checkpoints: Pacer::default(),
             pending_checkpoints: PendingCheckpoints::default(),
             references: References::default(),
-            restoring: Map::default(),
-            older_engines: Set::default(),
             testimony: Testimony::default(),
             memory_kills: MemoryKills::default(),
             cold_tasks: Set::default(),
@@ -102,8 +92,6 @@ impl Executor {
             lateness: Lateness::default(),
             favourites: Favourites::default(),
             preparations: Preparations::default(),
-            followed: Map::default(),
-            redone: Map::default(),
             alarms: BTreeSet::new(),
             is_draining: false,
             started_where_made: 0,
@@ -160,14 +148,11 @@ impl Executor {
     }
 
     pub fn actor_on(&self, session: SessionId) -> Option<TaskId> {
-        self.hosted_by.get(&session).copied()
+        self.workers.assignment(session).actor()
     }
 
     pub fn work_item_on(&self, worker: SessionId) -> Option<TaskId> {
-        [&self.hosted_by, &self.running, &self.restoring]
-            .into_iter()
-            .find_map(|work_items| work_items.get(&worker))
-            .copied()
+        self.workers.assignment(worker).work_item()
     }
 
     /// Only of what the worker has got past, since a step that it has yet to replay may come by another handle.
@@ -208,7 +193,7 @@ impl Executor {
     }
 
     pub fn host_on(&mut self, worker: SessionId) -> Option<&mut ActorInstance> {
-        self.instances.get_mut(self.hosted_by.get(&worker)?)
+        self.instances.get_mut(&self.actor_on(worker)?)
     }
 
     pub fn handle_begin(&mut self, worker: SessionId, task: Option<TaskId>) {
@@ -221,7 +206,7 @@ impl Executor {
 
     /// Returns all of the node's GPUs, and first those that this worker's actor then has.
     pub fn keep_gpus(&mut self, worker: SessionId, former: &[u32]) -> Vec<u32> {
-        self.hosted_by.get(&worker).map_or_else(Vec::new, |actor| self.worker_pool.local.exchange_gpus(*actor, former))
+        self.actor_on(worker).map_or_else(Vec::new, |actor| self.worker_pool.local.exchange_gpus(actor, former))
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -251,18 +236,18 @@ impl Executor {
 
     /// Whether the worker's driver has yet to be shown this text.
     pub fn is_new_output(&mut self, worker: SessionId, text: &str) -> bool {
-        let attempt = self.running.get(&worker).and_then(|task| self.attempts.get_mut(task));
+        let attempt = self.workers.assignment(worker).task().and_then(|task| self.attempts.get_mut(&task));
         attempt.is_none_or(|attempt| attempt.lines.is_news(text))
     }
 
     /// The step that a worker's read holds up. Any thread's holds up its process's task.
     pub fn waiter(&self, session: SessionId, reader: Option<TaskId>) -> Option<TaskId> {
-        reader.or_else(|| self.running.get(&session).copied())
+        reader.or_else(|| self.workers.assignment(session).task())
     }
 
     /// A wait of the worker's has run out of time. Its task may well be polling for work that needs its CPU.
     pub fn handle_vain_wait(&mut self, now: Time, shard_log: &ShardLog, session: SessionId) {
-        if let Some(attempt) = self.running.get(&session).and_then(|task| self.attempts.get_mut(task)) {
+        if let Some(attempt) = self.workers.assignment(session).task().and_then(|task| self.attempts.get_mut(&task)) {
             self.worker_pool.lend_to_next(now, shard_log, attempt);
         }
     }
@@ -271,7 +256,7 @@ impl Executor {
     pub fn block(&mut self, session: SessionId, task: TaskId) {
         let Some(attempt) = self.attempts.get_mut(&task).filter(|attempt| attempt.session == session) else { return };
         attempt.blocked += 1;
-        if attempt.blocked == 1 && !self.hosted_by.contains_key(&session) {
+        if attempt.blocked == 1 && self.workers.assignment(session).actor().is_none() {
             self.worker_pool.block(attempt);
         }
     }
@@ -280,7 +265,7 @@ impl Executor {
         let is_blocked = |attempt: &&mut Attempt| attempt.session == session && attempt.blocked > 0;
         let Some(attempt) = self.attempts.get_mut(&task).filter(is_blocked) else { return };
         attempt.blocked -= 1;
-        if attempt.blocked == 0 && !self.hosted_by.contains_key(&session) {
+        if attempt.blocked == 0 && self.workers.assignment(session).actor().is_none() {
             self.worker_pool.unblock(attempt);
         }
     }
@@ -292,6 +277,7 @@ impl Executor {
             .get(&work_item)
             .map(|instance| instance.session)
             .or_else(|| Some(self.attempts.get(&work_item)?.session));
-        running.or_else(|| self.restoring.iter().find(|(_, task)| **task == work_item).map(|(worker, _)| *worker))
+        running
+            .or_else(|| self.workers.restoring_tasks().find(|(_, task)| *task == work_item).map(|(worker, _)| worker))
     }
 }

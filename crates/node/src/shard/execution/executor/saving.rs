@@ -32,7 +32,9 @@ impl Executor {
 
     /// Whether nothing is running or about to, and only actors that cannot move are left.
     pub fn is_spent(&self, shard_log: &ShardLog) -> bool {
-        let is_idle = self.attempts.is_empty() && self.restoring.is_empty() && self.worker_pool.has_no_queue();
+        let is_idle = self.attempts.is_empty()
+            && self.worker_pool.has_no_queue()
+            && self.workers.restoring_tasks().next().is_none();
         is_idle && self.instances.keys().all(|actor| is_pinned(shard_log, *actor))
     }
 

@@ -81,13 +81,13 @@ impl RequestHandler<'_> {
     }
 
     pub(super) fn handle_restored(&mut self, cx: &mut Context, Asker { id, .. }: Asker) {
-        self.executor.older_engines.insert(id.session);
+        self.executor.workers.set_older_engine(id.session, true);
         let Self { shard_log, blob_replicator, executor, interruptions, .. } = self;
         captures::handle_restored(cx, shard_log, blob_replicator, executor, interruptions, id.session)
     }
 
     pub(super) fn note_new_engine(&mut self, cx: &mut Context, Asker { id, .. }: Asker) {
-        self.executor.older_engines.remove(&id.session);
+        self.executor.workers.set_older_engine(id.session, false);
         lead::allow(cx, id.session);
     }
 }

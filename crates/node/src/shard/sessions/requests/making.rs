@@ -61,7 +61,7 @@ impl RequestHandler<'_> {
         self.push_back_if_overloaded(cx, asker, &spec);
         self.reads.handle_submission(cx, self.shard_log, asker.id.session, &spec);
         if callee.is_none() && self.is_replaying(asker) {
-            self.executor.redone.insert(asker.id.session, proposed);
+            self.executor.workers.note_redone(asker.id.session, proposed);
         }
         if matches!(spec.kind, Kind::Lookup(_)) {
             name_route::review(cx, self.shard_log);

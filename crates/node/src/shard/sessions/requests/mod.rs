@@ -67,7 +67,7 @@ impl RequestHandler<'_> {
         let is_repeat = driver && is_repeat(self.shard_log.tables(), caller, &request);
         let Request { number, within, confirm, op } = request;
         let (id, tables) = (ReadId { session, number }, self.shard_log.tables());
-        let followed = matches!(op, Op::Submit { .. }).then(|| self.executor.followed.remove(&session)).flatten();
+        let followed = matches!(op, Op::Submit { .. }).then(|| self.executor.workers.take_followed(session)).flatten();
         // A thread that C has started follows nothing, and takes its place in the task that its process is running.
         let work_item = self.executor.actor_on(session).or_else(|| self.executor.waiter(session, followed));
         let lease = By::Lease { caller, number, driver, work_item };
@@ -200,7 +200,7 @@ impl RequestHandler<'_> {
             Op::MayRecord(_) => cx.reply(id.session, Reply::Ready { number: id.number, indices: Vec::new() }),
             Op::IsCall(task) => self.tell_if_call(cx, asker, task),
 
-            Op::Follow(task) => _ = self.executor.followed.insert(id.session, task),
+            Op::Follow(task) => self.executor.workers.follow(id.session, task),
             Op::InputStream(input_stream) => self.set_input_stream(asker, input_stream),
             Op::Inputs { piece, is_provisional, has_marker } => {
                 self.add_inputs(cx, asker, piece, is_provisional, has_marker)

@@ -115,7 +115,12 @@ impl RequestHandler<'_> {
     }
 
     pub(super) fn exit(&mut self, cx: &mut Context, Asker { id, .. }: Asker, reason: String) {
-        let task = self.executor.restoring.get(&id.session).and_then(|task| self.shard_log.tables().work_item(*task));
+        let task = self
+            .executor
+            .workers
+            .assignment(id.session)
+            .restoring_task()
+            .and_then(|task| self.shard_log.tables().work_item(task));
         if let Some(spec) = task.map(WorkItem::spec) {
             let failure = Failure::ReplayDiffered { function: spec.label.clone(), difference: reason };
             return self.shard_log.commit(cx, Record::Fail { work_item: spec.id, failure });
