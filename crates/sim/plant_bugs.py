@@ -32,14 +32,14 @@ BUGS = {
         ".filter(|_| false)?",
     ),
     "run-an-unsaved-call-with-no-history": (
-        "node/src/shard/execution/actor.rs",
+        "node/src/shard/execution/actor/mod.rs",
         "!shard_log.has_reached(Mark::Replicated, basis)",
         "false",
     ),
     "splice-two-runs-of-a-stream": ("store/src/tables/streams.rs", "=> yielded.digest != so_far.digest", "=> false"),
     "cut-turns-that-follow-a-checkpoint": ("store/src/tables/background.rs", "(..covered.turns)", "(..)"),
     "replay-overlapping-calls-in-any-order": (
-        "node/src/shard/execution/actor.rs",
+        "node/src/shard/execution/actor/restoring.rs",
         "|background| &background.turns)",
         "|background| &background.turns[..0])",
     ),
@@ -229,7 +229,7 @@ AHEAD_BUGS = {
         "marks.program == Some(own)",
         "marks.program.is_some()",
     ),
-    "call-another-program-unsaved": ("node/src/shard/execution/actor.rs", "(is_from_ahead && ", "(false && "),
+    "call-another-program-unsaved": ("node/src/shard/execution/actor/mod.rs", "(is_from_ahead && ", "(false && "),
     "close-an-entry-without-its-provisional-blobs": (
         "node/src/shard/log/provisional.rs",
         "shard, blobs.into_keys());",
@@ -251,13 +251,17 @@ GATE_BUGS = {
     "submit-ahead-of-a-cut": ("session/src/lead.rs", " && !self.is_gated()", ""),
     "take-an-older-engine-for-this-one": (
         "node/src/shard/sessions/requests/checkpoints.rs",
-        "self.executor.older_engines.insert(id.session);",
+        "self.executor.workers.set_older_engine(id.session, true);",
         "",
     ),
     "believe-any-hint": ("node/src/shard/sessions/hints.rs", " && Digest::of(bytes) == digest", ""),
     "show-a-hint-at-once": ("session/src/hints.rs", "self.note_ahead_to(number);", ""),
     "hint-to-an-exposed-worker": ("session/src/hints.rs", " && self.runs_behind_gate()", ""),
-    "call-a-worker-with-no-gate-unsaved": ("node/src/shard/execution/actor.rs", "if has_no_gate && ", "if false && "),
+    "call-a-worker-with-no-gate-unsaved": (
+        "node/src/shard/execution/actor/mod.rs",
+        "if has_no_gate && ",
+        "if false && ",
+    ),
 }
 DISK_BUGS = {
     "break-a-result-whose-rerun-fails": (

@@ -156,11 +156,11 @@ impl Inspection<'_> {
 
     fn state_of(&self, spec: &Spec) -> State {
         let instance = spec.callee().and_then(|actor| self.executor.instances.get(&actor.task));
-        let ahead = instance.and_then(|instance| self.shard_log.tables().step(*instance.in_flight.front()?));
+        let ahead = instance.and_then(|instance| self.shard_log.tables().step(*instance.in_flight().front()?));
         let ahead = ahead.map(|step| step.spec.id).filter(|id| *id != spec.id);
         let overlaps = instance.is_some_and(|instance| instance.allows_overlap());
         if let Some(attempt) = self.executor.attempts.get(&spec.id).filter(|_| ahead.is_none() || overlaps) {
-            let for_us = (self.now - attempt.started_at).as_micros() as u64;
+            let for_us = (self.now - attempt.started_at()).as_micros() as u64;
             let awaited = self.reads.awaited_by(self.shard_log, attempt.session, spec.id);
             return awaited.map_or(State::Running { for_us }, |on| State::Blocked { on, for_us });
         }
@@ -215,9 +215,9 @@ impl Inspection<'_> {
         } else if self.suspension.is_suspended(id) {
             report.state = State::Suspended;
         } else if let Some(instance) = self.executor.instances.get(&id) {
-            let running = instance.in_flight.front().and_then(|step| tables.step(*step));
+            let running = instance.in_flight().front().and_then(|step| tables.step(*step));
             let attempt = running.and_then(|step| self.executor.attempts.get(&step.spec.id));
-            instance.vitals.describe(self.now, attempt.map(|attempt| attempt.started_at), &mut vitals);
+            instance.vitals.describe(self.now, attempt.map(|attempt| attempt.started_at()), &mut vitals);
             report.state = match running {
                 _ if instance.is_restoring() || running.is_some_and(|step| step.progress != Progress::Open) => {
                     State::Replaying { left: instance.vitals.left_to_replay() }

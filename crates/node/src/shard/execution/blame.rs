@@ -68,9 +68,9 @@ impl Death {
     }
 
     pub fn in_task(self, attempt: &Attempt) -> Option<Crash> {
-        let during = During::Steps(vec![(0, attempt.outputs)]);
-        let has_begun = self.is_own_doing || !attempt.is_pending || attempt.is_unannounced;
-        has_begun.then_some(Crash { is_own_doing: self.is_own_doing && !attempt.keeps_inputs, during })
+        let during = During::Steps(vec![(0, attempt.outputs())]);
+        let has_begun = self.is_own_doing || !attempt.is_pending() || attempt.is_unannounced();
+        has_begun.then_some(Crash { is_own_doing: self.is_own_doing && !attempt.keeps_inputs(), during })
     }
 
     pub fn in_actor(
@@ -81,21 +81,21 @@ impl Death {
     ) -> Option<Crash> {
         let culprit = self.culprit.and_then(|culprit| attempts.get(&culprit)).filter(|_| !instance.is_restoring());
         let may_be_running = |attempt: &&Attempt| match instance.allows_overlap() {
-            true => !instance.is_restoring() && !attempt.is_pending,
-            false => instance.running() == Some(attempt.step) && (self.is_own_doing || !attempt.is_pending),
+            true => !instance.is_restoring() && !attempt.is_pending(),
+            false => instance.running() == Some(attempt.step) && (self.is_own_doing || !attempt.is_pending()),
         };
         let running: Vec<_> = match culprit.filter(|_| instance.allows_overlap()) {
             Some(culprit) => vec![*culprit],
             None => attempts.values().copied().filter(may_be_running).collect(),
         };
         let open = running.iter().filter(|attempt| work_item.is_open(attempt.step.index));
-        let open: Vec<_> = open.map(|attempt| (attempt.step.index, attempt.outputs)).collect();
+        let open: Vec<_> = open.map(|attempt| (attempt.step.index, attempt.outputs())).collect();
         let during = match open.is_empty() {
             false => During::Steps(open),
             true if instance.is_restoring() || !running.is_empty() => During::Recovery,
             true => During::Rest,
         };
-        let is_own_doing = self.is_own_doing && !running.iter().any(|attempt| attempt.keeps_inputs);
+        let is_own_doing = self.is_own_doing && !running.iter().any(|attempt| attempt.keeps_inputs());
         self.has_begun.then_some(Crash { is_own_doing, during })
     }
 }
@@ -112,10 +112,10 @@ impl Blame {
     pub fn new(attempts: BTreeMap<TaskId, &Attempt>, death: Death) -> Self {
         let mut suspects = Vec::new();
         for (task, attempt) in &attempts {
-            let may_be_unread = attempt.is_unannounced && death.is_behind && !death.is_own_doing;
-            if may_be_unread || (!attempt.followers.is_empty() && death.culprit != Some(*task)) {
+            let may_be_unread = attempt.is_unannounced() && death.is_behind && !death.is_own_doing;
+            if may_be_unread || (!attempt.followers().is_empty() && death.culprit != Some(*task)) {
                 suspects.push(*task);
-                suspects.extend(&attempt.followers);
+                suspects.extend(attempt.followers());
             }
         }
         Blame { running: attempts.into_keys().collect(), suspects }

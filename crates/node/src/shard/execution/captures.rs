@@ -72,14 +72,9 @@ pub(crate) fn advance(
     let task = shard_log.tables().step(step).map(|step| step.spec.id);
     if let Some(attempt) = executor.attempt(worker, task).filter(|_| covered.is_some()) {
         attempt.forget_history();
-        attempt.outputs = 0;
     }
     if let Some(instance) = executor.host_on(worker) {
-        instance.vitals.note_capture(at);
-        instance.schedule.note_cut(step.index);
-        if covered.is_none() && instance.schedule.spoilt_before.is_none() {
-            (instance.schedule.takes_images, instance.reminders) = (true, 0);
-        }
+        instance.note_capture(at, step.index, covered.is_none());
     }
 }
 
@@ -141,7 +136,7 @@ pub(crate) fn handle_restored(
     worker: SessionId,
 ) {
     if let Some(instance) = executor.host_on(worker) {
-        let (actor, is_from_cut) = (instance.work_item, instance.end_restoring() && instance.is_from_cut);
+        let (actor, is_from_cut) = (instance.work_item, instance.end_restoring());
         if is_from_cut && !cuts::resume_actor(cx, shard_log, executor, actor) {
             return interruptions.silence(worker);
         }

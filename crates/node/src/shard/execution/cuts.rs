@@ -35,7 +35,7 @@ fn has_caught_up(executor: &Executor, work_item: &WorkItem, is_behind: impl Fn(&
     let steps: Vec<_> = match executor.instances.get(&work_item.spec().id) {
         Some(instance) if !instance.has_caught_up(work_item) => return false,
         Some(instance) => {
-            instance.in_flight.iter().filter_map(|sent| Some(work_item.step(sent.index)?.spec.id)).collect()
+            instance.in_flight().iter().filter_map(|sent| Some(work_item.step(sent.index)?.spec.id)).collect()
         }
         None => vec![work_item.spec().id],
     };
@@ -93,11 +93,12 @@ pub(crate) fn record(
     let Some(work_item) = work_item else { return cx.reply(worker, Reply::Cut { is_kept: false }) };
     // One that has no attempt had failed before the process was restored.
     let mut attempts = begun.iter().filter_map(|step| executor.attempts.get(step)).filter(|it| it.session == worker);
-    let place =
-        |it: &Attempt| work_item.is_open(it.step.index).then_some(Begun { index: it.step.index, outputs: it.outputs });
+    let place = |it: &Attempt| {
+        work_item.is_open(it.step.index).then_some(Begun { index: it.step.index, outputs: it.outputs() })
+    };
     let begun: Option<Vec<_>> = attempts.clone().map(place).collect();
     // Its requests may have had the last items to be repeated.
-    let may_keep = may_keep && attempts.all(|attempt| attempt.items >= work_item.yielded(attempt.step.index));
+    let may_keep = may_keep && attempts.all(|attempt| attempt.items() >= work_item.yielded(attempt.step.index));
     // A replay that has yet to be sent one of the reserve's calls cannot know that it will not need that.
     let may_keep = may_keep && !(is_base && begun.as_ref().is_some_and(|begun| work_item.is_reserve_ahead_of(begun)));
     let fits = |begun: &Vec<_>| {
@@ -240,7 +241,7 @@ pub(super) fn resume_actor(cx: &mut Context, shard_log: &ShardLog, executor: &mu
         let mut attempt = Attempt::new(shard_log, id, instance.session, cx.now);
         attempt.go_on_from_cut(outputs, work_item.yielded(index));
         executor.attempts.insert(step.spec.id, attempt);
-        instance.in_flight.push_back(id);
+        instance.resume_call(id);
     }
     true
 }

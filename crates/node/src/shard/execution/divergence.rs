@@ -91,6 +91,60 @@ enum Now {
     Called(String),
 }
 
+/// What has come to light of how an attempt differs from earlier ones.
+#[derive(Default)]
+pub(crate) struct AttemptFindings {
+    /// Its driver has been told that it differs.
+    has_warned: bool,
+    /// It has read what no log has.
+    has_read_afresh: bool,
+    /// It has made a traceback whose text, in an earlier release, it cannot repeat.
+    has_other_lines: bool,
+    /// Its process is not to be heard any more, since it may have been given a wrong reply, or would be.
+    must_end: bool,
+}
+
+impl AttemptFindings {
+    pub fn has_warned(&self) -> bool {
+        self.has_warned
+    }
+
+    pub fn has_other_lines(&self) -> bool {
+        self.has_other_lines
+    }
+
+    pub fn note_read_afresh(&mut self) {
+        self.has_read_afresh = true;
+    }
+}
+
+/// The same for all of an actor's replay.
+#[derive(Default)]
+pub(crate) struct ActorFindings {
+    /// A finished call has differed, and the actor goes on all the same.
+    has_warned: bool,
+    /// The worker has said that its replay may not take effect in the first run's order.
+    is_unsure: bool,
+    /// The release that began its history did not record all that it has read.
+    lacks_inputs: bool,
+    /// The actor is to go on from its last cut.
+    must_end: bool,
+}
+
+impl ActorFindings {
+    pub fn note_unsure(&mut self) {
+        self.is_unsure = true;
+    }
+
+    pub fn must_end(&self) -> bool {
+        self.must_end
+    }
+
+    pub fn end(&mut self) {
+        self.must_end = true;
+    }
+}
+
 /// An attempt, and what it takes to act on its differences.
 pub(crate) struct Replay<'a> {
     pub attempt: &'a mut Attempt,
@@ -99,13 +153,20 @@ pub(crate) struct Replay<'a> {
 }
 
 impl Replay<'_> {
+    /// Whether the attempt's process is not to be heard any more.
+    pub fn must_end(&self) -> bool {
+        self.attempt.findings.must_end
+    }
+
     /// `None` if the request has ended the work item or the attempt.
     pub fn consult(&mut self, cx: &mut Context, shard_log: &mut ShardLog, question: Question) -> Option<Verdict> {
         let id = self.attempt.step;
         let (work_item, step) = shard_log.tables().work_item(id.work_item).zip(shard_log.tables().step(id))?;
-        self.attempt.calls += usize::from(question.asks.is_call());
+        if question.asks.is_call() {
+            self.attempt.note_call();
+        }
         let answer = self.attempt.recall(step, question.input_stream, question.digest);
-        if answer.is_some() || self.attempt.must_end {
+        if answer.is_some() || self.attempt.findings.must_end {
             return answer.map(Verdict::Known);
         }
         if step.spec.deterministic {
@@ -129,7 +190,7 @@ impl Replay<'_> {
             && must_be_exact(step)
             && self.attempt.owes_call_like(step, spec)
         {
-            self.attempt.must_end = id.index > 0;
+            self.attempt.findings.must_end = id.index > 0;
             fail_as_crashed(cx, shard_log, id);
             return None;
         }
@@ -149,10 +210,10 @@ impl Replay<'_> {
         // Code that has found its marker means to make other calls. Any that it leaves out are reported at its end.
         let alike = if step.has_seen_marker() { None } else { self.attempt.recall_alike(step, question) };
         if let (Some(_), Asks::Submission(spec)) = (&alike, question.asks) {
-            if !self.attempt.has_warned {
+            if !self.attempt.findings.has_warned {
                 cx.reply(self.attempt.session, Reply::Differed);
             }
-            self.judge(cx, shard_log, &Difference::Values { number: self.attempt.calls, callee: spec.label.clone() });
+            self.judge(cx, shard_log, &Difference::Values { number: self.attempt.calls(), callee: spec.label.clone() });
         }
         let step = shard_log.tables().step(id)?;
         Some(alike.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
@@ -169,7 +230,7 @@ impl Replay<'_> {
         if !self.has_warned(step) {
             self.judge(cx, shard_log, &self.difference_at(step, question));
         }
-        let step = shard_log.tables().step(self.attempt.step).filter(|_| !self.attempt.must_end)?;
+        let step = shard_log.tables().step(self.attempt.step).filter(|_| !self.attempt.findings.must_end)?;
         let answer = self.attempt.stand_in(step, question);
         Some(answer.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
@@ -192,7 +253,7 @@ impl Replay<'_> {
                 self.respond(cx, shard_log, &omission, response);
             }
         }
-        !self.attempt.must_end
+        !self.attempt.findings.must_end
     }
 
     /// The replay of a call that has been answered is over, and this is the digest of its results.
@@ -213,9 +274,9 @@ impl Replay<'_> {
             self.judge(cx, shard_log, &Difference::Reported(reason));
             return;
         }
-        self.attempt.has_other_lines = true;
+        self.attempt.findings.has_other_lines = true;
         if let Some(instance) = &mut self.instance {
-            instance.lacks_inputs = true;
+            instance.findings.lacks_inputs = true;
         }
     }
 
@@ -237,12 +298,12 @@ impl Replay<'_> {
     }
 
     fn crosses_inexact(&self, step: &Step) -> bool {
-        self.attempt.is_after_inexact && !is_meant_to_differ(step)
+        self.attempt.replays_inexact_history() && !is_meant_to_differ(step)
     }
 
     /// Whether it is known to rest on something that the first run did not.
     fn would_mix(&self, step: &Step) -> bool {
-        (self.attempt.has_read_afresh && !is_meant_to_differ(step)) || self.crosses_inexact(step)
+        (self.attempt.findings.has_read_afresh && !is_meant_to_differ(step)) || self.crosses_inexact(step)
     }
 
     /// A generator has not repeated its saved items. Returns false if its stream is to end there.
@@ -258,15 +319,15 @@ impl Replay<'_> {
 
     /// The replay has differed. Returns whether it ends here, since the cause may be what other tasks left in its worker.
     pub fn tries_cold_worker(&mut self) -> bool {
-        let tries = self.attempt.is_warm && self.attempt.replaying;
-        self.attempt.must_end |= tries;
+        let tries = self.attempt.is_warm() && self.attempt.is_replaying();
+        self.attempt.findings.must_end |= tries;
         tries
     }
 
     /// The replay has differed. Returns whether it ends here, and the work item goes on from its last cut.
     pub fn turns_to_reserve(&mut self, cx: &mut Context, shard_log: &mut ShardLog) -> bool {
         let turns = cuts::turn_to_reserve(cx, shard_log, self.attempt.step.work_item);
-        self.attempt.must_end |= turns;
+        self.attempt.findings.must_end |= turns;
         turns
     }
 
@@ -277,7 +338,7 @@ impl Replay<'_> {
             Progress::Finished(sealed) => sealed != digest || self.attempt.owes_calls(step),
             _ => self.attempt.unrepeated(step).any(|event| matches!(event.answer, Answer::Made(_))),
         };
-        self.attempt.replaying && tables.cancellation(id).is_none() && tables.step(id).is_some_and(differs)
+        self.attempt.is_replaying() && tables.cancellation(id).is_none() && tables.step(id).is_some_and(differs)
     }
 
     fn response(&self, shard_log: &ShardLog, difference: &Difference) -> Response {
@@ -294,7 +355,8 @@ impl Replay<'_> {
         } else if let Some(chosen) = chosen {
             return if chosen == OnDivergence::Fail { Response::FailWorkItem } else { Response::GoOn };
         }
-        let lacks_inputs = self.attempt.has_other_lines || self.instance.as_ref().is_some_and(|it| it.lacks_inputs);
+        let lacks_inputs =
+            self.attempt.findings.has_other_lines || self.instance.as_ref().is_some_and(|it| it.findings.lacks_inputs);
         let is_reported = matches!(difference, Difference::Reported(_));
         let is_alone = work_item.actor.is_none() || (id.index > 0 && work_item.has_one_thread());
         if !is_alone && is_excused_actor(work_item) {
@@ -318,8 +380,9 @@ impl Replay<'_> {
     }
 
     fn has_warned(&self, step: &Step) -> bool {
-        self.attempt.has_warned
-            || (step.progress != Progress::Open && self.instance.as_ref().is_some_and(|instance| instance.warned))
+        self.attempt.findings.has_warned
+            || (step.progress != Progress::Open
+                && self.instance.as_ref().is_some_and(|instance| instance.findings.has_warned))
     }
 
     fn difference_at(&self, step: &Step, Question { input_stream, asks, .. }: Question) -> Difference {
@@ -335,7 +398,7 @@ impl Replay<'_> {
             Asks::Put => Now::Put,
             Asks::Submission(spec) => Now::Called(spec.label.clone()),
         };
-        Difference::Request { number: self.attempt.calls + usize::from(!asks.is_call()), now, before }
+        Difference::Request { number: self.attempt.calls() + usize::from(!asks.is_call()), now, before }
     }
 
     fn omission(&self, step: &Step) -> Option<Difference> {
@@ -355,7 +418,7 @@ impl Replay<'_> {
         else {
             return;
         };
-        let is_unsure = self.instance.as_ref().is_some_and(|instance| instance.is_unsure);
+        let is_unsure = self.instance.as_ref().is_some_and(|instance| instance.findings.is_unsure);
         let failure = match (response, &work_item.actor) {
             (Response::GoOn, _) if self.has_warned(step) => return,
             (Response::GoOn, _) => None,
@@ -374,10 +437,10 @@ impl Replay<'_> {
             }
         };
         let text = failure.as_ref().map_or_else(|| going_on(work_item, step, difference), Failure::to_string);
-        self.attempt.must_end |= failure.is_some() && step.progress == Progress::Open;
-        self.attempt.has_warned = true;
+        self.attempt.findings.must_end |= failure.is_some() && step.progress == Progress::Open;
+        self.attempt.findings.has_warned = true;
         if let Some(instance) = &mut self.instance {
-            instance.warned |= failure.is_none() && step.progress != Progress::Open;
+            instance.findings.has_warned |= failure.is_none() && step.progress != Progress::Open;
         }
         // An actor may have outlived the program that made it, and be serving others.
         let drivers = work_item
@@ -421,7 +484,7 @@ pub(crate) fn judge_background(
     difference: &str,
 ) -> bool {
     if cuts::turn_to_reserve(cx, shard_log, instance.work_item) {
-        instance.must_end = true;
+        instance.findings.end();
         return false;
     }
     let Some((work_item, actor)) = shard_log

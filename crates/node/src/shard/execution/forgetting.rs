@@ -40,12 +40,13 @@ impl EarlierChanges {
     pub fn add(&mut self, shard_log: &ShardLog, attempt: &Attempt, is_own_doing: bool) -> Changes {
         self.0.retain(|(id, index), _| shard_log.tables().work_item(*id).is_some_and(|it| it.is_open(*index)));
         let (all, appends) = self.0.entry((attempt.step.work_item, attempt.step.index)).or_default();
+        let (changes, last_appends) = attempt.changes();
         if is_own_doing {
-            appends.extend(&attempt.last_appends);
+            appends.extend(last_appends);
         }
-        all.has_any |= attempt.changes.has_any;
-        all.outputs = all.outputs.max(attempt.changes.outputs);
-        all.is_resumable |= attempt.changes.is_resumable;
+        all.has_any |= changes.has_any;
+        all.outputs = all.outputs.max(changes.outputs);
+        all.is_resumable |= changes.is_resumable;
         *all
     }
 

@@ -58,7 +58,7 @@ impl Whereabouts {
     fn of(Executor { attempts, .. }: &Executor, task: TaskId) -> Self {
         match attempts.get(&task) {
             Some(attempt) => Whereabouts::Sent(attempt.session),
-            None if attempts.values().any(|attempt| attempt.followers.contains(&task)) => Whereabouts::Bundled,
+            None if attempts.values().any(|attempt| attempt.followers().contains(&task)) => Whereabouts::Bundled,
             None => Whereabouts::Queued,
         }
     }
@@ -71,7 +71,7 @@ fn is_owed(work_item: &WorkItem, index: u64, attempt: Option<&Attempt>) -> bool 
         return false;
     };
     let is_behind = |it: &Attempt| {
-        it.is_pending || it.items < work_item.yielded(index) || (step.has_submitted() && it.outputs == 0)
+        it.is_pending() || it.items() < work_item.yielded(index) || (step.has_submitted() && it.outputs() == 0)
     };
     work_item.has_shown(index) && attempt.is_none_or(is_behind)
 }
@@ -81,7 +81,7 @@ fn is_away(work_item: &WorkItem, attempt: Option<&Attempt>, executor: &Executor)
     let has_run = work_item.has_shown(0)
         || work_item.has_chain()
         || work_item.step(0).is_some_and(|step| !step.inputs.is_empty());
-    let is_behind = |it: &Attempt| it.is_pending || it.is_behind_history(work_item);
+    let is_behind = |it: &Attempt| it.is_pending() || it.is_behind_history(work_item);
     has_run && attempt.is_none_or(is_behind) && !executor.is_returning(work_item.spec().id)
 }
 
@@ -113,11 +113,11 @@ impl Comeback {
         let mut due = self.until;
         // It is told the ID of a repeated call only once the log is replicated.
         let is_back = |it: &&Attempt| {
-            !it.is_pending && !it.is_behind_history(work_item) && shard_log.has_reached(Mark::Replicated, it.began)
+            !it.is_pending() && !it.is_behind_history(work_item) && shard_log.has_reached(Mark::Replicated, it.began())
         };
         if let Some(attempt) = attempt.filter(is_back) {
             let limit = *self.caught_up_at.get_or_insert(now) + BLOCKED_GRACE;
-            self.free_since = (attempt.blocked == 0).then(|| self.free_since.unwrap_or(now));
+            self.free_since = (!attempt.loan.is_blocked()).then(|| self.free_since.unwrap_or(now));
             due = self.free_since.map_or(limit, |since| since.min(limit) + GRACE);
         }
         (now < due).then_some(due.min(now + GRACE))
@@ -259,14 +259,14 @@ impl Interruptions {
                     Some(_) => {}
                     None => {
                         let has_passed_it =
-                            executor.instances.get(&step.work_item).filter(|it| it.next > Some(step.index));
+                            executor.instances.get(&step.work_item).filter(|it| it.next() > Some(step.index));
                         doomed = doomed.or(has_passed_it.map(|instance| instance.session));
                     }
                 }
                 return true;
             }
             if shard_log.tables().work_item(step.work_item).is_some_and(WorkItem::is_unsure_link) {
-                let hangs_at = executor.attempts.get(&cancel.task).map(|attempt| attempt.started_at + HANG_TIMEOUT);
+                let hangs_at = executor.attempts.get(&cancel.task).map(|attempt| attempt.started_at() + HANG_TIMEOUT);
                 if hangs_at.is_none_or(|at| cx.now < at) {
                     self.look_at = earliest([self.look_at, hangs_at.or(Some(cx.now + HANG_TIMEOUT))]);
                     return true;

@@ -74,10 +74,10 @@ fn waiting<'a>(shard_log: &'a ShardLog, executor: &Executor, id: StepId) -> Opti
     let step = tables.step(id).filter(|step| step.progress == Progress::Open)?;
     let is_waiting = match executor.instances.get(&id.work_item) {
         None => id.index == 0 && !executor.worker_pool.has_started(id.work_item),
-        Some(instance) => match instance.in_flight.front() {
+        Some(instance) => match instance.in_flight().front() {
             Some(running) => running.index < id.index,
             None => {
-                let next = tables.step(StepId { index: instance.next?, ..id })?;
+                let next = tables.step(StepId { index: instance.next()?, ..id })?;
                 !next.spec.needs.iter().any(|need| tables.objects().is_pending(*need))
             }
         },

@@ -24,14 +24,14 @@ pub(crate) fn admit(
 ) -> bool {
     let Some(attempt) = executor.attempts.get_mut(&task) else { return true };
     let Some(instance) = executor.instances.get_mut(&attempt.step.work_item) else { return true };
-    attempt.blob_owners.extend(values.iter().filter_map(Value::blob).map(|blob| blob.id.owner()));
+    attempt.note_given(values);
     let lost = objects.iter().zip(values).filter(|(_, value)| matches!(value.body, Body::Failure(Failure::Lost)));
     let lost = Vec::from_iter(lost.map(|(object, _)| *object));
     let tables = shard_log.tables();
     let Some(step) = lost.first().and_then(|_| tables.step(attempt.step)) else { return true };
     instance.handle_loss();
 
-    let (input_stream, digest) = (attempt.input_stream, Digest(xxh3_128(&codec::encode(&lost)).to_le_bytes()));
+    let (input_stream, digest) = (attempt.input_stream(), Digest(xxh3_128(&codec::encode(&lost)).to_le_bytes()));
     if attempt.recall(step, input_stream, digest).is_some() {
         attempt.news_of_catching_up(step).into_iter().for_each(|news| cx.reply(attempt.session, news));
         return true;
@@ -45,7 +45,7 @@ pub(crate) fn admit(
     }
     // A replay would take this loss for that of an earlier read, which this node's cache may have answered.
     let mut blobs = lost.iter().filter_map(|object| tables.objects().value(*object)?.0.blob());
-    if !blobs.any(|blob| attempt.blob_owners.contains(&blob.id.owner()))
+    if !blobs.any(|blob| attempt.has_blob_of(blob.id.owner()))
         && let Verdict::New(by) = attempt.admit(step, Question { input_stream, digest, site: None, asks: Asks::Wait })
     {
         shard_log.commit(cx, Record::Choose { by, ready: Vec::new() });

@@ -137,13 +137,13 @@ pub(super) fn holds_back(now: Time, shard_log: &ShardLog, executor: &mut Executo
         return false;
     };
     let is_rival =
-        |attempt: &&Attempt| attempt.depth >= work_item.depth && limit.covers(shard_log, attempt.step.work_item);
+        |attempt: &&Attempt| attempt.loan.depth() >= work_item.depth && limit.covers(shard_log, attempt.step.work_item);
     let (mut blocked, mut taken) =
         (Map::default(), executor.workers.restoring_tasks().filter(|(_, it)| limit.covers(shard_log, *it)).count());
     for attempt in executor.attempts.values().filter(is_rival) {
-        let earlier = limit.blocked.get(&attempt.step.work_item).filter(|(_, outputs)| *outputs == attempt.outputs);
-        let since = earlier.filter(|_| attempt.blocked > 0).map_or(now, |(since, _)| *since);
-        blocked.extend((attempt.blocked > 0).then_some((attempt.step.work_item, (since, attempt.outputs))));
+        let earlier = limit.blocked.get(&attempt.step.work_item).filter(|(_, outputs)| *outputs == attempt.outputs());
+        let since = earlier.filter(|_| attempt.loan.is_blocked()).map_or(now, |(since, _)| *since);
+        blocked.extend((attempt.loan.is_blocked()).then_some((attempt.step.work_item, (since, attempt.outputs()))));
         taken += usize::from(now - since < BLOCKED_TIMEOUT);
     }
     limit.blocked = blocked;
@@ -194,7 +194,7 @@ pub(super) fn handle(
     }
     let index = work_item.indices().find(|index| work_item.is_open(*index) && work_item.unwinding(*index).is_none());
     let Some((index, step)) = index.and_then(|index| Some((index, work_item.step(index)?))) else { return false };
-    let outputs = executor.attempts.get(&step.spec.id).map_or(0, |attempt| attempt.outputs);
+    let outputs = executor.attempts.get(&step.spec.id).map_or(0, |attempt| attempt.outputs());
 
     let all = &mut executor.memory_kills.series;
     all.retain(|work_item, _| shard_log.tables().work_item(*work_item).is_some());

@@ -29,7 +29,7 @@ mod vitals;
 mod worker_pool;
 
 pub(crate) use self::actor::ActorInstance;
-pub(crate) use self::attempt::{Attempt, Verdict, Waking};
+pub(crate) use self::attempt::{Attempt, Verdict};
 pub(crate) use self::checkpoints::retained_logs;
 pub(crate) use self::divergence::{Asks, Question, judge_background};
 pub(crate) use self::executor::Executor;

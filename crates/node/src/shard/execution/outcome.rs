@@ -20,8 +20,8 @@ pub(super) fn record(cx: &mut Context, shard_log: &mut ShardLog, mut replay: Rep
         let has_failed = finish.results.iter().any(|result| result.is_error);
         cx.event_buffer.programs.note_end(cx.now, &step.spec, finish.took_us, has_failed);
     }
-    if attempt.is_timed {
-        cx.event_buffer.totals.overhead.note(cx.now - (attempt.started_at + took));
+    if let Some(overhead) = attempt.overhead(cx.now, took) {
+        cx.event_buffer.totals.overhead.note(overhead);
     }
     if let Some(instance) = &mut replay.instance {
         instance.vitals.note_step(cx, work_item, finish.took_us, is_new);
@@ -42,7 +42,7 @@ pub(super) fn record(cx: &mut Context, shard_log: &mut ShardLog, mut replay: Rep
                 work_item.actor.as_ref().map(|actor| actor.died(divergence.to_string())).unwrap_or(divergence);
             return shard_log.commit(cx, Record::Fail { work_item: id.work_item, failure });
         }
-    } else if attempt.replaying && !is_cancelled() {
+    } else if attempt.is_replaying() && !is_cancelled() {
         replay.finish(cx, shard_log, finish.digest);
         if shard_log.tables().work_item(id.work_item).is_none() {
             return;

@@ -61,12 +61,12 @@ pub(super) fn note_dropped(
     };
     let may_be_running = |sent: &StepId| instance.allows_overlap() || instance.running() == Some(*sent);
     let calls = instance
-        .in_flight
+        .in_flight()
         .iter()
         .copied()
         .filter(|it| it.index > 0 && work_item.is_open(it.index) && may_be_running(it));
     let attempt_at = |sent: &StepId| executor.attempts.get(&work_item.step(sent.index)?.spec.id);
-    let calls: Vec<_> = calls.filter(|sent| attempt_at(sent).is_some_and(|it| !it.is_pending)).collect();
+    let calls: Vec<_> = calls.filter(|sent| attempt_at(sent).is_some_and(|it| !it.is_pending())).collect();
     if !calls.is_empty() && work_item.held_before_open_calls(ids) {
         for step in calls {
             shard_log
@@ -108,20 +108,21 @@ fn has_caught_up(executor: &Executor, instance: &ActorInstance, work_item: &Work
         let attempt = work_item.step(sent.index).and_then(|step| executor.attempts.get(&step.spec.id));
         attempt.is_none_or(|attempt| !attempt.is_behind_history(work_item))
     };
-    instance.has_caught_up(work_item) && instance.in_flight.iter().all(is_past)
+    instance.has_caught_up(work_item) && instance.in_flight().iter().all(is_past)
 }
 
 /// Ends the actor's trial, if it has been passed or has taken too long.
 pub(super) fn review_trial(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, actor: TaskId) {
-    let Some(instance) = executor.instances.get(&actor).filter(|instance| instance.trial.is_some()) else { return };
+    let Some(instance) = executor.instances.get(&actor).filter(|instance| instance.is_on_trial()) else { return };
     let is_passed =
         shard_log.tables().work_item(actor).is_none_or(|work_item| has_caught_up(executor, instance, work_item));
     let instance = executor.instances.get_mut(&actor).expect("it was just found");
     instance.trial.take_if(|_| is_passed);
     let is_starting =
-        instance.is_restoring() || instance.stalled || instance.running().is_none_or(|step| step.index == 0);
-    let Some(trial) = instance.trial.as_mut().filter(|_| !instance.must_end) else { return };
-    if std::mem::replace(&mut trial.outputs, instance.outputs) != instance.outputs || is_starting {
+        instance.is_restoring() || instance.is_stalled() || instance.running().is_none_or(|step| step.index == 0);
+    let outputs = instance.outputs();
+    let Some(trial) = instance.trial.as_mut().filter(|_| !instance.findings.must_end()) else { return };
+    if std::mem::replace(&mut trial.outputs, outputs) != outputs || is_starting {
         trial.fails_at = cx.now + TRIAL_TIMEOUT;
     }
     if cx.now < trial.fails_at {
@@ -130,14 +131,14 @@ pub(super) fn review_trial(cx: &mut Context, shard_log: &mut ShardLog, executor:
             executor.alarms.insert((trial.looks_at, actor));
         }
     } else if cuts::turn_to_reserve(cx, shard_log, actor) {
-        instance.must_end = true;
+        instance.findings.end();
         cx.outbox.push(Output::Dismiss(instance.session));
     }
 }
 
 /// The actor's worker is about to show something new. Returns whether that fails a trial, so that it must not be heard.
 pub(crate) fn fails_trial(cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor, actor: TaskId) -> bool {
-    let instance = executor.instances.get(&actor).filter(|instance| instance.trial.is_some());
+    let instance = executor.instances.get(&actor).filter(|instance| instance.is_on_trial());
     instance.is_some_and(|instance| {
         shard_log.tables().work_item(actor).is_some_and(|work_item| !has_caught_up(executor, instance, work_item))
     }) && cuts::turn_to_reserve(cx, shard_log, actor)
@@ -146,12 +147,12 @@ pub(crate) fn fails_trial(cx: &mut Context, shard_log: &mut ShardLog, executor: 
 /// A task is about to make a new call. If it is cancelled and owes others, those were made as it cleaned up, and this
 /// attempt has passed the place where that one was interrupted. Returns whether it has been ended for that.
 pub(crate) fn ends_stray_task(cx: &mut Context, shard_log: &mut ShardLog, executor: &Executor, id: StepId) -> bool {
-    let Some(attempt) = executor.attempts.get(&id.work_item).filter(|it| it.replaying && it.step == id) else {
+    let Some(attempt) = executor.attempts.get(&id.work_item).filter(|it| it.is_replaying() && it.step == id) else {
         return false;
     };
     let step = shard_log.tables().cancellation(id).and_then(|_| shard_log.tables().step(id));
     let owes =
-        |step: &&Step| attempt.unrepeated(step).any(|it| it.is_call() && it.input_stream == attempt.input_stream);
+        |step: &&Step| attempt.unrepeated(step).any(|it| it.is_call() && it.input_stream == attempt.input_stream());
     let Some(function) = step.filter(owes).map(|step| step.spec.label.clone()) else { return false };
     shard_log.commit(cx, Record::Skip { step: id, failure: Failure::Cancelled { function } });
     true

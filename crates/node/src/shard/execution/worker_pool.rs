@@ -1,7 +1,7 @@
 //! Gives work items the node's resources, and then worker processes, and takes both back.
 
 use upwell_protocol::{GroupId, Map, Resources, SessionId, TaskId, Tenant, Time, UNIT, Variables, earliest};
-use upwell_scheduler::{Local, Pool};
+use upwell_scheduler::{Local, Pool, Spell};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::attempt::Attempt;
@@ -28,6 +28,46 @@ pub(super) fn keeps_resources(shard_log: &ShardLog, id: TaskId) -> bool {
         let holds_more = task.spec().group().is_some() || !task.demand().resources.other.is_empty();
         holds_more && task.step(0).is_some_and(|step| step.has_run())
     })
+}
+
+/// What an attempt has done with its CPU while it waits for other work.
+#[derive(Default)]
+pub(crate) struct CpuLoan {
+    /// How many of its reads are waiting for other work.
+    blocked_reads: u32,
+    /// The latest in which there were any.
+    spell: Spell,
+    /// How many tasks lie between its driver and it.
+    depth: u16,
+    /// The last work item that was started on its CPU while it polled.
+    borrower: Option<TaskId>,
+}
+
+impl CpuLoan {
+    pub fn at_depth(depth: u16) -> Self {
+        CpuLoan { depth, ..CpuLoan::default() }
+    }
+
+    pub fn depth(&self) -> u16 {
+        self.depth
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.blocked_reads > 0
+    }
+
+    /// Returns whether the read is the first that waits.
+    pub fn block(&mut self) -> bool {
+        self.blocked_reads += 1;
+        self.blocked_reads == 1
+    }
+
+    /// Returns whether the read was the last that waited.
+    pub fn unblock(&mut self) -> bool {
+        let was_last = self.blocked_reads == 1;
+        self.blocked_reads = self.blocked_reads.saturating_sub(1);
+        was_last
+    }
 }
 
 impl WorkerPool {
@@ -92,14 +132,14 @@ impl WorkerPool {
 
     /// A task that has looked for a value in vain lends its CPU to one job at a time, which is to be staffed.
     pub fn lend_to_next(&mut self, now: Time, shard_log: &ShardLog, poller: &mut Attempt) {
-        if poller.blocked > 0 || poller.borrower.is_some_and(|work_item| self.has_started(work_item)) {
+        if poller.loan.is_blocked() || poller.loan.borrower.is_some_and(|work_item| self.has_started(work_item)) {
             return;
         }
-        if let Some(work_item) = self.local.start_on_loan(now, poller.step.work_item, poller.depth)
+        if let Some(work_item) = self.local.start_on_loan(now, poller.step.work_item, poller.loan.depth)
             && !self.turns_away(shard_log, work_item)
         {
             self.await_worker(work_item);
-            poller.borrower = Some(work_item);
+            poller.loan.borrower = Some(work_item);
         }
     }
 
@@ -201,11 +241,11 @@ impl WorkerPool {
     }
 
     pub fn block(&mut self, attempt: &mut Attempt) {
-        attempt.spell = self.local.block(attempt.step.work_item, attempt.depth);
+        attempt.loan.spell = self.local.block(attempt.step.work_item, attempt.loan.depth);
     }
 
     pub fn unblock(&mut self, attempt: &Attempt) {
-        self.local.unblock(attempt.step.work_item, attempt.spell);
+        self.local.unblock(attempt.step.work_item, attempt.loan.spell);
     }
 
     /// Gives up every work item that has no worker and could run elsewhere.

@@ -108,7 +108,7 @@ impl Rebalancer {
             {
                 return Some((actor, instance.session, to));
             }
-            instance.is_rebalancing = false;
+            instance.set_rebalancing(false);
             executor.alarms.insert((cx.now, actor));
             self.staying.insert(actor, cx.now + RETRY_GAP);
         }
@@ -118,7 +118,7 @@ impl Rebalancer {
     /// One that is ready to move, or will not be.
     fn take_settled(&mut self, now: Time, executor: &Executor) -> Option<(TaskId, (NodeId, Time))> {
         let is_settled = |actor: &TaskId, (_, until): &mut (NodeId, Time)| {
-            let instance = executor.instances.get(actor).filter(|it| it.is_rebalancing && now < *until);
+            let instance = executor.instances.get(actor).filter(|it| it.is_rebalancing() && now < *until);
             instance.is_none_or(|instance| instance.is_leaving() && executor.is_packed(instance))
         };
         self.moving.extract_if(.., is_settled).next()
@@ -191,7 +191,7 @@ impl Rebalancer {
         let until = cx.now + if self.has_been_slow(cx.now) { SLOW_PACKING_TIMEOUT } else { PACKING_TIMEOUT };
         for ((actor, _), to) in actors.zip(places).take(MAX_MOVING.saturating_sub(self.moving.len())) {
             self.moving.insert(actor, (to, until));
-            executor.instances.entry(actor).and_modify(|instance| instance.is_rebalancing = true);
+            executor.instances.entry(actor).and_modify(|instance| instance.set_rebalancing(true));
             executor.alarms.insert((cx.now, actor));
         }
     }

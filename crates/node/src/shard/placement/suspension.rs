@@ -369,7 +369,7 @@ impl Suspension {
             let instance = executor.instances.get_mut(&actor).expect("it was just listed");
             let work_item = tables.work_item(actor).filter(|work_item| tables.may_suspend(work_item));
             let is_parked = work_item.is_some_and(|work_item| tables.is_parked(work_item.spec().driver));
-            let end = |it: &WorkItem| if is_parked { (0, 0) } else { (it.indices().end, instance.submissions) };
+            let end = |it: &WorkItem| if is_parked { (0, 0) } else { (it.indices().end, instance.submissions()) };
             let idle_for = work_item.map(end).map_or(Duration::ZERO, |end| {
                 let since = before.get(&actor).filter(|(earlier, _)| *earlier == end).map_or(now, |(_, since)| *since);
                 self.idle.insert(actor, (end, since));
@@ -379,7 +379,7 @@ impl Suspension {
             let is_due = idle_for >= ACTOR_IDLE || is_parked || recalled_until.is_some();
             let is_overdue =
                 idle_for >= CHECKPOINT_TIMEOUT || recalled_until.is_some_and(|it| it <= now + LENDERS_START);
-            if std::mem::replace(&mut instance.is_suspending, is_due) != is_due {
+            if instance.set_suspending(is_due) {
                 steps.push(Step::Pump(actor));
             } else if is_due
                 && (is_overdue

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use upwell_protocol::{CallerId, Duration, Map, Set, TaskId, Time};
 
 use super::reads::ReadId;
-use crate::shard::execution::{Attempt, Waking};
+use crate::shard::execution::Attempt;
 use crate::shard::log::ShardLog;
 
 /// A task that would be woken by its timeout sooner than this is left as it is.
@@ -40,20 +40,20 @@ impl Eviction {
             return false;
         };
         let (spec, is_behind) = (work_item.spec(), attempt.has_more_to_replay(step));
-        if attempt.waking != Waking::NotEvicted && (attempt.has_warned || attempt.owes_calls(step)) {
+        if attempt.follows_eviction() && (attempt.findings.has_warned() || attempt.owes_calls(step)) {
             self.unrepeatable.insert(spec.driver);
         }
         let holds_only_cores = work_item.demand().resources.other.is_empty() && spec.group().is_none();
         let may_run_again = work_item.actor.is_none()
             && work_item.demand().max_retries > 0
             && spec.stream().is_none()
-            && !attempt.is_warm;
+            && !attempt.is_warm();
         let is_cancelled = shard_log.tables().cancellation(attempt.step).is_some();
         holds_only_cores && may_run_again && !is_behind && !is_cancelled && !self.unrepeatable.contains(&spec.driver)
     }
 
     pub fn add_candidate(&mut self, now: Time, read: ReadId, attempt: &Attempt) {
-        let due = now + (now - attempt.started_at) * WORK_WEIGHT;
+        let due = now + (now - attempt.started_at()) * WORK_WEIGHT;
         self.due.insert(read, due);
         self.candidates.insert((due, read));
     }

@@ -101,7 +101,7 @@ pub(super) fn rule(
     if let Op::Submit { spec, .. } = &request.op
         && handler.reads.is_out_of_room(cx, handler.shard_log, session)
         && matches!(spec.kind, Kind::Task(_) | Kind::Call(_))
-        && handler.executor.attempt(session, request.within).is_none_or(|attempt| !attempt.replaying)
+        && handler.executor.attempt(session, request.within).is_none_or(|attempt| !attempt.is_replaying())
     {
         let free_mb = cx.disks.of(cx.me()).map_or(0, |space| space.free_bytes / 1_000_000);
         let failure = Failure::OutOfDisk { node: cx.me(), size_bytes: spec.args.len() as u64, free_mb };
@@ -119,7 +119,8 @@ pub(super) fn rule(
         caller.short_since = None;
         return Ruling::Serve;
     }
-    let attempt = handler.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.replaying));
+    let attempt =
+        handler.executor.attempt(session, request.within).map(|attempt| (attempt.step, attempt.is_replaying()));
     let (tables, is_replaying) = (handler.shard_log.tables(), attempt.is_some_and(|(_, replaying)| replaying));
     let is_open = attempt.is_none_or(|(step, _)| {
         tables.work_item(step.work_item).is_some_and(|work_item| work_item.is_open(step.index))

@@ -155,7 +155,7 @@ impl Reads {
         let attempt = executor.attempt(id.session, reader.task).filter(|_| is_choice);
         let question = attempt.as_ref().map(|attempt| {
             let digest = digest_of_wait(&objects, count, until_error);
-            Question { input_stream: attempt.input_stream, digest, site: None, asks: Asks::Wait }
+            Question { input_stream: attempt.input_stream(), digest, site: None, asks: Asks::Wait }
         });
         let recalled = attempt.zip(question).and_then(|(attempt, Question { input_stream, digest, .. })| {
             attempt.recall(shard_log.tables().step(attempt.step)?, input_stream, digest)
@@ -581,7 +581,8 @@ fn last_parked(shard_log: &ShardLog, executor: &Executor, reader: Reader) -> Opt
 fn answer_wait(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId, read: &Read) {
     let Kind::Wait { outcome, .. } = &read.kind else { unreachable!("only a wait is answered so") };
     let attempt = executor.attempt(id.session, read.reader.task);
-    let mut lsn = attempt.as_ref().filter(|attempt| attempt.replaying).map(|attempt| attempt.began).unwrap_or_default();
+    let mut lsn =
+        attempt.as_ref().filter(|attempt| attempt.is_replaying()).map(|attempt| attempt.began()).unwrap_or_default();
     let (indices, question) = match outcome {
         Outcome::Replayed(indices) => (indices.clone(), None),
         Outcome::Late { question } => (Vec::new(), *question),

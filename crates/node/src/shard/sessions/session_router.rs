@@ -154,7 +154,7 @@ impl SessionRouter<'_> {
                 .work_item(attempt.step.work_item)
                 .filter(|work_item| work_item.is_open(attempt.step.index));
             work_item
-                .is_some_and(|work_item| has_exited || work_item.is_last_attempt(attempt.step.index, attempt.outputs))
+                .is_some_and(|work_item| has_exited || work_item.is_last_attempt(attempt.step.index, attempt.outputs()))
         });
         let Some((attempt, caller)) = attempt.zip(self.callers.get(session)) else {
             blobs_of(&request).into_iter().for_each(|blob| blob_replicator.let_go(shard_log, blob));

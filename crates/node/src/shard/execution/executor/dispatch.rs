@@ -10,10 +10,8 @@ use upwell_store::tables::{Record, StepId, WorkItem};
 use super::{Assignment, Executor};
 use crate::context::Context;
 use crate::shard::execution::actor::ActorInstance;
-use crate::shard::execution::attempt::{Attempt, Waking};
-use crate::shard::execution::interruptions::FAREWELL_TIMEOUT;
+use crate::shard::execution::attempt::{Attempt, Start};
 use crate::shard::execution::matcher::Matcher;
-use crate::shard::execution::vitals::Vitals;
 use crate::shard::execution::{
     captures, carriers, cuts, dispatch_batch, lateness, lead, losses, memory_kills, unwinding,
 };
@@ -34,7 +32,7 @@ impl Executor {
         }
         self.backoffs.retain(|_, until| *until > cx.now);
         lateness::report(cx, shard_log, self);
-        let count_busy = || self.instances.values().filter(|instance| !instance.in_flight.is_empty()).count();
+        let count_busy = || self.instances.values().filter(|instance| !instance.in_flight().is_empty()).count();
         self.worker_pool.local.poll_crowd(cx.now, count_busy);
         self.grant_favours(cx);
         while let Some(actor) = self.checkpoints.poll(cx.now) {
@@ -59,8 +57,9 @@ impl Executor {
         let Some(cores) = self.worker_pool.local.crowded_cores() else { return };
         let actors = self.instances.values().map(|instance| (instance.session, &instance.traffic));
         let tasks = self.workers.running_tasks().filter_map(|task| self.attempts.get(&task));
-        let silent_tasks = tasks.filter(|it| it.outputs == 0 && it.blocked == 0).map(|it| (it.started_at, it.session));
-        let moving = self.instances.values().filter(|it| it.is_rebalancing).map(|it| it.session);
+        let silent_tasks =
+            tasks.filter(|it| it.outputs() == 0 && !it.loan.is_blocked()).map(|it| (it.started_at(), it.session));
+        let moving = self.instances.values().filter(|it| it.is_rebalancing()).map(|it| it.session);
         for (worker, favour) in self.favourites.poll(cx.now, cores, actors, silent_tasks, moving) {
             cx.outbox.push(Output::Favour(worker, favour));
         }
@@ -99,10 +98,7 @@ impl Executor {
             unwinding::count_worker(cx, shard_log, id);
             let work_item = shard_log.tables().work_item(id).expect("that ends no actor");
             let background = shard_log.tables().step(StepId::background(id)).map(|step| Matcher::new(&step.history));
-            let mut instance = ActorInstance::new(cx.now, id, session, gpus, background.unwrap_or_default());
-            instance.vitals = Vitals::begin(cx, work_item);
-            instance.keeps_no_history = work_item.spec().keeps_no_history();
-            instance.trial = unwinding::Trial::of(cx.now, work_item);
+            let mut instance = ActorInstance::new(cx, work_item, session, gpus, background.unwrap_or_default());
             instance.arrange_turns(cx, work_item, self.never_sent.remove(&id));
             self.instances.insert(id, instance);
             self.workers.assign(session, Assignment::Actor(id));
@@ -143,17 +139,14 @@ impl Executor {
             true => dispatch_batch::lead(cx, shard_log, &mut self.worker_pool.local, &self.run_times, session, run),
             false => (Reply::Run(run), VecDeque::new()),
         };
-        let is_alone = followers.is_empty();
-        let is_unannounced = is_alone && matches!(reply, Reply::DispatchBatch(_));
+        let is_unannounced = followers.is_empty() && matches!(reply, Reply::DispatchBatch(_));
+        let start = if is_unannounced { Start::Unannounced } else { Start::Pending };
         let steps = followers.iter().chain([&id]).map(|task| StepId { work_item: *task, index: 0 });
         let lead = steps.map(|step| lead::of_order(cx, shard_log, step, visibility)).max().unwrap_or_default();
         shard_log.warn_if_unsaved(cx, session, lead);
         cx.reply(session, reply);
         self.begin_task(cx.now, shard_log, id, session, followers);
-        self.attempts.entry(id).and_modify(|attempt| {
-            (attempt.is_timed, attempt.is_pending) = (is_alone, true);
-            (attempt.is_unannounced, attempt.is_warm) = (is_unannounced, is_warm);
-        });
+        self.attempts.entry(id).and_modify(|attempt| attempt.note_sent_as_task(start, is_warm));
         true
     }
 
@@ -167,12 +160,11 @@ impl Executor {
     ) {
         *(if id.owner() == shard_log.shard { &mut self.started_where_made } else { &mut self.started_for_others }) += 1;
         let mut attempt = Attempt::new(shard_log, StepId { work_item: id, index: 0 }, session, now);
-        attempt.followers = followers;
+        attempt.replace_followers(followers);
         if let Some(lines) = self.evicted.remove(&id) {
-            (attempt.waking, attempt.lines) = (Waking::Woken, lines);
+            attempt.wake(lines);
         }
         if let Some(work_item) = shard_log.tables().work_item(id) {
-            attempt.depth = work_item.depth;
             self.most_moves = self.most_moves.max(work_item.moves);
         }
         self.worker_pool.end_wait(id);
@@ -208,7 +200,7 @@ impl Executor {
 
     /// Queues the rest of a running task's dispatch batch again, since the task has turned out not to be brief.
     pub fn take_back(&mut self, now: Time, shard_log: &ShardLog, task: TaskId) {
-        let followers = self.attempts.get_mut(&task).map(|attempt| std::mem::take(&mut attempt.followers));
+        let followers = self.attempts.get_mut(&task).map(|attempt| attempt.replace_followers(VecDeque::new()));
         for work_item in followers.into_iter().flatten().rev().filter_map(|id| shard_log.tables().work_item(id)) {
             self.worker_pool.local.put_back(
                 now,
@@ -230,7 +222,7 @@ impl Executor {
         id: TaskId,
     ) {
         if let Some(instance) = self.instances.get_mut(&id) {
-            instance.stalled = false;
+            instance.retry();
             return self.pump(cx, shard_log, blob_replicator, id);
         }
         if !self.worker_pool.end_wait(id) {
@@ -264,7 +256,7 @@ impl Executor {
         let Some(instance) = self.instances.get_mut(&actor) else { return };
         instance.schedule.set_crowding(self.checkpoints.crowding);
         let is_drained = self.is_draining && !is_pinned(shard_log, actor);
-        instance.set_leaving(shard_log, instance.is_suspending || instance.is_rebalancing || is_drained);
+        instance.review_departure(shard_log, is_drained);
         instance.record_checkpoint(cx, shard_log, blob_replicator, &mut self.checkpoints);
         if !self.pending_checkpoints.is_under_way(instance.session) {
             instance.end_image(cx.now, &mut self.checkpoints);
@@ -279,10 +271,9 @@ impl Executor {
             dispatch_batch::prepare_replay(cx, shard_log, session, step);
             let run = dispatch_batch::order(shard_log, step, values, gpus);
             let mut attempt = Attempt::new(shard_log, step, session, cx.now);
-            attempt.is_timed =
-                self.instances[&actor].in_flight.len() == 1 && run.spec.callee().is_some() && !run.finished;
-            attempt.is_pending = run.is_announced() && !attempt.is_resumed;
-            attempt.outputs_before = self.instances[&actor].outputs;
+            let instance = &self.instances[&actor];
+            let is_timed = instance.in_flight().len() == 1 && run.spec.callee().is_some() && !run.finished;
+            attempt.note_sent_to_actor(run.is_announced(), is_timed, instance.outputs());
             self.attempts.insert(run.spec.id, attempt);
             if !losses::admit(cx, shard_log, self, run.spec.id, &run.spec.needs, &run.values) {
                 return;
@@ -295,7 +286,7 @@ impl Executor {
         }
         let running = instance.running().and_then(|step| shard_log.tables().step(step));
         if running.is_some_and(|step| step.spec.id.is_farewell()) {
-            let by = *instance.farewell_by.get_or_insert(cx.now + FAREWELL_TIMEOUT);
+            let by = instance.farewell_deadline(cx.now);
             if by <= cx.now {
                 let (class, reason) = ("an actor".into(), "its hooks took too long".into());
                 return shard_log
@@ -304,7 +295,7 @@ impl Executor {
             self.alarms.insert((by, actor));
         }
         instance.read_ahead(cx, shard_log);
-        if (instance.stalled || instance.in_flight.len() > 1)
+        if (instance.is_stalled() || instance.in_flight().len() > 1)
             && !instance.allows_overlap()
             && let Some(last) =
                 shard_log.tables().work_item(actor).and_then(|work_item| work_item.indices().next_back())

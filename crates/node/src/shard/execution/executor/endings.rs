@@ -1,6 +1,6 @@
 //! Ends steps: by their replies, or before their time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use upwell_protocol::session::Finish;
 use upwell_protocol::{Duration, Failure, SessionId, TaskId, Time, Value};
@@ -111,7 +111,7 @@ impl Executor {
         worker: SessionId,
         reason: &str,
     ) -> bool {
-        let steps = self.steps_on(worker, |attempt| self.may_be_running(shard_log, attempt) && !attempt.is_pending);
+        let steps = self.steps_on(worker, |attempt| self.may_be_running(shard_log, attempt) && !attempt.is_pending());
         self.fail_steps(cx, shard_log, worker, steps, |label| Failure::obstructed(label, reason))
     }
 
@@ -147,11 +147,11 @@ impl Executor {
     /// A task is left with its resources.
     pub(super) fn remove_attempt(&mut self, shard_log: &mut ShardLog, task: TaskId) -> Attempt {
         let attempt = self.attempts.remove(&task).expect("only a running step ends");
-        shard_log.private.remove_all(&attempt.private);
+        shard_log.private.remove_all(attempt.private_children());
         self.preparations.end(shard_log, task);
         if !self.instances.contains_key(&attempt.step.work_item) {
             self.workers.assign(attempt.session, Assignment::None);
-            if attempt.blocked > 0 {
+            if attempt.loan.is_blocked() {
                 self.worker_pool.unblock(&attempt);
             }
         }
@@ -162,13 +162,14 @@ impl Executor {
     pub(super) fn end_attempt(&mut self, now: Time, shard_log: &mut ShardLog, task: TaskId) -> Attempt {
         let mut attempt = self.remove_attempt(shard_log, task);
         if !self.instances.contains_key(&attempt.step.work_item) {
-            if let Some(next) = attempt.followers.pop_front() {
+            let mut followers = attempt.replace_followers(VecDeque::new());
+            if let Some(next) = followers.pop_front() {
                 self.worker_pool.pass_on(task, next);
-                self.begin_task(now, shard_log, next, attempt.session, std::mem::take(&mut attempt.followers));
+                self.begin_task(now, shard_log, next, attempt.session, followers);
                 return attempt;
             }
             self.worker_pool.finish(now, attempt.session, task);
-            if attempt.is_resumed {
+            if attempt.is_resumed() {
                 self.worker_pool.retire(attempt.session);
             }
         }

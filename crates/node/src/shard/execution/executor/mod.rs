@@ -16,7 +16,7 @@ use upwell_store::tables::{MoveReason, Reach, Record, StepId, WorkItem};
 pub(crate) use self::workers::Assignment;
 use self::workers::Workers;
 use super::actor::ActorInstance;
-use super::attempt::{Attempt, Waking};
+use super::attempt::Attempt;
 use super::blame::Testimony;
 use super::checkpoints::{Pacer, PendingCheckpoints, References};
 use super::divergence::Replay;
@@ -128,7 +128,7 @@ impl Executor {
     /// The same, for a request that may differ from the attempt's history.
     pub fn replay(&mut self, session: SessionId, task: Option<TaskId>) -> Option<Replay<'_>> {
         let attempt = self.attempts.get_mut(&task?).filter(|attempt| attempt.session == session)?;
-        let instance = attempt.replaying.then(|| self.instances.get_mut(&attempt.step.work_item)).flatten();
+        let instance = attempt.is_replaying().then(|| self.instances.get_mut(&attempt.step.work_item)).flatten();
         Some(Replay { attempt, instance })
     }
 
@@ -157,7 +157,7 @@ impl Executor {
 
     /// Only of what the worker has got past, since a step that it has yet to replay may come by another handle.
     pub fn let_go(&mut self, cx: &mut Context, shard_log: &mut ShardLog, worker: SessionId, mut actors: Vec<ObjectId>) {
-        let attempts = self.attempts.values().filter(|attempt| attempt.session == worker && !attempt.replaying);
+        let attempts = self.attempts.values().filter(|attempt| attempt.session == worker && !attempt.is_replaying());
         let mut steps: Vec<_> = attempts.map(|attempt| attempt.step).collect();
         steps.sort_unstable();
         let instance = self.actor_on(worker).and_then(|actor| self.instances.get_mut(&actor));
@@ -198,9 +198,9 @@ impl Executor {
 
     pub fn handle_begin(&mut self, worker: SessionId, task: Option<TaskId>) {
         self.testimony.handle_begin(worker);
-        let outputs = self.host_on(worker).map_or(0, |instance| instance.outputs);
+        let outputs = self.host_on(worker).map_or(0, |instance| instance.outputs());
         if let Some(attempt) = self.attempt(worker, task) {
-            (attempt.is_pending, attempt.outputs_before) = (false, outputs);
+            attempt.handle_begin(outputs);
         }
     }
 
@@ -221,7 +221,7 @@ impl Executor {
     /// The task's worker is about to be ended, and it is not to be queued until [`Executor::retry`].
     pub fn make_evicted(&mut self, task: TaskId) {
         let attempt = self.attempts.get_mut(&task).expect("it is blocked");
-        self.evicted.insert(task, std::mem::take(&mut attempt.lines).begin_again());
+        self.evicted.insert(task, attempt.evict());
     }
 
     /// The queued work item has gone to another node.
@@ -231,13 +231,13 @@ impl Executor {
 
     /// Whether the task has been evicted, and has yet to get back to where it was.
     pub fn is_returning(&self, task: TaskId) -> bool {
-        self.evicted.contains_key(&task) || self.attempts.get(&task).is_some_and(|it| it.waking == Waking::Woken)
+        self.evicted.contains_key(&task) || self.attempts.get(&task).is_some_and(Attempt::is_returning)
     }
 
     /// Whether the worker's driver has yet to be shown this text.
     pub fn is_new_output(&mut self, worker: SessionId, text: &str) -> bool {
         let attempt = self.workers.assignment(worker).task().and_then(|task| self.attempts.get_mut(&task));
-        attempt.is_none_or(|attempt| attempt.lines.is_news(text))
+        attempt.is_none_or(|attempt| attempt.is_new_output(text))
     }
 
     /// The step that a worker's read holds up. Any thread's holds up its process's task.
@@ -255,17 +255,14 @@ impl Executor {
     /// A task that waits for other work lends out its CPU. An actor keeps it.
     pub fn block(&mut self, session: SessionId, task: TaskId) {
         let Some(attempt) = self.attempts.get_mut(&task).filter(|attempt| attempt.session == session) else { return };
-        attempt.blocked += 1;
-        if attempt.blocked == 1 && self.workers.assignment(session).actor().is_none() {
+        if attempt.loan.block() && self.workers.assignment(session).actor().is_none() {
             self.worker_pool.block(attempt);
         }
     }
 
     pub fn unblock(&mut self, session: SessionId, task: TaskId) {
-        let is_blocked = |attempt: &&mut Attempt| attempt.session == session && attempt.blocked > 0;
-        let Some(attempt) = self.attempts.get_mut(&task).filter(is_blocked) else { return };
-        attempt.blocked -= 1;
-        if attempt.blocked == 0 && self.workers.assignment(session).actor().is_none() {
+        let Some(attempt) = self.attempts.get_mut(&task).filter(|attempt| attempt.session == session) else { return };
+        if attempt.loan.unblock() && self.workers.assignment(session).actor().is_none() {
             self.worker_pool.unblock(attempt);
         }
     }

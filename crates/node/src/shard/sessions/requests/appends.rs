@@ -36,7 +36,7 @@ impl RequestHandler<'_> {
 
     pub(super) fn note_native_append(&mut self, Asker { id, reader, .. }: Asker, append: NativeAppend) {
         if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
-            attempt.last_appends.insert(append.file, append);
+            attempt.note_native_append(append);
         }
     }
 }

@@ -78,7 +78,7 @@ impl RequestHandler<'_> {
             && let Some(parent) = self.executor.attempt(asker.id.session, asker.reader.task)
             && self.shard_log.tables().step(parent.step).is_some_and(|step| step.spec.is_deterministic_task())
         {
-            parent.private.push(id);
+            parent.add_private_child(id);
             self.shard_log.private.add(id);
         }
     }
@@ -93,7 +93,7 @@ impl RequestHandler<'_> {
         }
         let is_actor = self.executor.actor_on(session).is_some();
         let attempt = self.executor.attempt(session, asker.reader.task);
-        let is_exempt = attempt.is_some_and(|it| !is_actor && cx.now - it.started_at < YOUNG_TASK);
+        let is_exempt = attempt.is_some_and(|it| !is_actor && cx.now - it.started_at() < YOUNG_TASK);
         if is_exempt {
             return;
         }
@@ -116,7 +116,7 @@ impl RequestHandler<'_> {
     ) -> TaskId {
         let ReadId { session, number } = asker.id;
         let Some(mut replay) = self.executor.replay(session, asker.reader.task) else {
-            let instance = self.executor.host_on(session).filter(|instance| instance.trial.is_some());
+            let instance = self.executor.host_on(session).filter(|instance| instance.is_on_trial());
             let past = instance.filter(|instance| instance.has_background_caught_up());
             if let (Some(actor), Asks::Submission(_)) = (past.map(|instance| instance.work_item), asks)
                 && unwinding::fails_trial(cx, self.shard_log, self.executor, actor)
@@ -143,10 +143,10 @@ impl RequestHandler<'_> {
         let verdict = replay.consult(
             cx,
             self.shard_log,
-            Question { input_stream: replay.attempt.input_stream, digest, site, asks },
+            Question { input_stream: replay.attempt.input_stream(), digest, site, asks },
         );
         let Some(verdict) = verdict else {
-            if replay.attempt.must_end {
+            if replay.must_end() {
                 self.end_process(asker);
             }
             return proposed;
@@ -177,18 +177,17 @@ impl RequestHandler<'_> {
         }
         let saved_at = match asker.reader.visibility {
             Visibility::Ahead(_) => Lsn(0),
-            _ if is_derivable => attempt.began,
+            _ if is_derivable => attempt.began(),
             _ => self.shard_log.appended(),
         };
-        if attempt.replaying {
+        if attempt.is_replaying() {
             if let Some(news) =
                 self.shard_log.tables().step(attempt.step).and_then(|it| attempt.news_of_catching_up(it))
             {
                 cx.reply(session, news);
             }
-            attempt.replaying =
-                self.shard_log.tables().step(attempt.step).is_some_and(|step| attempt.has_more_to_replay(step));
-            let identity = Reply::Identity { number, id, replaying: attempt.replaying };
+            let replaying = attempt.goes_on_replaying(self.shard_log.tables().step(attempt.step));
+            let identity = Reply::Identity { number, id, replaying };
             self.shard_log.wait_for(Mark::Replicated, saved_at, Deferred::Reply(session, identity.into()));
         }
         id

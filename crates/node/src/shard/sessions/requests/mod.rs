@@ -110,12 +110,11 @@ impl RequestHandler<'_> {
             if !driver && matches!(op, Op::Submit { .. } | Op::Yield(_) | Op::Finish(_)) {
                 self.appender.note_output(self.shard_log, session);
             }
-            if let Some(attempt) = self.executor.attempt(session, asker.reader.task) {
-                attempt.outputs += u64::from(op.is_output());
+            if let Some(attempt) = self.executor.attempt(session, asker.reader.task).filter(|_| op.is_output()) {
+                attempt.note_output();
             }
             if let Some(instance) = self.executor.host_on(session) {
-                instance.outputs += u64::from(op.is_output() && !matches!(op, Op::Turns(_)));
-                instance.submissions += u64::from(matches!(op, Op::Submit { .. }));
+                instance.note_request(&op);
             }
             match (op, refusal) {
                 (Op::Submit { spec, digest, site }, Some(failure)) => {
@@ -133,7 +132,7 @@ impl RequestHandler<'_> {
                 }
                 (op, _) => self.carry_out(cx, asker, lease, op),
             }
-            if self.executor.host_on(session).is_some_and(|instance| instance.must_end) {
+            if self.executor.host_on(session).is_some_and(|instance| instance.findings.must_end()) {
                 self.interruptions.silence(session);
             }
         }
@@ -267,7 +266,7 @@ impl RequestHandler<'_> {
     }
 
     fn is_replaying(&mut self, Asker { id, reader, .. }: Asker) -> bool {
-        self.executor.attempt(id.session, reader.task).is_some_and(|attempt| attempt.replaying)
+        self.executor.attempt(id.session, reader.task).is_some_and(|attempt| attempt.is_replaying())
     }
 
     /// Not only the attempt goes, since its process may hold what the replay did otherwise.

@@ -11,16 +11,15 @@ use crate::{Output, Recording};
 impl RequestHandler<'_> {
     pub(super) fn keep_inputs(&mut self, Asker { id, reader, .. }: Asker) {
         if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
-            // In a restored process the cause may lie in the state, unless a script has left its chain behind.
             let work_item = self.shard_log.tables().work_item(attempt.step.work_item);
             let is_past_chain = work_item.is_some_and(|it| it.actor.is_some() && !it.is_covered());
-            attempt.keeps_inputs = !attempt.is_resumed || is_past_chain;
+            attempt.keep_inputs(is_past_chain);
         }
     }
 
     pub(super) fn note_change(&mut self, Asker { id, reader, .. }: Asker, when: When) {
         if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
-            attempt.changes.note(when, attempt.outputs);
+            attempt.note_change(when);
         }
     }
 
@@ -30,7 +29,7 @@ impl RequestHandler<'_> {
             self.end_process(asker);
         } else if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
             replay.doubt(cx, self.shard_log);
-            if replay.attempt.must_end {
+            if replay.must_end() {
                 self.end_process(asker);
             }
         }
@@ -38,13 +37,13 @@ impl RequestHandler<'_> {
 
     pub(super) fn doubt_actor(&mut self, Asker { id, .. }: Asker) {
         if let Some(instance) = self.executor.host_on(id.session) {
-            instance.is_unsure = true;
+            instance.findings.note_unsure();
         }
     }
 
     pub(super) fn note_read_afresh(&mut self, Asker { id, reader, .. }: Asker) {
         if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
-            attempt.has_read_afresh = true;
+            attempt.findings.note_read_afresh();
         }
     }
 
@@ -52,7 +51,7 @@ impl RequestHandler<'_> {
         let Asker { id, reader, .. } = asker;
         if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
             replay.report(cx, self.shard_log, reason);
-            if replay.attempt.must_end {
+            if replay.must_end() {
                 self.end_process(asker);
             }
         } else if let Some(instance) = self.executor.host_on(id.session) {
@@ -69,7 +68,7 @@ impl RequestHandler<'_> {
 
     pub(super) fn keep_recording(&mut self, cx: &mut Context, Asker { reader, by, .. }: Asker, name: String) {
         if let (By::Step { step, .. }, Some(_)) = (by, reader.task) {
-            let sent = self.executor.instances.get(&step.work_item).and_then(|instance| instance.next);
+            let sent = self.executor.instances.get(&step.work_item).and_then(|instance| instance.next());
             let recording = Recording::of(cx, self.shard_log.tables(), step, sent, name);
             cx.outbox.outputs.extend(recording.map(|it| Output::Keep(it.into())));
         }
@@ -78,7 +77,7 @@ impl RequestHandler<'_> {
     pub(super) fn refuse_repeat(&mut self, cx: &mut Context, asker: Asker, reason: String) {
         if let Some(mut replay) = self.executor.replay(asker.id.session, asker.reader.task) {
             replay.refuse_repeat(cx, self.shard_log, reason);
-            if replay.attempt.must_end {
+            if replay.must_end() {
                 self.end_process(asker);
             }
         }

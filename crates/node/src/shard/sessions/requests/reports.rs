@@ -12,7 +12,7 @@ use crate::shard::execution::cuts;
 impl RequestHandler<'_> {
     pub(super) fn set_input_stream(&mut self, Asker { id, reader, .. }: Asker, input_stream: InputStream) {
         if let Some(attempt) = self.executor.attempt(id.session, reader.task) {
-            attempt.input_stream = input_stream;
+            attempt.set_input_stream(input_stream);
         }
     }
 
@@ -49,11 +49,8 @@ impl RequestHandler<'_> {
 
     pub(super) fn add_item(&mut self, cx: &mut Context, asker: Asker, yielded: Yield) {
         let Asker { id, reader, by } = asker;
-        let mut is_retry = false;
-        if let Some(attempt) = reader.task.and_then(|task| self.executor.attempts.get_mut(&task)) {
-            is_retry = yielded.index < attempt.items;
-            attempt.items = attempt.items.max(yielded.index.saturating_add(1));
-        }
+        let attempt = reader.task.and_then(|task| self.executor.attempts.get_mut(&task));
+        let is_retry = attempt.is_some_and(|attempt| attempt.note_item(yielded.index));
         if let (By::Step { step, .. }, Some(_)) = (by, reader.task)
             && let Some(work_item) = self
                 .shard_log
@@ -88,10 +85,10 @@ impl RequestHandler<'_> {
     }
 
     pub(super) fn add_turns(&mut self, cx: &mut Context, Asker { id, .. }: Asker, piece: Bytes) {
-        let Some(instance) = self.executor.host_on(id.session).filter(|instance| !instance.keeps_no_history) else {
+        let Some(instance) = self.executor.host_on(id.session).filter(|instance| !instance.keeps_no_history()) else {
             return;
         };
-        let (work_item, had_new_turns) = (instance.work_item, std::mem::replace(&mut instance.has_new_turns, true));
+        let (work_item, had_new_turns) = (instance.work_item, instance.note_turns());
         if !had_new_turns {
             self.executor.alarms.insert((cx.now, work_item));
         }
