@@ -22,7 +22,7 @@ All but the chosen were weighed on paper.
 
 ## The rule
 
-`crates/python/src/files/children/maps` has it.
+`crates/recorder/src/files/children/maps` has it.
 
 1. **No child has a writable map until a cut holds it there.** Its `mmap` is held, and a fork that has inherited one makes such a call first.
 2. **Each cut has a twin of those files,** made while the tree stands still.

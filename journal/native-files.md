@@ -15,7 +15,7 @@ An undo log [lost rows](bugs/K253-undo-erased-rows.md), since it needed the repl
 
 ## The design
 
-`crates/python/src/files`. A *session* runs from `open` to `close`. Each change is saved as begun, made, and synced; its outcome goes with the next save. A closed session is replayed on an empty file in memory.
+`crates/recorder/src/files`. A *session* runs from `open` to `close`. Each change is saved as begun, made, and synced; its outcome goes with the next save. A closed session is replayed on an empty file in memory.
 An open one takes its locks, checks that the file is as it was left, is answered from the log, and goes on. The one change in doubt is repeated if it has a place, and looked for if it is an append.
 
 - **The check matters.** Tasks that take turns at one HDF5 file would otherwise go on from a superblock that another had since rewritten. The outcome of the last write is never saved, so an attribute has the file's size and date after it.

@@ -18,7 +18,7 @@ of an actor's threads, a cheap one of a map that was all but empty, and protecti
 
 ## The design
 
-A writable map is protected from its `mmap` on, at any size and for any thread (`crates/python/src/files/protected`). It is closed by each input, each system call that is not harmless, each change of turn, and a quarter of a second after a cut.
+A writable map is protected from its `mmap` on, at any size and for any thread (`crates/recorder/src/files/protected`). It is closed by each input, each system call that is not harmless, each change of turn, and a quarter of a second after a cut.
 The next store waits for a cut, which holds a twin of the blocks that are then opened. A plain step's tape stands in for the cut until the step has made an output or has waited, so a task that fills its slice takes no image.
 
 A recovered process sees the twins in place of those blocks. It writes to the file only the bytes that it stores to, and has the file again at the next point where the lost attempt must have closed the blocks too.

@@ -10,7 +10,7 @@ Each such act waits at [the output gate](output-gate.md) until all that the work
 |---|---|
 | What a worker knows, and what it withholds from its program | `session/src/lead.rs` |
 | Who is shown what, and when it is told that this is unsaved | `node/src/shard/execution/lead.rs`, `log/visibility.rs` |
-| The calls that wait | `interpose/src/x86_64/lead.rs`, `python/src/nondeterminism/output_gate.rs` |
+| The calls that wait | `interpose/src/x86_64/lead.rs`, `recorder/src/nondeterminism/output_gate.rs` |
 | The ways past the gate | `interpose/src/x86_64/sharing.rs` |
 
 The log's records are unchanged. The node says `MayRunAhead` once, and `Unsaved` ahead of any reply for which a worker would otherwise have waited. The gate asks `AwaitSave`.

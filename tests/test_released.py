@@ -304,7 +304,7 @@ def test_every_name_that_has_been_stored_loads_and_is_written_as_it_was():
 
 
 def test_every_function_that_is_pinned_in_call_sites_is_where_its_pin_says():
-    table = (Path(__file__).parents[1] / "crates/python/src/host/call_sites.rs").read_text()
+    table = (Path(__file__).parents[1] / "crates/recorder/src/host/call_sites.rs").read_text()
     modules = re.findall(r'"([\w.]+)",\s*&\[(.*?)\]', table, re.DOTALL)
     assert modules
     for module, pins in modules:

@@ -6,6 +6,6 @@
 
 **Cause.** The engine has two pending calls, for a long step and for a file that was closed. If one is queued while the other runs, Python cannot make it yet. Python 3.11 tries to ahead of each function that is traced, and then begins that instruction again.
 
-**Fix.** Tracing is suspended within a pending call (`crates/python/src/pending_calls.rs`).
+**Fix.** Tracing is suspended within a pending call (`crates/recorder/src/pending_calls.rs`).
 
 **Test.** `files/profiled_task_spins_for_ever.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** A pickle changed each such number to its object's new address. Callers kept the old ones.
 
-**Fix.** An object whose `id` the user's code has asked for keeps that number through a pickle (`crates/python/src/inputs/lasting_ids.rs`). A newer object at that address is given another.
+**Fix.** An object whose `id` the user's code has asked for keeps that number through a pickle (`crates/recorder/src/inputs/lasting_ids.rs`). A newer object at that address is given another.
 Libraries were still told addresses, which brought [K2002](K2002-deepcopy-ignores-its-memo.md).
 
 **Test.** `listed/ids_given_out_find_nothing.py`.

@@ -12,7 +12,7 @@ And a file of over 64 MB had no such note, though its journal was put back.
 
 **Fix.** A file is put back only if every change since the image is accounted for as the actor's own.
 
-- Once an actor has such a file, the C library's `write`, `ftruncate`, `rename` and six others jump to `crates/python/src/claims`. Before and after each change to the file or a journal, that notes their sizes and dates in a
+- Once an actor has such a file, the C library's `write`, `ftruncate`, `rename` and six others jump to `crates/recorder/src/claims`. Before and after each change to the file or a journal, that notes their sizes and dates in a
   *claim*: an extended attribute, or else a hidden file beside it.
 - If it finds them otherwise than it left them, the claim's *tenure* ends. An image holds the tenure in which it was taken.
 - A restore that finds another tenure, no claim, or a change that the claim lacks, leaves the file alone. It ends the actor, unless the file is the same as the image's.

@@ -9,7 +9,7 @@ Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test
 One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`, and now does so by a signal.
 
 `exit()` in C code finishes the step too. So does `_exit()`, which runs no handler: the script's process makes its own copy of that
-function begin with a jump (`crates/python/src/script/traps.rs`). Test: `submit_reruns_script_that_exits_in_c.py`.
+function begin with a jump (`crates/recorder/src/traps.rs`). Test: `submit_reruns_script_that_exits_in_c.py`.
 
 The jump needs x86-64 and glibc, and code that makes the system call itself, as Go's does, passes it by. A filter that traps the call would pass to every program that the script starts.
 So a script leaves a *will* with its node: its result, but for the status and the end of the output (`runtime/src/sessions/wills.rs`). If its process exits, the node

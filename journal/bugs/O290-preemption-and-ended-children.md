@@ -6,7 +6,7 @@
 
 **Cause.** That fix counted a child that had ended, and had not been waited for, as one that the signal would end.
 
-**Fix.** Such a child counts only if SIGTERM may have ended it: it died by that signal, exited with 143, or had a handler for it (`python/src/preemption.rs`).
+**Fix.** Such a child counts only if SIGTERM may have ended it: it died by that signal, exited with 143, or had a handler for it (`recorder/src/preemption.rs`).
 
 **Test.** `commands/slurm_preemption_after_a_child_ended.py`.
 

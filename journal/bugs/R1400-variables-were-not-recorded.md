@@ -6,7 +6,7 @@
 
 **Cause.** A worker has its node's environment. To read that makes no system call, so it was neither recorded nor noticed.
 
-**Fix.** Each step logs its first read of each variable, by `os.environ` or by a library's `getenv` (`crates/python/src/inputs/variables.rs`). A replay sees that value until the step ends or sets it.
+**Fix.** Each step logs its first read of each variable, by `os.environ` or by a library's `getenv` (`crates/recorder/src/inputs/variables.rs`). A replay sees that value until the step ends or sets it.
 The entries lie aside from the others, so a replay whose library has cached the value does not count as lagging.
 
 **Rejected.** To log the whole environment with each work item would cost kilobytes a task, and put every secret on the disks. For that reason the standard library's search for proxies, which reads every variable, is not recorded.

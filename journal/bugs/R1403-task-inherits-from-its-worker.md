@@ -25,7 +25,7 @@ To count any filled `functools.cache`, or a list of idle threads, as a change wo
 | Code that comes in an argument | It counts among what the task can reach |
 | A change in a tensor, or behind an inner object's pointer | A tensor is compared as an array is. A value with an extension's pointer inside counts as changed |
 | The globals of an installed package | Those of a package that is not known are compared too, as for a pickle |
-| A cached result that rests on a draw, a clock, a file or a call | The slot of the cache's type is wrapped, and says whether its thread read any input during a miss (`crates/python/src/inputs/cache_fills.rs`) |
+| A cached result that rests on a draw, a clock, a file or a call | The slot of the cache's type is wrapped, and says whether its thread read any input during a miss (`crates/recorder/src/inputs/cache_fills.rs`) |
 | A cached object that the very task which made it has changed | Its fingerprint is taken at the miss |
 | A cached PID, host name, node ID or variable | Each later task logs those again. The main job caches its node's ID, so they must cost no cut |
 | Later tasks of a worker whose replay was told those of a dead one | That worker ends with the task |

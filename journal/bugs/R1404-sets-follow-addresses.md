@@ -7,7 +7,7 @@
 **Cause.** Only the program's own objects were hashed by a number. Those of every older class still went by their addresses.
 
 **Fix.** Every new object that Python would hash by its address is numbered. Built-in classes and functions cannot be, since tables in C hold them already.
-If the user's code walks or pops a set of those, that is an unrecorded operation (`crates/python/src/nondeterminism/set_walks.rs`). An actor is saved for it only once, since an image has the same addresses.
+If the user's code walks or pops a set of those, that is an unrecorded operation (`crates/recorder/src/nondeterminism/set_walks.rs`). An actor is saved for it only once, since an image has the same addresses.
 
 **Tests.** `listed/set_order_splits_a_task_from_its_actor.py`, `listed/generator_mixes_two_runs.py`, and `tests/recovery/test_inheritance.py`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Neither instruction makes a system call, so no snapshot was taken.
 
-**Fix.** Ahead of an output, each newly loaded library that is not part of the installation is searched for `rdtsc`, `rdtscp`, `rdrand` and `rdseed` (`crates/python/src/nondeterminism/instructions`).
+**Fix.** Ahead of an output, each newly loaded library that is not part of the installation is searched for `rdtsc`, `rdtscp`, `rdrand` and `rdseed` (`crates/recorder/src/nondeterminism/instructions`).
 A function that has their bytes is decoded, by `yaxpeax-x86`. Each such instruction gets a breakpoint. Once one is reached, all are removed, and every later output of that process waits for a snapshot. That also covers code which does not ask `cpuid` first.
 The first fix had no breakpoints, and so slowed a library that only contains the instruction.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Some variables stand for something outside the process. The replay was shown the old value, and went on with it after it had caught up.
 
-**Fix.** A node's credential is never recorded. A scratch folder that the new machine lacks is made again, with links to what the new machine's holds. Both are known by their names (`crates/python/src/inputs/variables.rs`). For any other path that is gone, unfinished work is shown the present one.
+**Fix.** A node's credential is never recorded. A scratch folder that the new machine lacks is made again, with links to what the new machine's holds. Both are known by their names (`crates/recorder/src/inputs/variables.rs`). For any other path that is gone, unfinished work is shown the present one.
 
 The tester of R1400's fix found two more. A replay that put the environment back left the dead node's for later tasks, so its worker now ends with it. And a replayed `setdefault` set nothing, so a variable that the new node lacks is now really given its old value.
 

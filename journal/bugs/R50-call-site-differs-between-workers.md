@@ -9,7 +9,7 @@ again, with a warning that it had left them out. It showed only under a mixed lo
 first frame. But a worker wraps `Session.submit` for good once a step has mapped a file, read a huge one, or started threads that take turns.
 The wrapper was then that first frame, so the stack was empty in that process, and whole in the next.
 
-**Fix.** The worker's frames above the caller's are passed over (`users_stack` in `crates/python/src/host.rs`). So the calls of an actor that has
+**Fix.** The worker's frames above the caller's are passed over (`users_stack` in `crates/recorder/src/host.rs`). So the calls of an actor that has
 threads now have their own sites too, where all of them had one.
 
 **Test.** `tests/bugs/reruns/worker_that_mapped_a_file_applies_calls_twice.py`.

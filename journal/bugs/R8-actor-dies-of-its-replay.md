@@ -38,7 +38,7 @@ Keys of `cryptography` and PyNaCl, and the IDs of `uuid_utils`, came back throug
 
 ## A hash of a default `repr`
 
-No search finds an address in a hash. So the address in the `repr` of a plain object or a function is now an input, and a replay makes the same text (`crates/python/src/inputs/reprs.rs`).
+No search finds an address in a hash. So the address in the `repr` of a plain object or a function is now an input, and a replay makes the same text (`crates/recorder/src/inputs/reprs.rs`).
 An object keeps the one that it has shown, and no two living objects show the same. With no failure it is the true one. After a replay it may differ from the object's `id`.
 
 **Test.** `actor_hashes_a_default_repr.py`.

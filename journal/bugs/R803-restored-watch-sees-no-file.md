@@ -18,7 +18,7 @@ A `timerfd`, a `signalfd`, a `pidfd` of the process itself, and files of `/proc`
 A pipe in the descriptor's place, fed by a thread, would have been easier to fill. But each later `inotify_add_watch` would have had to be redirected, and reads kept to whole events.
 
 **Its own writes were told twice,** in the first runs of `WatchedFolder`: once from the listing, and again as the restored process repeated them. Each opening of a watched file for writing now has a cut ahead of it, which names
-the file (`crates/python/src/files/watched.rs`), and no `IN_CLOSE_WRITE` is made up for one that the process will close itself. A mark on the file would have needed no cut, but a death could come between the two.
+the file (`crates/recorder/src/files/watched.rs`), and no `IN_CLOSE_WRITE` is made up for one that the process will close itself. A mark on the file would have needed no cut, but a death could come between the two.
 A rebuilt folder also had the same inode as the lost one, so all its files seemed replaced. Its date of birth now counts too.
 
 **What leaves no trace cannot be told.** No process watches while the job is down. A folder in which a file came and went, or was only read, is the same afterwards as one in which nothing happened.

@@ -6,7 +6,7 @@
 
 **Cause.** Every value that was read was recorded as it was. Nor did a read inside `unrecorded` count as a secret, since it makes no system call, so the cuts that followed were not sealed.
 
-**Fix.** A value is sealed by the key in the nodes' memory, unless it is plain words and numbers under a name that suggests no secret (`crates/python/src/inputs/variable_entries.rs`). A credential is not logged. A read inside `unrecorded` seals the task's cuts.
+**Fix.** A value is sealed by the key in the nodes' memory, unless it is plain words and numbers under a name that suggests no secret (`crates/recorder/src/inputs/variable_entries.rs`). A credential is not logged. A read inside `unrecorded` seals the task's cuts.
 
 **Rejected.** To seal every value would bring R1400 back, since `down` and `up` lose the key. A whole digest would let a password be guessed from the disk, so an entry has 16 bits of one.
 

@@ -18,10 +18,10 @@ HEADING = """\
 # `FileIO`'s methods, `ndarray.tofile`, `id`, `hash`, plain objects' hashes and `repr`s, and the allocator's `free`.
 """
 NATIVE = {
-    "crates/python/src/nondeterminism/rebinding.rs": r'(?:stub!\(\s*\w+,\s+|replacement!\(|unchanged!\()c"(\w+)"',
-    "crates/python/src/claims/detours.rs": r'divert\(c"(\w+)"',
-    "crates/python/src/claims/brief_locks.rs": r'divert\(c"(\w+)"',
-    "crates/python/src/script/traps.rs": r'c"(_exit)"',
+    "crates/recorder/src/nondeterminism/rebinding.rs": r'(?:stub!\(\s*\w+,\s+|replacement!\(|unchanged!\()c"(\w+)"',
+    "crates/recorder/src/claims/detours.rs": r'divert\(c"(\w+)"',
+    "crates/recorder/src/claims/brief_locks.rs": r'divert\(c"(\w+)"',
+    "crates/recorder/src/traps.rs": r'c"(_exit)"',
 }
 VDSO = {"crates/interpose/src/x86_64/clocks.rs": r'b"(\w+)" =>', "crates/interpose/src/x86_64/vdso.rs": r'== b"(\w+)"'}
 

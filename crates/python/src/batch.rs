@@ -7,8 +7,7 @@ use parking_lot::Mutex;
 use pyo3::types::PyTuple;
 use pyo3::{intern, prelude::*};
 use upwell_client as client;
-
-use crate::host::codes::stack;
+use upwell_recorder::host::codes::stack;
 
 /// Each open block's batch, by its address, and the frame that entered it. No Python code runs under this lock.
 static BLOCKS: Mutex<Vec<(usize, Py<PyAny>)>> = Mutex::new(Vec::new());

@@ -3,8 +3,8 @@
 use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client as client;
 use upwell_protocol::{Cancel, TaskId};
+use upwell_recorder::host::OrRaise;
 
-use crate::host::OrRaise;
 use crate::{batch, payload, refs::ObjectRef, session::Session};
 
 #[pyclass(frozen, module = "upwell._native")]
@@ -51,7 +51,7 @@ impl Caller {
 
     fn begin_get(&self, py: Python, object: &ObjectRef) -> PyResult<u64> {
         // The thread that hears of it takes none.
-        crate::task_turns::TaskTurns::end(py)?;
+        upwell_recorder::task_turns::TaskTurns::end(py)?;
         let id = self.0.get().client.id_of(&object.0).or_raise()?;
         Ok(self.client().begin_get(id).or_raise()?.0)
     }

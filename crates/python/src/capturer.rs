@@ -11,11 +11,10 @@ use pyo3::types::PyBytes;
 use pyo3::{ffi, prelude::*};
 use upwell_client::{self as client, CaptureStage, Order};
 use upwell_protocol::{Digest, ObjectId};
+use upwell_recorder::{host::OrRaise, pending_calls, source::Source};
 
-use crate::host::OrRaise;
-use crate::payload::Source;
 use crate::refs::ObjectRef;
-use crate::{order, pending_calls, session::Session};
+use crate::{order, session::Session};
 
 static ON_LONG_STEP: OnceLock<Py<PyAny>> = OnceLock::new();
 /// The main thread has been asked to call that, and has yet to.
@@ -104,8 +103,8 @@ impl Capturer {
         base: Option<(Bound<ObjectRef>, Bound<PyAny>)>,
     ) -> PyResult<()> {
         let session = self.0.get();
-        let state = state.map(|payload| Source::new(Some(&session.client), &payload)).transpose()?;
-        let whole = base.as_ref().map(|(_, payload)| Source::new(None, payload)).transpose()?;
+        let state = state.map(|payload| crate::payload::source(&session.client, &payload)).transpose()?;
+        let whole = base.as_ref().map(|(_, payload)| Source::without_refs(payload)).transpose()?;
         let (state, whole) = (state.as_ref().map(Source::outgoing), whole.as_ref().map(Source::outgoing));
         let base = base.map(|(base, _)| base.get().0.id().task).zip(whole.as_ref());
         self.client().end(&session.host(py), state.as_ref(), base).or_raise()
@@ -121,7 +120,7 @@ impl Capturer {
 
     #[pyo3(signature = (fit=None))]
     fn report_unfit(&self, fit: Option<&str>) -> PyResult<()> {
-        self.client().report_unfit(fit.map(crate::text::parse_id).transpose()?).or_raise()
+        self.client().report_unfit(fit.map(upwell_recorder::ids::parse_id).transpose()?).or_raise()
     }
 
     fn await_resumed<'py>(

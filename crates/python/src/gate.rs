@@ -8,11 +8,13 @@ use pyo3::prelude::*;
 use upwell_client as client;
 use upwell_interpose::exempt;
 use upwell_protocol::{BlobId, Set};
+use upwell_recorder::{
+    files::{children, protected},
+    host::OrRaise,
+};
 use upwell_snapshot::{Declined, Options, Resumed};
 
-use crate::files::{children, protected};
-use crate::host::OrRaise;
-use crate::payload::{self, Source};
+use crate::payload;
 use crate::session::Session;
 
 /// It is used by several threads, but only one takes cuts.
@@ -44,7 +46,7 @@ pub fn capture<T>(
     take: impl FnOnce(&Options) -> Result<T, Declined>,
     resumed: fn(&mut T) -> Option<&mut Resumed>,
 ) -> PyResult<Result<T, Declined>> {
-    crate::restored_threads::before_capture();
+    upwell_recorder::restored_threads::before_capture();
     let take = |options: &Options| protected::capture(|| children::maps::capture(options, take));
     let take = |options: &Options| {
         let mut outcome = take(options);
@@ -73,7 +75,7 @@ pub fn capture<T>(
     if let Err(error) = descriptors.and_then(|descriptors| frozen.resume(&resumed.note, descriptors)) {
         // Its threads must not go on with no session.
         eprintln!("a restored worker could not take over its session: {error}");
-        crate::script::traps::exit_now(1);
+        upwell_recorder::traps::exit_now(1);
     }
     Ok(outcome)
 }
@@ -159,7 +161,7 @@ impl Gate {
 
     #[pyo3(signature = (link, *, is_base, is_reserve, is_optional))]
     fn send(&self, link: &Bound<PyAny>, is_base: bool, is_reserve: bool, is_optional: bool) -> PyResult<bool> {
-        let source = Source::new(Some(&self.session.get().client), link)?;
+        let source = payload::source(&self.session.get().client, link)?;
         let mut sealed = self.sealed.lock().take().ok_or_else(|| PyRuntimeError::new_err("no cut has been taken"))?;
         sealed.seal.is_reserve |= is_reserve;
         sealed.seal.is_optional = is_optional;

@@ -237,7 +237,7 @@ pub struct Resumed {
 
 impl Resumed {
     pub fn of(py: Python, resumed: upwell_snapshot::Resumed, old_process: u32) -> Self {
-        crate::restored_threads::hold_at_calls(py);
+        upwell_recorder::restored_threads::hold_at_calls(py);
         keep_event_loops_running(py, old_process);
         let fds = resumed.descriptors.into_iter().map(IntoRawFd::into_raw_fd).collect();
         Resumed { note: PyBytes::new(py, &resumed.note).unbind(), fds, attachments: resumed.attachments }

@@ -7,9 +7,13 @@ use upwell_client::{Outgoing, TaskContext, Worker};
 use upwell_protocol::jobs::{Claim, Description, JobNews, Stream};
 use upwell_protocol::metrics::{Change, Measures, MetricKind, Series};
 use upwell_protocol::{ObjectId, session::Notice, watch::Remark};
+use upwell_recorder::{
+    host::{Interpreter, OrRaise},
+    ids::parse_id,
+    restored_threads,
+};
 
-use crate::host::{Interpreter, OrRaise};
-use crate::{restored_threads, session::Session, text};
+use crate::session::Session;
 
 /// A name, a kind, a suffix and labels.
 type SeriesParts = (String, String, String, Vec<(String, String)>);
@@ -27,7 +31,7 @@ impl JobNotes {
     /// As a print, it follows all that the process has read.
     fn print(&self, py: Python, driver: &str, notice: Notice, needs_cut: bool) -> PyResult<()> {
         restored_threads::wait(py);
-        Worker(&self.0).print(&Interpreter::new(py), text::parse_id(driver)?, notice, needs_cut).or_raise()
+        Worker(&self.0).print(&Interpreter::new(py), parse_id(driver)?, notice, needs_cut).or_raise()
     }
 }
 
@@ -48,7 +52,7 @@ impl JobNotes {
         linger_ms: Option<u64>,
     ) -> PyResult<()> {
         let news = JobNews::Submitted(Description { name, script, owner, command, linger_ms });
-        self.0.notify(text::parse_id(driver)?, Notice::of_job(news)).or_raise()
+        self.0.notify(parse_id(driver)?, Notice::of_job(news)).or_raise()
     }
 
     fn queued(&self, driver: &str, beside: [u8; 24], claim: (i64, i64, i32)) -> PyResult<String> {
@@ -58,11 +62,11 @@ impl JobNotes {
             value: Outgoing::plain(PICKLED_NONE).to_bytes(),
             claim: Claim::new(claim.0, claim.1, claim.2),
         };
-        self.0.notify(text::parse_id(driver)?, Notice::of_job(news)).or_raise().map(|()| ticket.to_string())
+        self.0.notify(parse_id(driver)?, Notice::of_job(news)).or_raise().map(|()| ticket.to_string())
     }
 
     fn runs(&self, driver: &str, result: [u8; 24]) -> PyResult<()> {
-        self.0.notify(text::parse_id(driver)?, Notice::of_job(JobNews::Runs(ObjectId::from_bytes(result)))).or_raise()
+        self.0.notify(parse_id(driver)?, Notice::of_job(JobNews::Runs(ObjectId::from_bytes(result)))).or_raise()
     }
 
     fn joined(&self) -> PyResult<()> {
@@ -120,7 +124,7 @@ impl JobNotes {
         let notice = Notice::Measured(Measures { at_ms: 0, step, changes }.into());
         match needs_cut {
             Some(needs_cut) => self.print(py, driver, notice, needs_cut),
-            None => self.0.notify(text::parse_id(driver)?, notice).or_raise(),
+            None => self.0.notify(parse_id(driver)?, notice).or_raise(),
         }
     }
 }

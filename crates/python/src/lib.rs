@@ -3,41 +3,29 @@
 mod batch;
 mod caller;
 mod capturer;
-mod claims;
 mod cuts;
 mod driver_gate;
-mod files;
 mod frames;
 mod gate;
 mod heap;
-mod host;
 mod images;
-mod inputs;
 mod jobs;
 mod leftovers;
-mod nondeterminism;
 mod order;
 mod outline;
 mod payload;
-mod pending_calls;
 mod pinned_io;
 mod placement;
-mod preemption;
 mod recipe;
 mod refs;
-mod restored_threads;
 mod script;
 mod sealing;
 mod session;
-mod sets;
-mod simple;
 mod spotter;
 mod task_context;
-mod task_turns;
 mod text;
 mod title;
 mod tracing;
-mod vectorcall;
 
 use pyo3::prelude::*;
 
@@ -56,50 +44,54 @@ mod _native {
     use rustix::process::{PTracer, Pid, Signal, set_parent_process_death_signal, set_ptracer};
 
     #[pymodule_export]
-    use crate::{
-        batch::Batch,
-        caller::Caller,
-        capturer::{Capturer, Holdings},
+    use upwell_recorder::{
         claims::{claim_file, has_only_changes_of, keep_claims, take_brief_locks},
-        cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
-        driver_gate::start_driver_gate,
         files::{
             ChildChanges, ChildMaps, CoveredChanges, FileEntry, OwnFiles, descriptors::inode_of, loans::Borrowing,
             mapped::ProtectedMaps,
         },
-        frames::current_frames,
-        gate::Gate,
-        heap::find_objects,
         host::{SessionLost, ShardQuarantinedError, exit_as_c_does, memory_file, run_c_exit_handlers},
-        images::{ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written},
-        images::{
-            birth_ns, cache_libraries, capture_image, have_same_needs, image_index, image_lacks, image_libraries,
-            is_library_of_image, replace_signal_handler, restore_image, try_image,
-        },
         inputs::{
             ClockReader, GeneratorGuard, InputLog, LastingIds, LockOrder, Recorder, Shim, Sites, StepInputStream,
             Variables, append_runs::AppendRun, continue_cpu_clocks, hash_none_by_constant, number_plain_objects,
             watch_cache_fills,
         },
+        nondeterminism::{Nondeterminism, races::Races},
+        preemption::{die_with_children, trap_warnings},
+        restored_threads::release_restored_threads,
+        sets::{lay_out_set, set_layout},
+        simple::{pickle_simple, unpickle_all, unpickle_simple},
+        task_turns::{TaskTurns, waits::WaitMethod},
+        traps::trap_interrupt,
+    };
+
+    #[pymodule_export]
+    use crate::{
+        batch::Batch,
+        caller::Caller,
+        capturer::{Capturer, Holdings},
+        cuts::{Cutter, Delta, OpenDescriptor, open_descriptors, read_without_yielding},
+        driver_gate::start_driver_gate,
+        frames::current_frames,
+        gate::Gate,
+        heap::find_objects,
+        images::{
+            ImageRefused, ImageWriter, Resumed, SnapshotDeclined, Written, birth_ns, cache_libraries, capture_image,
+            have_same_needs, image_index, image_lacks, image_libraries, is_library_of_image, replace_signal_handler,
+            restore_image, try_image,
+        },
         jobs::JobNotes,
         leftovers::Leftovers,
-        nondeterminism::{Nondeterminism, races::Races},
         order::{Checkpoint, Farewell, PastTurns, Restore, Run},
         outline::Outline,
         payload::{Failure, digest, stand_in},
-        preemption::{die_with_children, trap_warnings},
         recipe::Recipe,
         refs::{ObjectRef, adopt},
-        restored_threads::release_restored_threads,
         script::Spooler,
-        script::traps::trap_interrupt,
         sealing::{seal, unseal},
         session::Session,
-        sets::{lay_out_set, set_layout},
-        simple::{pickle_simple, unpickle_all, unpickle_simple},
         spotter::{Spotter, address_of, past_scalars},
         task_context::TaskContext,
-        task_turns::{TaskTurns, waits::WaitMethod},
         tracing::Tracer,
     };
 
@@ -165,7 +157,7 @@ mod _native {
         use pyo3::IntoPyObjectExt;
         use upwell_watch::{Line, Whereabouts};
 
-        let id = crate::refs::id_from(id)?;
+        let id = upwell_recorder::ids::id_from(id)?;
         let ask = || {
             let address: upwell_link::Address = address.parse()?;
             let key = key_file.map_or_else(|| address.key(), |it| upwell_link::Key::load(&it))?;

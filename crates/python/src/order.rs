@@ -9,9 +9,10 @@ use pyo3::types::{PyBytes, PyString, PyTuple};
 use pyo3::{IntoPyObjectExt, intern, prelude::*};
 use upwell_client::{Delivery, Inputs, Order, Session};
 use upwell_protocol::{CallerId, Kind, ObjectId, Spec, session};
+use upwell_recorder::{host::OrRaise, ids::id_bytes};
 
+use crate::payload;
 use crate::text::{Amounts, amounts_of};
-use crate::{host::OrRaise, payload, refs::id_bytes};
 
 /// Of the arguments that this process has been given, as far as they are in the log itself.
 static ARGS_BYTES: AtomicU64 = AtomicU64::new(0);

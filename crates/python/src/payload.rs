@@ -3,72 +3,20 @@
 use std::ffi::c_int;
 
 use bytes::Bytes;
-use pyo3::buffer::PyUntypedBuffer;
-use pyo3::exceptions::PyValueError;
 use pyo3::types::{PyBytes, PyList};
 use pyo3::{IntoPyObjectExt, ffi, prelude::*};
 use upwell_client::{Incoming, Outcome, Outgoing, Session};
 use upwell_protocol::{self as protocol, INLINE_LIMIT_BYTES};
+use upwell_recorder::source::{HeldRefs, Source};
 
 use crate::refs::{ObjectRef, Refs};
 
-/// Keeps alive, and in place, all that an [`Outgoing`] points to.
-pub enum Source<'py> {
-    Plain(Bound<'py, PyBytes>),
-    Full { tag: u8, stream: Vec<Piece<'py>>, buffers: Vec<Piece<'py>>, refs: Refs<'py> },
-}
-
-pub enum Piece<'py> {
-    Bytes(Bound<'py, PyBytes>),
-    Buffer(PyUntypedBuffer),
-}
-
-impl<'py> Source<'py> {
-    /// Without a session, the refs are left out.
-    pub fn new(client: Option<&Session>, payload: &Bound<'py, PyAny>) -> PyResult<Self> {
-        if let Ok(bytes) = payload.cast::<PyBytes>() {
-            return Ok(Source::Plain(bytes.clone()));
-        }
-        let (tag, stream, buffers, refs): (u8, Bound<PyList>, Bound<PyList>, Bound<PyList>) = payload.extract()?;
-        let pieces = |list: Bound<'py, PyList>| list.iter().map(Piece::new).collect::<PyResult<_>>();
-        let refs = client.map(|client| Refs::new(client, refs.iter().map(Ok))).transpose()?.unwrap_or_default();
-        Ok(Source::Full { tag, stream: pieces(stream)?, buffers: pieces(buffers)?, refs })
-    }
-
-    pub fn outgoing(&self) -> Outgoing<'_> {
-        match self {
-            Source::Plain(bytes) => Outgoing::plain(bytes.as_bytes()),
-            Source::Full { tag, stream, buffers, refs } => Outgoing {
-                tag: *tag,
-                stream: stream.iter().map(Piece::bytes).collect(),
-                buffers: buffers.iter().map(Piece::bytes).collect(),
-                refs: refs.ids.clone(),
-            },
-        }
-    }
-}
-
-impl<'py> Piece<'py> {
-    fn new(object: Bound<'py, PyAny>) -> PyResult<Self> {
-        if let Ok(bytes) = object.cast::<PyBytes>() {
-            return Ok(Piece::Bytes(bytes.clone()));
-        }
-        let buffer = PyUntypedBuffer::get(&object)?;
-        if !buffer.is_c_contiguous() && !buffer.is_fortran_contiguous() {
-            return Err(PyValueError::new_err("a payload's buffers must be contiguous"));
-        }
-        Ok(Piece::Buffer(buffer))
-    }
-
-    fn bytes(&self) -> &[u8] {
-        match self {
-            Piece::Bytes(bytes) => bytes.as_bytes(),
-            Piece::Buffer(buffer) if buffer.len_bytes() == 0 => &[],
-            // SAFETY: the buffer is contiguous, and its exporter keeps it in place until it is released. The bytes are
-            // only copied and hashed, so a user's thread that writes to them meanwhile spoils nothing but that value.
-            Piece::Buffer(buffer) => unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) },
-        }
-    }
+/// With its refs, which must be this session's.
+pub fn source<'py>(client: &Session, payload: &Bound<'py, PyAny>) -> PyResult<Source<'py>> {
+    Source::new(payload, |list| {
+        let Refs { objects, ids } = Refs::new(client, list.iter().map(Ok))?;
+        Ok(HeldRefs { objects: objects.into_iter().map(Bound::into_any).collect(), ids })
+    })
 }
 
 pub fn to_python(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAny>> {
@@ -148,12 +96,12 @@ impl Failure {
 
 #[pyfunction]
 pub fn digest<'py>(payload: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
-    Ok(PyBytes::new(payload.py(), &Source::new(None, payload)?.outgoing().digest().0))
+    Ok(PyBytes::new(payload.py(), &Source::without_refs(payload)?.outgoing().digest().0))
 }
 
 #[pyfunction]
 pub fn stand_in<'py>(payload: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
-    let source = Source::new(None, payload)?;
+    let source = Source::without_refs(payload)?;
     let Outgoing { stream, buffers, .. } = source.outgoing();
     Ok(PyBytes::new(payload.py(), &upwell_client::stand_in(&stream, &buffers)))
 }

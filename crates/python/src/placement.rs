@@ -6,8 +6,9 @@ use pyo3::{exceptions::PyValueError, prelude::*};
 use upwell_protocol::{
     Bundle, BundleSlot, Conditions, Constraint, Demand, GroupSpec, ObjectId, Placement, Selector, Strategy, WhenBusy,
 };
+use upwell_recorder::ids::parse_id;
 
-use crate::text::{Amounts, parse_id, resources_from};
+use crate::text::{Amounts, resources_from};
 
 /// Each is a key, its values or `None` for any, and whether it is negated.
 type Constraints = Vec<(String, Option<Vec<String>>, bool)>;

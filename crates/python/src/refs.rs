@@ -2,14 +2,17 @@
 
 use std::hash::{Hash, Hasher};
 
-use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyType};
 use upwell_client::{Error, Ref, Session};
 use upwell_protocol::{Invalid, ObjectId, require};
+use upwell_recorder::{
+    host::OrRaise,
+    ids::{id_bytes, id_from, parse_id},
+};
 
-use crate::host::OrRaise;
-use crate::{session, text::parse_id};
+use crate::session;
 
 #[pyclass(frozen, eq, hash, generic, weakref, module = "upwell")]
 pub struct ObjectRef(pub Ref);
@@ -118,15 +121,6 @@ fn current_or_parents(py: Python) -> PyResult<Py<session::Session>> {
 pub fn adopt(py: Python, id: &[u8]) -> PyResult<ObjectRef> {
     let id = id_from(id)?;
     Ok(ObjectRef(session::current(py)?.get().client.adopt(id)))
-}
-
-pub fn id_from(bytes: &[u8]) -> PyResult<ObjectId> {
-    let error = |_| PyValueError::new_err(format!("an ID has {} bytes", ObjectId::BYTES));
-    bytes.try_into().map(ObjectId::from_bytes).map_err(error)
-}
-
-pub fn id_bytes(py: Python<'_>, id: ObjectId) -> Bound<'_, PyBytes> {
-    PyBytes::new(py, &id.to_bytes())
 }
 
 /// Refs, kept alive for a call even if another thread empties the list that they came in, and their IDs.

@@ -9,13 +9,19 @@ use pyo3::{IntoPyObjectExt, prelude::*};
 use upwell_client::{self as client, Error, Outgoing, RECONNECT_TIMEOUT, Worker};
 use upwell_protocol::session::{NodeReport, Warning};
 use upwell_protocol::{Flow, Layout, Set, Variables, codec};
+use upwell_recorder::{
+    files::children::maps,
+    host::{Interpreter, OrRaise, call_or_stay},
+    ids::parse_id,
+    inputs, nondeterminism,
+    source::Source,
+    task_turns,
+};
 
-use crate::files::children::maps;
-use crate::host::{Interpreter, OrRaise, call_or_stay};
-use crate::payload::{self, Failure, Source};
+use crate::payload::{self, Failure};
 use crate::refs::{ObjectRef, Refs};
 use crate::text::{self, NoticeParts, amounts_of, timeout_from};
-use crate::{batch, inputs, nondeterminism, order, recipe::Recipe, task_turns, title};
+use crate::{batch, order, recipe::Recipe, title};
 
 /// How many seconds a driver goes on looking while no node answers.
 const RECONNECT_VARIABLE: &str = "UPWELL_RECONNECT_TIMEOUT_S";
@@ -42,7 +48,7 @@ impl Session {
     }
 
     pub fn host<'a>(&'a self, py: Python<'a>) -> Interpreter<'a> {
-        crate::restored_threads::wait(py);
+        upwell_recorder::restored_threads::wait(py);
         Interpreter::new(py)
     }
 
@@ -60,7 +66,7 @@ impl Session {
     }
 
     fn source<'py>(&self, payload: &Bound<'py, PyAny>) -> PyResult<Source<'py>> {
-        Source::new(Some(&self.client), payload)
+        payload::source(&self.client, payload)
     }
 }
 
@@ -279,7 +285,7 @@ impl Session {
     fn exit(&self, py: Python, reason: String) {
         Worker(&self.client).exit(&self.host(py), reason);
         // Unlike `exit`, it runs no library's handlers under the other threads' feet.
-        crate::script::traps::exit_now(0)
+        upwell_recorder::traps::exit_now(0)
     }
 
     fn name_program(&self, name: String) -> PyResult<()> {
@@ -301,12 +307,12 @@ impl Session {
     }
 
     fn warn_once(&self, driver: &str, key: String, text: String) -> PyResult<()> {
-        self.client.warn_once(text::parse_id(driver)?, Warning { key, text }).or_raise()
+        self.client.warn_once(parse_id(driver)?, Warning { key, text }).or_raise()
     }
 
     fn list_warnings<'py>(&self, py: Python<'py>, driver: &str) -> PyResult<Bound<'py, PyAny>> {
         let spell = |all: Vec<Warning>| all.into_iter().map(|it| (it.key, it.text)).collect::<Vec<_>>();
-        let question = client::Recipe::list_warnings(text::parse_id(driver)?);
+        let question = client::Recipe::list_warnings(parse_id(driver)?);
         self.inquire(py, &question, |bytes| codec::decode(bytes).map(spell))
     }
 
@@ -317,14 +323,13 @@ impl Session {
         key: String,
         source: Option<Vec<u8>>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let offer =
-            upwell_protocol::SourceOffer { driver: text::parse_id(driver)?, key, source: source.map(Into::into) };
+        let offer = upwell_protocol::SourceOffer { driver: parse_id(driver)?, key, source: source.map(Into::into) };
         let question = client::Recipe::offer_source(offer);
         self.client.outside_history(|| self.inquire(py, &question, codec::decode::<Vec<(String, Vec<u8>)>>))
     }
 
     fn notify(&self, driver: &str, stream: &str, source: String, text: String) -> PyResult<()> {
-        self.client.notify(text::parse_id(driver)?, text::notice_from(stream, source, text)?).or_raise()
+        self.client.notify(parse_id(driver)?, text::notice_from(stream, source, text)?).or_raise()
     }
 
     fn print(
@@ -336,7 +341,7 @@ impl Session {
         text: String,
         needs_cut: bool,
     ) -> PyResult<()> {
-        let (driver, notice) = (text::parse_id(driver)?, text::notice_from(stream, source, text)?);
+        let (driver, notice) = (parse_id(driver)?, text::notice_from(stream, source, text)?);
         client::Worker(&self.client).print(&self.host(py), driver, notice, needs_cut).or_raise()
     }
 }

@@ -6,11 +6,9 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_client as client;
 use upwell_protocol::{Digest, ObjectId, TaskId, watch::Remark};
+use upwell_recorder::{host::OrRaise, ids::id_bytes, nondeterminism, source::Source};
 
-use crate::host::OrRaise;
-use crate::nondeterminism;
-use crate::payload::Source;
-use crate::refs::{ObjectRef, id_bytes};
+use crate::refs::ObjectRef;
 use crate::session::Session;
 
 type StepId = [u8; ObjectId::BYTES];
@@ -89,7 +87,7 @@ impl TaskContext {
     }
 
     fn begin_background<'py>(&self, py: Python<'py>, driver: &str) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(id_bytes(py, self.client().begin_background(crate::text::parse_id(driver)?).or_raise()?.result(0)))
+        Ok(id_bytes(py, self.client().begin_background(upwell_recorder::ids::parse_id(driver)?).or_raise()?.result(0)))
     }
 
     fn yield_item<'py>(
@@ -101,7 +99,7 @@ impl TaskContext {
     ) -> PyResult<Bound<'py, PyBytes>> {
         item.map_or(Ok(()), nondeterminism::save_ahead_of)?;
         let session = self.0.get();
-        let source = item.map(|item| Source::new(Some(&session.client), item)).transpose()?;
+        let source = item.map(|item| crate::payload::source(&session.client, item)).transpose()?;
         let (item, so_far) = (source.as_ref().map(Source::outgoing), so_far.map(Digest).unwrap_or_default());
         Ok(PyBytes::new(py, &self.client().yield_item(&session.host(py), index, item.as_ref(), so_far).or_raise()?.0))
     }
@@ -130,8 +128,8 @@ impl TaskContext {
     #[staticmethod]
     fn say_last_words() {
         // A call that has returned must not die with the process for want of its cut.
-        if let Some(session) = crate::inputs::session().filter(|_| !client::is_checkpointing()) {
-            client::Worker(session).await_cut_for_lead(&crate::files::cutting::InSyscall, true);
+        if let Some(session) = upwell_recorder::inputs::session().filter(|_| !client::is_checkpointing()) {
+            client::Worker(session).await_cut_for_lead(&upwell_recorder::files::cutting::InSyscall, true);
         }
         client::last_words::say();
     }

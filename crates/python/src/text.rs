@@ -1,21 +1,17 @@
 //! How the protocol's small types are spelled in Python.
 
-use std::{collections::BTreeMap, str::FromStr, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use upwell_protocol::session::{Notice, Warning};
-use upwell_protocol::{BadId, Resources, UNIT};
+use upwell_protocol::{Resources, UNIT};
 
 const CPU: &str = "CPU";
 /// A float such as 0.29 is a little less than it says.
 const SLACK_UNITS: f64 = 1e-3;
 
 pub type Amounts = BTreeMap<String, f64>;
-
-pub fn parse_id<T: FromStr<Err = BadId>>(text: &str) -> PyResult<T> {
-    text.parse().map_err(|error: BadId| PyValueError::new_err(error.to_string()))
-}
 
 pub fn resources_from(amounts: Amounts) -> Resources {
     // Rounding down lets six sixths fit in one. A demand too small to count still asks for something.

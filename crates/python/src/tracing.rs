@@ -103,7 +103,7 @@ unsafe extern "C" fn trace(listener: *mut PyObject, frame: *mut PyObject, event:
             };
             if is_wanted {
                 let args = (&frame, event == CALL_EVENT).into_pyobject(py)?;
-                crate::host::call_or_stay(listener.get().callback.bind(py), &args, None)?;
+                upwell_recorder::host::call_or_stay(listener.get().callback.bind(py), &args, None)?;
             }
             Ok(())
         };

@@ -1,7 +1,5 @@
 //! The end of a submitted script. Its interpreter really ends, so what is left to do after that is done here.
 
-pub mod traps;
-
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, RawFd};
 use std::os::unix::fs::FileExt;
@@ -19,8 +17,9 @@ use upwell_protocol::{
     jobs::{Exit, JobNews},
     session::{Notice, Spool},
 };
+use upwell_recorder::{host::Interpreter, ids::parse_id, source::Source, traps};
 
-use crate::{host::Interpreter, payload::Source, session::Session, text};
+use crate::session::Session;
 
 /// As much as a pipe can be made to hold, so that one read empties it.
 const PIPE_BYTES: usize = 1 << 20;
@@ -182,7 +181,7 @@ impl Spooler {
         checkpoint: Option<&Bound<PyAny>>,
     ) -> PyResult<()> {
         let (client, step) = (Arc::clone(&session.client), ObjectId::from_bytes(step).task);
-        let copy = |payload| Source::new(Some(&client), payload).map(Payload::new);
+        let copy = |payload| crate::payload::source(&client, payload).map(Payload::new);
         let (result, checkpoint) = (copy(result)?, checkpoint.map(copy).transpose()?);
         let spooler = this.clone().unbind();
         let spools = [0, 1].map(|index| {
@@ -191,7 +190,7 @@ impl Spooler {
         });
         let state = checkpoint.as_ref().map(|it| it.outgoing(&it.buffers));
         _ = Worker(&client).make_exit_record(step, &result.outgoing(&[]), state.as_ref(), spools);
-        let follower = (text::parse_id(&follower.0)?, follower.1);
+        let follower = (parse_id(&follower.0)?, follower.1);
         let earlier = ENDING.lock().replace(Ending { client, step, follower, spooler, offsets, result, checkpoint });
         if earlier.is_none() {
             // SAFETY: the handler has the signature that is asked for, and this library is never unloaded.
@@ -213,7 +212,7 @@ impl Spooler {
 
     #[staticmethod]
     fn guard(descriptors: Vec<RawFd>) {
-        crate::nondeterminism::guard::keep(descriptors);
+        upwell_recorder::nondeterminism::guard::keep(descriptors);
     }
 
     #[staticmethod]

@@ -3,7 +3,7 @@
 If the lost one had the files of others, the new one must not pass for it. So a new question that one of those
 would have answered fails, as does a new command in that folder, until somebody has put one of them back.
 The error is no `OSError`, which code would take for a file that was never there.
-Native code takes any error for that, so its step fails: see `crates/python/src/files/lost.rs`.
+Native code takes any error for that, so its step fails: see `crates/recorder/src/files/lost.rs`.
 """
 
 from __future__ import annotations

@@ -5,7 +5,7 @@ takes the locks again. An exclusive lock has kept all others out, so that file a
 like any other: they travel in the image, and what an unanswered call had written to them is undone.
 
 A lock dies with its holder, so such a file has a *claim*, which accounts for each change that the actor makes
-(`crates/python/src/claims`). A file that has any other is never put back.
+(`crates/recorder/src/claims`). A file that has any other is never put back.
 """
 
 from __future__ import annotations

@@ -1,6 +1,6 @@
 """Ends the cuts of a task that keeps making calls beside its threads, or with what an earlier task has left.
 
-Its threads begin to take recorded turns (`crates/python/src/task_turns`), and it takes a savepoint once they all wait.
+Its threads begin to take recorded turns (`crates/recorder/src/task_turns`), and it takes a savepoint once all wait.
 A replay begins there, in the very same process, and follows the turns. From then on it is as an actor: it has cuts only
 from an escape until its next savepoint.
 """

@@ -31,7 +31,7 @@ _READERS = {
 }
 
 _MIRROR = ".upwell-mirror"
-"""The input log knows a path below this by the rest of it: see `crates/python/src/files/native.rs`."""
+"""The input log knows a path below this by the rest of it: see `crates/recorder/src/files/native.rs`."""
 
 _Past = bytes | dict[str, bytes | None]
 """What a file held, or each file within a folder. None stands for what it holds now."""

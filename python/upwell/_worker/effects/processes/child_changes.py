@@ -1,4 +1,4 @@
-"""What a work item's descendants do to files. Each change waits for a cut: see `crates/python/src/files/children`."""
+"""What a work item's descendants do to files. Each change waits for a cut: see `crates/recorder/src/files/children`."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""Writable maps in a worker's forks, where no store is seen: see `crates/python/src/files/children/maps`."""
+"""Writable maps in a worker's forks, where no store is seen: see `crates/recorder/src/files/children/maps`."""
 
 from __future__ import annotations
 

@@ -29,14 +29,15 @@ use upwell_protocol::{TaskId, codec};
 pub use self::cache_fills::watch_cache_fills;
 pub use self::clock::ClockReader;
 pub use self::cpu_clocks::continue_cpu_clocks;
-pub use self::identities::{Hashing, hash_none_by_constant, hashing_of, number_plain_objects};
+pub(crate) use self::identities::hashing_of;
+pub use self::identities::{Hashing, hash_none_by_constant, number_plain_objects};
 pub use self::lasting_ids::LastingIds;
 pub use self::lock_order::LockOrder;
 pub use self::places::Sites;
 pub use self::shim::{GeneratorGuard, Shim, reclaim_generators};
 pub use self::variables::Variables;
 use crate::host::{Interpreter, OrRaise};
-use crate::refs::id_bytes;
+use crate::ids::id_bytes;
 
 static WORKER: OnceLock<Arc<client::Session>> = OnceLock::new();
 

@@ -8,7 +8,7 @@ use std::fs;
 use libc::*;
 use upwell_link::supervisor::HeldCall;
 
-use crate::script::traps;
+use crate::traps;
 
 pub fn number_in(file: String, field: &str) -> Option<pid_t> {
     let text = fs::read(file).ok()?;

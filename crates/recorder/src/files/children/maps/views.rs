@@ -68,7 +68,7 @@ fn insist<T>(mut pause: impl FnMut() -> Result<T, Declined>) -> T {
         Ok(outcome) => return outcome,
         Err(error) => eprintln!("a restored worker could not give its child processes their maps: {error}"),
     }
-    crate::script::traps::exit_now(1)
+    crate::traps::exit_now(1)
 }
 
 impl View {

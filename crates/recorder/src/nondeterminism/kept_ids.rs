@@ -84,7 +84,7 @@ pub unsafe extern "C" fn fork() -> pid_t {
     loop {
         // SAFETY: it is the function that the caller meant.
         match unsafe { mem::transmute::<usize, unsafe extern "C" fn() -> pid_t>(FORK.load(Relaxed))() } {
-            0 if former_pids::contains(own_pid()) => crate::script::traps::exit_now(0),
+            0 if former_pids::contains(own_pid()) => crate::traps::exit_now(0),
             child @ 1.. if former_pids::contains(child) => {
                 _ = rustix::io::retry_on_intr(|| waitpid(Pid::from_raw(child), WaitOptions::empty()));
             }

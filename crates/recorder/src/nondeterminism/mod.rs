@@ -43,7 +43,7 @@ use self::addresses::Address;
 pub use self::net::admit_signals;
 #[cfg(all(target_arch = "x86_64", target_env = "gnu"))]
 pub use self::rebinding::past_stub;
-use crate::payload::Source;
+use crate::source::Source;
 
 const MAX_SHOWN: usize = 4096;
 
@@ -83,7 +83,7 @@ pub fn note_request() {
 /// For a value that a worker's step is about to give away.
 pub fn look_at(payload: &Bound<PyAny>) {
     if draws::is_watching() {
-        _ = Source::new(None, payload).map(|source| note_addresses(&source.outgoing()));
+        _ = Source::without_refs(payload).map(|source| note_addresses(&source.outgoing()));
     }
 }
 
@@ -488,7 +488,7 @@ impl Nondeterminism {
 
     #[staticmethod]
     fn look_at_results(results: Vec<Bound<PyAny>>) -> Option<(Vec<u8>, Vec<u8>)> {
-        let sources: Vec<_> = results.iter().map(|it| Source::new(None, it).ok()).collect::<Option<_>>()?;
+        let sources: Vec<_> = results.iter().map(|it| Source::without_refs(it).ok()).collect::<Option<_>>()?;
         let payloads = || sources.iter().map(Source::outgoing);
         let digests = |digest: fn(&Outgoing) -> Digest| payloads().flat_map(|it| digest(&it).0).collect();
         let has_any = payloads().filter(note_addresses).count() > 0;

@@ -171,12 +171,17 @@ unsafe fn await_turn(mutex: *mut pthread_mutex_t, condition: *mut pthread_cond_t
 
 /// These five take the place of the `real` ones, and spare the interpreter a trap for each futex. This one is for those
 /// that unlock, signal or post.
-pub unsafe extern "C" fn wake(what: usize, _: usize, _: usize, real: unsafe extern "C" fn(usize) -> c_int) -> c_int {
+pub(crate) unsafe extern "C" fn wake(
+    what: usize,
+    _: usize,
+    _: usize,
+    real: unsafe extern "C" fn(usize) -> c_int,
+) -> c_int {
     // SAFETY: it is the interpreter's own call.
     synchronise(false, || unsafe { real(what) })
 }
 
-pub unsafe extern "C" fn lock(
+pub(crate) unsafe extern "C" fn lock(
     mutex: *mut pthread_mutex_t,
     _: usize,
     _: usize,
@@ -186,7 +191,7 @@ pub unsafe extern "C" fn lock(
     unsafe { (synchronise(false, || real(mutex)), await_turn(mutex, ptr::null_mut())).0 }
 }
 
-pub unsafe extern "C-unwind" fn timed_wait(
+pub(crate) unsafe extern "C-unwind" fn timed_wait(
     condition: *mut pthread_cond_t,
     mutex: *mut pthread_mutex_t,
     deadline: *const timespec,
@@ -199,7 +204,7 @@ pub unsafe extern "C-unwind" fn timed_wait(
 }
 
 /// By this one it waits for a thread that has asked for its lock to take that. One that is held back never would.
-pub unsafe extern "C-unwind" fn wait(
+pub(crate) unsafe extern "C-unwind" fn wait(
     condition: *mut pthread_cond_t,
     mutex: *mut pthread_mutex_t,
     _: usize,
@@ -209,7 +214,7 @@ pub unsafe extern "C-unwind" fn wait(
     if is_any_open() { 0 } else { unsafe { real(condition, mutex) } }
 }
 
-pub unsafe extern "C-unwind" fn semaphore_wait(
+pub(crate) unsafe extern "C-unwind" fn semaphore_wait(
     semaphore: *mut sem_t,
     _: usize,
     _: usize,

@@ -175,7 +175,7 @@ pub enum Hashing {
 }
 
 /// For an object that has been hashed. It runs no Python code, and so takes a class's own hash to be repeatable.
-pub unsafe fn hashing_of(object: *mut ffi::PyObject) -> Hashing {
+pub(crate) unsafe fn hashing_of(object: *mut ffi::PyObject) -> Hashing {
     // SAFETY: as above.
     unsafe { hashing_within(object, MAX_DEPTH) }
 }

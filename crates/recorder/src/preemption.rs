@@ -53,7 +53,7 @@ pub fn trap_warnings(signals: Vec<libc::c_int>) {
         libc::pthread_atfork(None, None, Some(forget));
     }
     WARNINGS.store(signals.iter().copied().map(bit_of).sum(), Relaxed);
-    signals.into_iter().for_each(crate::script::traps::trap_signal);
+    signals.into_iter().for_each(crate::traps::trap_signal);
 }
 
 fn bit_of(signal: libc::c_int) -> u64 {

@@ -227,7 +227,7 @@ impl CoveredChanges {
 
     #[staticmethod]
     fn note_recovery_without_cuts(driver: &str) -> PyResult<()> {
-        _ = super::repeats::RECOVERED_WITHOUT_CUTS.set(crate::text::parse_id(driver)?);
+        _ = super::repeats::RECOVERED_WITHOUT_CUTS.set(crate::ids::parse_id(driver)?);
         Ok(())
     }
 

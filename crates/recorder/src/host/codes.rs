@@ -9,7 +9,7 @@ const MAX_CODES: usize = 4096;
 /// By the address of the code, which is kept alive.
 type ByAddress<T> = FxHashMap<usize, (T, Py<PyAny>)>;
 
-pub struct CodeFacts<T>(Mutex<Option<ByAddress<T>>>);
+pub(crate) struct CodeFacts<T>(Mutex<Option<ByAddress<T>>>);
 
 impl<T: Clone> CodeFacts<T> {
     pub const fn new() -> Self {
