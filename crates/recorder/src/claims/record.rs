@@ -187,3 +187,80 @@ fn is_same_folder(one: Option<&Path>, other: Option<&Path>) -> bool {
 fn now_ns() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+    use std::io::Write;
+
+    use super::*;
+
+    const ITSELF: [bool; PARTS] = [true, false, false, false, false];
+
+    /// On a file of four bytes, with its ownership.
+    fn claimed() -> (tempfile::TempDir, Claim, i64) {
+        let folder = tempfile::tempdir().unwrap();
+        let mut claim = Claim::new(&folder.path().join("data"));
+        fs::write(claim.path(), "base").unwrap();
+        let ownership = claim.renew(false, None);
+        (folder, claim, ownership)
+    }
+
+    fn append(path: &Path, text: &str) {
+        File::options().append(true).create(true).open(path).unwrap().write_all(text.as_bytes()).unwrap();
+    }
+
+    #[test]
+    fn a_successor_knows_the_changes_that_were_noted() {
+        let (_folder, mut claim, ownership) = claimed();
+        claim.begin_change(ITSELF, 8);
+        append(claim.path(), "more");
+        claim.end_change();
+        assert!(Claim::new(claim.path()).has_only_changes_of(ownership));
+        assert!(!Claim::new(claim.path()).has_only_changes_of(ownership + 1));
+        assert_eq!(claim.renew(false, None), ownership);
+    }
+
+    #[test]
+    fn anothers_change_to_any_part_ends_the_ownership() {
+        for (part, suffix) in SUFFIXES.iter().enumerate() {
+            let (_folder, mut claim, ownership) = claimed();
+            append(&claim.parts[part], "theirs");
+            assert!(!claim.has_only_changes_of(ownership), "{suffix:?}");
+            assert_ne!(claim.renew(false, None), ownership);
+        }
+    }
+
+    #[test]
+    fn so_does_an_append_beyond_its_own_while_that_is_under_way() {
+        let (_folder, mut claim, ownership) = claimed();
+        claim.begin_change(ITSELF, 8);
+        append(claim.path(), "more, and theirs");
+        claim.end_change();
+        assert!(!claim.has_only_changes_of(ownership));
+    }
+
+    #[test]
+    fn a_write_that_a_death_interrupted_is_its_own_only_if_it_is_timely_and_no_longer() {
+        let mut record = Record { made_ns: 100, ..Record::default() };
+        record.stamps[0] = Stamp { bytes: 4, written_ns: 10, read_ns: 10, coming_bytes: 8 };
+        let accounts_for = |bytes, written_ns| {
+            let mut found = record.stamps;
+            found[0] = Stamp { bytes, written_ns, ..found[0] };
+            Record::decode(&record.encode()).accounts_for(&found)
+        };
+        assert!(accounts_for(6, 101));
+        assert!(!accounts_for(9, 101));
+        assert!(!accounts_for(6, 101 + WRITE_BEGINS_WITHIN_NS));
+    }
+
+    #[test]
+    fn a_part_is_known_by_any_path_to_its_folder() {
+        let (folder, claim, _) = claimed();
+        std::os::unix::fs::symlink(".", folder.path().join("here")).unwrap();
+        let parts = |name: &str| claim.parts_among(&[folder.path().join(name).as_os_str().as_bytes()]);
+        assert_eq!(parts("here/data"), ITSELF);
+        assert_eq!(parts("data-wal"), SUFFIXES.map(|it| it == "-wal"));
+        assert_eq!(parts("elsewhere/data"), [false; PARTS]);
+    }
+}

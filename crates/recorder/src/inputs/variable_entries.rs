@@ -106,3 +106,31 @@ pub fn compare(entry: &[u8], present: Option<&[u8]>) -> Past {
     };
     if value.as_deref() == present { Past::Same } else { Past::Other(value) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replay_gets_the_setting_that_was_logged() {
+        let entry = encode(b"DATA", Some(b"/data/run-12"));
+        assert!(matches!(compare(&entry, Some(b"/data/run-12")), Past::Same));
+        assert!(matches!(compare(&entry, None), Past::Other(Some(value)) if value == b"/data/run-12"));
+    }
+
+    #[test]
+    fn an_empty_variable_differs_from_one_that_is_not_set() {
+        assert!(matches!(compare(&encode(b"DATA", None), Some(b"")), Past::Other(None)));
+        assert!(matches!(compare(&encode(b"DATA", Some(b"")), None), Past::Other(Some(value)) if value.is_empty()));
+    }
+
+    #[test]
+    fn what_may_be_a_secret_is_not_readable_and_without_a_key_a_change_is_still_noticed() {
+        for (name, value) in [("DB_PASS", "hunter"), ("hf_token", "plain"), ("URL", "user:a1b2c3@host")] {
+            let entry = encode(name.as_bytes(), Some(value.as_bytes()));
+            assert_eq!(memchr::memmem::find(&entry, value.as_bytes()), None, "{name}");
+            assert!(matches!(compare(&entry, Some(value.as_bytes())), Past::Same));
+            assert!(matches!(compare(&entry, Some(b"another")), Past::Lost));
+        }
+    }
+}

@@ -98,3 +98,46 @@ fn spelt_in(pickle: &[u8], run: Range<usize>) -> Option<Address> {
     };
     spelt(HEX_DIGITS, 16).or_else(|| DECIMAL_DIGITS.rev().find_map(|count| spelt(count, 10)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ADDRESS: u64 = 0x7f12_3456_7890;
+
+    fn numbers_in(pickle: &[u8]) -> Vec<u64> {
+        find(pickle).map(|it| it.number).collect()
+    }
+
+    #[test]
+    fn an_address_is_found_as_an_integer_and_in_either_base_wherever_it_lies() {
+        let integer = [&LONG_OF_SIX_BYTES, &ADDRESS.to_le_bytes()[..6]].concat();
+        for written in [integer, format!("<Plain object at {ADDRESS:#x}>").into(), format!("{ADDRESS}.").into()] {
+            for offset in 0..2 * HEX_DIGITS {
+                assert_eq!(numbers_in(&[&vec![b' '; offset], &written[..]].concat()), [ADDRESS], "at {offset}");
+            }
+        }
+    }
+
+    #[test]
+    fn digests_times_and_unaligned_numbers_are_no_addresses() {
+        let digest = format!("ab{ADDRESS:x}cdef0123456789abcdef");
+        for text in [digest, "1736522646123456".into(), format!("{:#x}", ADDRESS + 1), format!("{:x}", 1_u64 << 47)] {
+            assert_eq!(numbers_in(text.as_bytes()), [0_u64; 0], "{text}");
+        }
+    }
+
+    #[test]
+    fn an_integer_that_the_pickle_cuts_short_is_ignored() {
+        assert_eq!(numbers_in(&[&LONG_OF_SIX_BYTES, &ADDRESS.to_le_bytes()[..5]].concat()), [0_u64; 0]);
+    }
+
+    #[test]
+    fn only_a_live_object_in_a_repr_is_lasting() {
+        let (live, freed) = (Box::new(1_u64), Box::new(0_u64));
+        let shown = |count: &u64, digits| Address { place: 0..digits, number: std::ptr::from_ref(count).addr() as u64 };
+        assert!(shown(&live, HEX_DIGITS).is_mapped() && shown(&live, HEX_DIGITS).if_lasting().is_some());
+        assert_eq!(shown(&live, *DECIMAL_DIGITS.end()).if_lasting(), None);
+        assert_eq!(shown(&freed, HEX_DIGITS).if_lasting(), None);
+    }
+}

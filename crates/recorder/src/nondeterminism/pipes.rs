@@ -52,3 +52,26 @@ pub fn note_semaphore(address: usize, is_accounted_for: impl FnOnce() -> bool) {
 pub fn has_read() -> bool {
     HAS_READ.load(Relaxed) || !cfg!(all(target_arch = "x86_64", target_env = "gnu"))
 }
+
+#[cfg(all(test, target_arch = "x86_64", target_env = "gnu"))]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    fn only_a_pipe_that_the_child_began_with_counts_unless_there_were_too_many() {
+        let [(inherited, _), (own, _)] = [(); 2].map(|()| std::io::pipe().unwrap());
+        watch(&[fstat(&inherited).unwrap().st_ino]);
+        note_read(own.as_raw_fd());
+        assert!(!has_read());
+        note_read(inherited.as_raw_fd());
+        assert!(has_read());
+
+        watch(&[0; MAX_INODES + 1]);
+        note_read(tempfile::tempfile().unwrap().as_raw_fd());
+        assert!(!has_read());
+        note_read(own.as_raw_fd());
+        assert!(has_read());
+    }
+}

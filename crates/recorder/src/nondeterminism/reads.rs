@@ -26,3 +26,22 @@ pub fn note(path: &CStr, flags: c_int) {
 pub fn replace(has_news: bool) -> bool {
     HAS_NEWS.swap(has_news, Relaxed)
 }
+
+#[cfg(test)]
+mod tests {
+    use libc::{O_DIRECTORY, O_RDONLY, O_WRONLY};
+
+    use super::*;
+
+    #[test]
+    fn only_reading_a_users_file_is_news() {
+        let is_news = |path, flags| (note(path, flags), replace(false)).1;
+        for path in [c"/home/a/data.h5", c"data.h5", c"/dev/shm/data", c"/usr/src/app/data"] {
+            assert!(is_news(path, O_RDONLY), "{path:?}");
+            assert!(!is_news(path, O_WRONLY) && !is_news(path, O_RDONLY | O_DIRECTORY), "{path:?}");
+        }
+        for path in [c"/etc/hosts", c"/dev/urandom", c"/home/a/v/site-packages/model.xml"] {
+            assert!(!is_news(path, O_RDONLY), "{path:?}");
+        }
+    }
+}

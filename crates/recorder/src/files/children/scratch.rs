@@ -136,3 +136,46 @@ impl Scratch {
         later.iter().rev().for_each(|path| _ = fs::remove_file(path).or_else(|_| fs::remove_dir(path)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its list is in a temporary folder of its own.
+    fn covered() -> (tempfile::TempDir, Scratch) {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch { list: Some(folder.path().join("list")), is_covered: true, ..Scratch::new() };
+        (folder, scratch)
+    }
+
+    #[test]
+    fn a_restore_removes_only_what_was_made_since_its_pause() {
+        let (folder, mut scratch) = covered();
+        let [earlier, later, inner] = ["earlier", "later", "later/inner"].map(|name| folder.path().join(name));
+        assert!(scratch.add(&earlier, true));
+        fs::write(&earlier, "kept").unwrap();
+        scratch.note_pause();
+        assert!(scratch.add(&later, true));
+        fs::create_dir(&later).unwrap();
+        assert!(scratch.add(&inner, false));
+        fs::write(&inner, "gone").unwrap();
+
+        scratch.come_back(true);
+        assert!(earlier.exists() && !later.exists());
+    }
+
+    #[test]
+    fn what_is_there_already_or_lies_elsewhere_is_no_scratch() {
+        let ((folder, mut scratch), elsewhere) = (covered(), tempfile::tempdir().unwrap());
+        fs::write(folder.path().join("old"), "").unwrap();
+        assert!(!scratch.add(&folder.path().join("old"), true));
+        assert!(!scratch.add(&elsewhere.path().join("new"), true));
+    }
+
+    #[test]
+    fn nor_is_anything_that_no_restore_would_know_to_remove() {
+        let (folder, mut scratch) = covered();
+        scratch.note_cut(false);
+        assert!(!scratch.add(&folder.path().join("new"), true));
+    }
+}

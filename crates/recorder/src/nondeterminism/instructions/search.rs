@@ -114,3 +114,47 @@ fn function_around(place: &u8) -> Option<(usize, usize)> {
     };
     Some((bases[2], length as usize))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // The first two bytes that the `mov` loads are those of `rdtsc`.
+    std::arch::global_asm!(
+        ".globl upwell_test_code, upwell_test_code_end",
+        "upwell_test_code:",
+        ".cfi_startproc",
+        "mov eax, 0x310f",
+        "rdtsc",
+        "cmpxchg8b [rdi]",
+        "rdrand eax",
+        "ret",
+        ".cfi_endproc",
+        "upwell_test_code_end:",
+    );
+
+    unsafe extern "C" {
+        static upwell_test_code: u8;
+        static upwell_test_code_end: u8;
+    }
+
+    #[test]
+    fn instructions_are_found_but_not_their_bytes_within_others() {
+        // SAFETY: the two labels enclose code, which is never changed.
+        let bytes = unsafe {
+            let (start, end) = (&raw const upwell_test_code, &raw const upwell_test_code_end);
+            std::slice::from_raw_parts(start, end.addr() - start.addr())
+        };
+        let found = Code { bytes, file: None }.search(0..bytes.len());
+        assert_eq!(found.instructions, [&[0x0f, 0x31][..], &[0x0f, 0xc7, 0xf0]]);
+        assert!(found.is_whole);
+    }
+
+    #[test]
+    fn a_suspect_in_no_known_function_leaves_the_search_incomplete_even_between_two_pieces() {
+        let mut bytes = vec![0; 2 * PIECE_BYTES];
+        assert!(Code { bytes: &bytes, file: None }.search(0..bytes.len()).is_whole);
+        bytes[PIECE_BYTES - 1..][..3].copy_from_slice(&[0x0f, 0x01, 0xf9]);
+        assert!(!Code { bytes: &bytes, file: None }.search(0..bytes.len()).is_whole);
+    }
+}
