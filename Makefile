@@ -161,9 +161,9 @@ ordinary: build .venv/dev-tools system-tools
 	$(BIN)/python -m chaos.ordinary $(ORDINARY_FLAGS)
 
 # Each kind of change to files, interrupted at each of its system calls: see docs/testing.md. It needs root.
-SWEEP_KINDS ?= $(shell cd tests/bugs && ../../$(BIN)/python -Bc "from file_changes import *; print(*(it.__name__ for it in ALL))")
+SWEEP_KINDS ?= $(shell cd tests/bugs && ../../$(BIN)/python -Bc "from tools.file_changes import *; print(*(it.__name__ for it in ALL))")
 sweeps: build .venv/dev-tools system-tools
-	for program in $$(grep --files-with-matches traced_sweep tests/bugs/*/*.py); do for kind in $(SWEEP_KINDS); do \
+	for program in $$(grep --files-with-matches traced_sweep --exclude-dir=tools --recursive --include='*.py' tests/bugs); do for kind in $(SWEEP_KINDS); do \
 		printf "$$program $$kind %s\n" task actor snapshots; done; done | \
 		PYTHONPATH=$(CURDIR)/tests/bugs xargs --max-procs 4 --max-lines=1 $(CURDIR)/$(BIN)/python
 

@@ -611,7 +611,7 @@ On `3082ff7` all 45 planted bugs were caught, and the 351 tests of the files nam
 One run that passes says little of a bug that strikes one run in ten. So `python -m chaos run` was repeated on seven machines of four cores, each
 running its own cluster, without PyTorch. About two runs in five had seed 1 and no flags. The rest had other seeds, or `--durability memory`.
 
-| Commit | Runs | Failed | Why: see [the journal](bugs.md) |
+| Commit | Runs | Failed | Why: see [the journal](bugs/early.md) |
 |---|---|---|---|
 | `a5b795d` and `3e964fe` | 23 | **3** | A shard panicked on a helper's negative window. Fixed in `405c4b5` |
 | `405c4b5` | 40 | **4** | Three re-runs forked on an argument that equalled a PID (`b45f9cc`). Cached code outlived its modules (`88d5fe7`) |
@@ -773,7 +773,7 @@ machine was over 99.9% busy for ten minutes, none was declared dead, and every a
     really is damaged, the node loses its copy of that one value.
 
 Others found more between `4111625` and `3082ff7`, by reading, by denser simulated faults and on real machines. All are fixed, and told in
-[the journal](bugs.md). **No run of `make chaos` had shown any of them**, so a run that passes proves less than it may seem to.
+[the journal](bugs/early.md). **No run of `make chaos` had shown any of them**, so a run that passes proves less than it may seem to.
 
 | What went wrong | Fixed in |
 |---|---|

@@ -34,7 +34,7 @@ nothing: another caller just ends the streak.
 
 **What failed.** The simulator at first passed with bookings switched off, because its judge did not hold declared code to
 what it had glimpsed. It does now, and a named case fails without them; 2,000 random seeds do not, so that case matters.
-The audit then found three bugs in the rules for ending a booking, which are in [bugs.md](bugs.md).
+The audit then found three bugs in the rules for ending a booking, which are in [the early bugs](bugs/early.md).
 
 **Kills and cancellations wait too**, but may be meant for a call that hangs. Waiting without limit would block the very watchdog that
 is to end the hang. A limit of 30 s on the whole wait let a slow replay or an outage fail a call whose reply had been seen. Nothing but

@@ -68,7 +68,7 @@ Without imports and docstrings, 149 are the same and 30 differ. 37 have no case 
 | `shard_is_left_on_spot_machines` | **No** | It reads more results, but the script has fetched them all before, so a cache may answer. The case read one that was never fetched. It also passes if no result was accepted. Restore `first` and its 15 s limit, beside the new check |
 | `threads_make_a_folder_too_many` | **No** | 4 attempts for 12, so two of the six moments of the kill are never tried. Restore 12 |
 | `copied_tree_with_links_fails`, `moved_folder_lands_inside_itself` | **No** | With 30% of the files the copy may end before the kill. Restore 2,000 and 5,000 |
-| `dead_searchs_trials_hold_every_core`, `clients/_libraries.py` | **No** | Limits of 70 s and 90 s became 180 s. Restore them, and mark the programs as needing spare cores |
+| `dead_searchs_trials_hold_every_core`, `tools/ray_libraries.py` | **No** | Limits of 70 s and 90 s became 180 s. Restore them, and mark the programs as needing spare cores |
 | `own_log_loses_its_middle`, `rotation_by_ctime_drops_the_newest`, `trainer_meets_its_old_checkpoints` | **No** | 6 s for 10 leave less time for the snapshot that the bug needs. Restore 10, or wait for the snapshot |
 | `paused_nodes_worker_keeps_a_lock` | **No** | A pause of 10 s for 15 may end before the next attempt meets the lock. Restore 15 |
 | `contended_hdf5_task_fails_after_deaths` | **No** | One turn in place of 150 s. The bug is open. Make the long run the default before calling it fixed |
@@ -179,9 +179,9 @@ Snapshots are paced by what the last one cost, and a step of over a second may h
 
 Both failed in CI, and fail under a limit of 0.6 cores.
 
-`admitted/reply_waits_for_room_for_ever.py` gave its call 8 s, which had to cover the actor's start and an image of 60 MB. The 8 s now begin when the node says that it has no room, as it did with the bug too.
+`memory/reply_waits_for_room_for_ever.py` gave its call 8 s, which had to cover the actor's start and an image of 60 MB. The 8 s now begin when the node says that it has no room, as it did with the bug too.
 
-`durability/stuck_backlog_grows_without_end.py` gave a node that swaps 40 s for the other jobs and 100 s for the backlog. At a load of 70 those take 30 s and 105 s, as they did at `5b4d25da`. Some of the other jobs must now end in each 40 s. The backlog is waited for while work is being done, and fails after 10 s of none.
+`memory/stuck_backlog_grows_without_end.py` gave a node that swaps 40 s for the other jobs and 100 s for the backlog. At a load of 70 those take 30 s and 105 s, as they did at `5b4d25da`. Some of the other jobs must now end in each 40 s. The backlog is waited for while work is being done, and fails after 10 s of none.
 It also took two seconds without growth for the producers' stop, though a busy node's size swings by more than the 5 MB that are then allowed. The node must now be idle too.
 
 Two open programs of R1908 also name `FileExistsError` as a symptom, which one has shown.

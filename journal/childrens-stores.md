@@ -51,10 +51,10 @@ Its thirteen programs found four faults.
 
 | What | Outcome |
 |---|---|
-| A child that takes turns with the script counted 55 for 40. Its view never showed the script's next number | Rule 6: it raises. To be right it would have to start over with that byte put back, which would lose a flag that another process had set and the child only clears (`files/child_takes_turns_with_the_script.py`) |
-| A file that the script shortened killed the worker by `SIGBUS`, as it made the twin | The kernel does the copying (`files/commands_map_outlasts_its_surroundings.py`) |
+| A child that takes turns with the script counted 55 for 40. Its view never showed the script's next number | Rule 6: it raises. To be right it would have to start over with that byte put back, which would lose a flag that another process had set and the child only clears (`processes/child_takes_turns_with_the_script.py`) |
+| A file that the script shortened killed the worker by `SIGBUS`, as it made the twin | The kernel does the copying (`maps/commands_map_outlasts_its_surroundings.py`) |
 | A pause of all nodes failed a task with no retries, since [its command's fence](bugs/F121-thawed-append-after-its-save.md) killed it | Such a command is only stopped. The same program tests it. Other work is still charged a retry |
-| A map that `mprotect` made writable had no cut | Any shared map of a file that is open for writing has one (`files/command_makes_its_map_writable_later.py`) |
+| A map that `mprotect` made writable had no cut | Any shared map of a file that is open for writing has one (`maps/command_makes_its_map_writable_later.py`) |
 
 Twenty forks in turn, beside a writable map of 200 MB, took 31 to 36 s on a crowded machine, and 17 s in the last release. Each waits for an image with the twin.
 

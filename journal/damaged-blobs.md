@@ -1,7 +1,7 @@
 # Damaged blobs
 
 The core replies with a blob that it believes to be here. Only then does the runtime read the file, and it may find it
-damaged. Two failures came of this: see [bugs](bugs.md).
+damaged. Two failures came of this: see [bugs](bugs/early.md).
 
 **The reply waits.** The core hears of the damage and fetches the blob again, and the session's queue goes on once it is
 stored. Waiting without limit could deadlock: a blob that has only lineage needs a core to be rebuilt, and the waiting

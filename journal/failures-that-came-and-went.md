@@ -11,7 +11,7 @@ records are gone, all that can be shown is that the guessed cause is enough, and
 | A rollout raised `RuntimeError` | 6,174 threads and threaded calls asked where they ran while they sent values, with a switch each microsecond. None raised. That table is now walked only as a copy | Does not come back. That it was this table cannot be shown |
 | A submission raised `TypeError` | 2,892 tasks that submit were run in twelve environments, and every other one was cancelled. None failed. A worker now has one environment for life | Does not come back, and the guessed cause is gone |
 | An async actor's replayed reply differed | One asked for its PID, replied with every number up to 10,952, and was replayed three times under PIDs in that range. It lived. No value is masked for equalling a PID any more | Does not come back, and the guessed cause is gone |
-| `make chaos` failed in CI, with a node that stayed down | Nothing more can be learnt without its records. A failed run now keeps them, and prints its first violations and what each silent node is doing | [Still an inference](bugs.md#a-re-run-was-told-that-it-had-moved-a-file-that-never-existed-and-stopped-its-nodes) |
+| `make chaos` failed in CI, with a node that stayed down | Nothing more can be learnt without its records. A failed run now keeps them, and prints its first violations and what each silent node is doing | [Still an inference](bugs/early.md#a-re-run-was-told-that-it-had-moved-a-file-that-never-existed-and-stopped-its-nodes) |
 | 241 violations with `memory` durability | That tree was never committed. `3349d3c`, the first that was, was run with the workload's earlier source of noise, which we took for what had made the witness diverge. It had only warnings that this source cannot be checkpointed, and no wrong answer | **Not found**, and not reproduced |
 | Synchronous PBT ended a trial early | Not run again. [Tune's source explains it](rays-libraries.md#wrong-guesses), but it has not been seen on Ray | **Not ruled out** |
 

@@ -72,7 +72,7 @@ Twenty-two tests each take away one defence, and pass only if the checker finds 
 were made by hand to a copy of the real tables, and each was caught: ignoring turns, and undoing each of the two fixes
 to barriers (a waiting call did not hold its barrier; a job that passed through a shard again got an older one). Those
 two were fixed before the model first ran. It has found one bug of its own, on the day that it was given a blob: a
-half-restored copy could still be taken for the furthest (see `bugs.md`).
+half-restored copy could still be taken for the furthest (see `bugs/early.md`).
 
 Two of the first thirteen went unnoticed at first. Showing an unsaved reply was missed because a full tail blocked the
 driver's reads as well as its writes, which was a hole in the model. Proving a learner on an old receipt needs a death

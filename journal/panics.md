@@ -3,7 +3,7 @@
 **The problem.** The tables assert that their records make sense, and any panic ended the node's process. A review of the code
 showed that this does not stop at one node. A driver repeats its unsaved requests to each new primary, a shard repeats a letter
 until it is saved, and a record that fails on replay fails on every copy. Copies of one shard hold each other's shards too, so one
-bad input could take three nodes and most of the voters. It had happened once ([bugs.md](bugs.md)), and one line of Python still
+bad input could take three nodes and most of the voters. It had happened once ([the early bugs](bugs/early.md)), and one line of Python still
 did it to a node: `ObjectRef.from_hex(ref.hex()[:-8] + "ffffffff")`, dropped while the task was pending.
 
 There are three defences, in order of how little they cost when they act.

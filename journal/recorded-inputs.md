@@ -66,7 +66,7 @@ first and then in each other's.
   Streams are now seeded again when the replay catches up, and the point at which that happened is itself recorded.
 - **That a PID can be left out of a comparison wherever it appears.** In a container a PID is a small number, which a counter passes
   through in one attempt and not in the other. The first run records which parts of a value it left out, and a replay leaves out those.
-  It finds that record by the value's content too, since it may never have asked for its PID: see [the bugs](bugs.md#an-argument-that-equalled-a-pid-made-a-re-run-fork).
+  It finds that record by the value's content too, since it may never have asked for its PID: see [the bugs](bugs/early.md#an-argument-that-equalled-a-pid-made-a-re-run-fork).
 - **That two crashes at one point are the input's fault.** When all of a node's workers are killed together, a task is moved to an idle one
   that is dying too. The independent audit hit that in two runs of four, and the task lost its inputs. A crash now counts only if the
   attempt had got through its whole history.

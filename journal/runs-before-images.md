@@ -21,7 +21,7 @@ are cut off for 30 s. Where a cell has two figures, they are for the two kinds o
 | Submissions of cut-off drivers; dropped | none | 332; 0 | 296; 0 | 950; 0 | 884; 0 | 272; 0 |
 | Every answer was right | Yes | Yes | Yes | Yes | **No** | Yes |
 
-- The wrong answer was one rollout of 74,000, which raised an error of ours. [That and the false deaths](bugs.md#found-on-sixty-machines) have since been mended.
+- The wrong answer was one rollout of 74,000, which raised an error of ours. [That and the false deaths](bugs/early.md#found-on-sixty-machines) have since been mended.
 - In the partition, work lost was 1.8 to 3.2 s, the worst second was about half, and some simulators stood still for 20 s or for all of it.
 - A stall is a gap in a simulator's timings, so timings that were lost count too. Until the last column a frozen worker could hold back those of its whole machine.
 - The last column's machines were slower: their bare round trip under this load was 15 ms, and 12 in the second. We have not separated that from the changes to the code.

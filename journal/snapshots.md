@@ -82,4 +82,4 @@ The simulator's workers take savepoints and images, and it catches both bugs tha
 programs that kill themselves while an image is on its way, and again while it is being restored. Of the ninety ordinary programs, `adversarial_pair` and
 `growing_vocabulary` no longer need a warning. Two runs on an overloaded machine had 81 right, 4 warned, 4 loud and 1 silent before that change, and 84, 2, 4 and 0 after.
 Three of those failures, the silent one among them, were actors whose "worker died 4 times" when all of a node's workers were killed at once.
-That happened with snapshots off too, and [has since been mended](bugs.md).
+That happened with snapshots off too, and [has since been mended](bugs/early.md).

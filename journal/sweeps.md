@@ -2,7 +2,7 @@
 
 **The problem.** Each way of losing a change to a file had been found by a program that happened to die at the right moment. A first sweep stopped at Python's own calls, and so never inside SQLite, HDF5 or the engine's hooks.
 
-**The decision.** A tracer stops the worker ahead of its nth call that changes a file (`tests/bugs/tracer.py`). Each of 24 kinds of change runs so as a task, as an actor and with output snapshots, and must end as it does in plain Python.
+**The decision.** A tracer stops the worker ahead of its nth call that changes a file (`tests/bugs/tools/tracer.py`). Each of 24 kinds of change runs so as a task, as an actor and with output snapshots, and must end as it does in plain Python.
 The worker is killed, or its machine is lost with its disk, or the disk drops what was not synced. A fourth sweep fails each sync. `make sweeps` runs them all.
 
 `strace` counts each kind of call apart, and a seccomp listener would clash with the one that children have. The thread that takes snapshots is traced only from a failed sync until that is made again, since one task otherwise took over 100 s.
@@ -31,24 +31,24 @@ The likely reason is that a routine savepoint's sync of a folder fails, and no o
 
 ## Assumptions that a review doubted
 
-Programs are in `tests/bugs`, and kinds in its `file_changes.py`.
+Programs are in `tests/bugs`, and kinds in its `tools/file_changes.py`.
 
 | In truth | Test | It showed |
 |---|---|---|
-| `fsync` fails, and says so once | `durability/each_sync_fails.py` | F2105 |
-| A copy's folder and a rename's source need syncs | `assumptions/wrong_folder_is_synced.py` | No longer |
-| Equal `st_dev` does not allow a rename | `assumptions/moved_folder_lands_inside_itself.py` | F1500 |
-| Cloned volumes have one ID | `moves/cloned_disk_passes_for_the_same.py` | F1533 |
-| `/sys`, affinity and `sysinfo` change | `assumptions/actor_reporting_sysfs_dies.py`, `core_count_applies_calls_twice.py`, and `tests/recovery/test_surroundings.py` | R1402 |
-| So does `getcpu` | `assumptions/reply_names_its_core.py` | R2110, which is open |
-| An extension counts on keeping the GIL | `design/extension_loses_the_gil_in_a_write.py` | F1300 |
-| `PyGILState_Check` is always true after a subinterpreter | `assumptions/subinterpreter_confuses_the_gil.py` | F2108 |
+| `fsync` fails, and says so once | `storage/each_sync_fails.py` | F2105 |
+| A copy's folder and a rename's source need syncs | `files/wrong_folder_is_synced.py` | No longer |
+| Equal `st_dev` does not allow a rename | `files/moved_folder_lands_inside_itself.py` | F1500 |
+| Cloned volumes have one ID | `disks/cloned_disk_passes_for_the_same.py` | F1533 |
+| `/sys`, affinity and `sysinfo` change | `identity/actor_reporting_sysfs_dies.py`, `core_count_applies_calls_twice.py`, and `tests/recovery/test_surroundings.py` | R1402 |
+| So does `getcpu` | `identity/reply_names_its_core.py` | R2110, which is open |
+| An extension counts on keeping the GIL | `concurrency/extension_loses_the_gil_in_a_write.py` | F1300 |
+| `PyGILState_Check` is always true after a subinterpreter | `concurrency/subinterpreter_confuses_the_gil.py` | F2108 |
 | `copytree(a, b, True)` means `symlinks` | The kind `copy_a_folder` | F1500 |
 | `rmtree` compares `lstat` with `fstat` | The kind `publish_a_folder` | No longer |
 | `WITH … UPDATE` writes, and an upsert keeps `lastrowid` | The kind `commit_lone_statements` | F1513 |
-| A default commit does not outlast a power cut | `durability/power_cut_undoes_a_commit.py` | F1511 |
-| A reader that closes last removes the WAL | `assumptions/reader_removes_the_wal.py` | No |
-| A disk may be full during a rebuild | `moves/rebuild_meets_a_full_disk.py` | No longer |
-| DuckDB and `flock(LOCK_NB)` meet their predecessor, and so does h5py as it makes its file | `record/paused_nodes_worker_keeps_other_locks.py` | No |
+| A default commit does not outlast a power cut | `sqlite/power_cut_undoes_a_commit.py` | F1511 |
+| A reader that closes last removes the WAL | `sqlite/reader_removes_the_wal.py` | No |
+| A disk may be full during a rebuild | `disks/rebuild_meets_a_full_disk.py` | No longer |
+| DuckDB and `flock(LOCK_NB)` meet their predecessor, and so does h5py as it makes its file | `files/paused_nodes_worker_keeps_other_locks.py` | No |
 | An HDF5 file is cut off as it is made | The kind `make_and_extend_hdf5` | F2103, F2104 |
 | DuckDB's rows have keys from native code | The kind `add_drawn_keys_to_duckdb` | F2103, F2104. Other keys were once seen after a freeze and a restored backup, which was not tried again |

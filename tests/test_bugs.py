@@ -1,5 +1,7 @@
 """Runs the programs in tests/bugs, each of which has shown a bug. They need root.
 
+Each folder is one subject, so `-k sqlite/` runs all that guards SQLite. `harness.py` and `tools/` are what they share.
+
 A program begins with `# Bug ID: fixed.` or `# Bug ID: open.`, and journal/bugs has that bug's story. Its docstring says
 what went wrong while the bug was there. It exits with 0 only if it got the right answer, which an open one is expected
 not to. One that gets it now and then all the same says `# Bug ID: open, now and then.`
@@ -30,9 +32,13 @@ def symptoms_of(source):
     return re.findall(r'^# Symptom: "(.+)"$', source, re.MULTILINE)
 
 
+def program_paths():
+    return sorted(path for path in FOLDER.glob("*/*.py") if path.parent.name != "tools")
+
+
 def programs():
     disk_queues = itertools.cycle(["disk-1", "disk-2"])
-    for path in sorted(FOLDER.glob("*/[!_]*.py")):
+    for path in program_paths():
         source = path.read_text()
         heading = re.match(r"# Bug (\w+): (fixed|open|open, now and then)\.\n", source)
         assert heading, f"{path} must begin by naming its bug"

@@ -11,6 +11,7 @@ import pytest
 
 from documents import PAGES, ROOT, Example, commands, examples
 from support import UPWELL, LocalCluster
+from test_bugs import program_paths
 
 # The commands of other pages are benchmarks, or stand for a user's own files and machines.
 WALKTHROUGHS = ["docs/tutorial.md", "docs/from-ray.md", "docs/operating.md"]
@@ -77,7 +78,7 @@ def test_the_messages_that_troubleshooting_lists_are_in_the_source():
 
 
 def test_every_open_bug_is_a_known_issue_and_every_bug_is_in_the_journal():
-    programs = ROOT.glob("tests/bugs/*/[!_]*.py")
+    programs = program_paths()
     headings = [re.match(r"# Bug (\w+): (\w+)", program.read_text()).groups() for program in programs]
     issues = (ROOT / "docs/known-issues.md").read_text()
     shown = {bug for cell in re.findall(r"^\| (\w\d.*?) \|", issues, re.MULTILINE) for bug in cell.split(", ")}
@@ -91,6 +92,6 @@ def test_every_open_bug_is_a_known_issue_and_every_bug_is_in_the_journal():
 
 
 def test_every_open_bug_names_its_symptom():
-    sources = {program.name: program.read_text() for program in ROOT.glob("tests/bugs/*/[!_]*.py")}
+    sources = {program.name: program.read_text() for program in program_paths()}
     open_ones = [name for name, source in sources.items() if re.match(r"# Bug \w+: open", source)]
     assert [name for name in open_ones if '\n# Symptom: "' not in sources[name]] == []

@@ -15,7 +15,7 @@ ends the actor.
 Counting any new event in the history as progress was rejected: a task that makes one different call in each attempt and then crashes would
 never fail.
 
-**Tests.** `tests/bugs/retries/idle_actor_dies_of_spaced_crashes.py`, `long_method_fails_at_fourth_crash.py` and `long_task_fails_at_fourth_crash.py`,
+**Tests.** `tests/bugs/steps/idle_actor_dies_of_spaced_crashes.py`, `long_method_fails_at_fourth_crash.py` and `long_task_fails_at_fourth_crash.py`,
 and `tests/test_crashes.py`.
 
 **Cost.** `Record::Crash` and a job's annex have a new format. An actor too large for its machine's memory now waits, and says each time that it was killed,

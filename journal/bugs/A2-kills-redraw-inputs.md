@@ -16,7 +16,7 @@ thread, and is the same for `kill(getpid(), 9)` as for the kernel's. A task that
 
 C's own `kill` and `raise` say so too, for SIGKILL and SIGTERM, by stubs on x86-64 with glibc (`python/src/noise/acts.rs`). A SIGTERM that is blocked does not count, since a handler may be passing on another's.
 
-Code that had a command send it SIGKILL or SIGTERM was taken for killed, and so was never shown its marker (`tests/bugs/retries/task_has_itself_killed.py`).
+Code that had a command send it SIGKILL or SIGTERM was taken for killed, and so was never shown its marker (`tests/bugs/steps/task_has_itself_killed.py`).
 Nothing tells anybody who sent a SIGKILL. To show the marker after kills too would lose the claim of a task that had been killed from outside, which is this very bug.
 
 A handler of SIGTERM that looked for the worker among the sender's ancestors was tried. It got a task past three such commands, and not past `kill -9`. It was left out, since every worker and
@@ -30,7 +30,7 @@ With no cluster, the commands and forks of a retry get a filter for signals alon
 **Still open** for a child with no filter: one started in `unrecorded`, one that names `sudo`, any on an older kernel, and with no cluster one that is started in another way.
 The filter needs `no_new_privs`, which breaks `sudo`, so it was not given to those for this alone.
 
-**Tests.** `tests/bugs/retries/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
+**Tests.** `tests/bugs/steps/kills_in_one_wait_repeat_calls.py`, `kills_in_one_wait_corrupt_actor.py` and `fresh_inputs_disagree_with_calls.py`,
 `marker_before_a_silent_exit.py`, `native_code_kills_its_own_process.py`, and `tests/test_crashes.py`.
 
 **Cost.** The request `Op::Dying` is new, and `Record::Stumble` is gone. Code that always crashes, and has saved inputs, runs up to four times for each retry.

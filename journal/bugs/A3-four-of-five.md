@@ -11,7 +11,7 @@ It would have needed that node too, and only the lowest ID could convene it.
 Any that hears so from a quorum may convene, and one that is outbid pauses for a random time. A voter that has a leader promises nothing,
 so a working council is not disturbed. [S6](S6-machine-never-returns.md) has the quorum, and the costs.
 
-**Tests.** `retries/four_of_five_up_and_stuck.py`, and `four_of_five_go_on_whichever_three_are_killed_together` in the coordinator.
+**Tests.** `membership/four_of_five_up_and_stuck.py`, and `four_of_five_go_on_whichever_three_are_killed_together` in the coordinator.
 
 **Not taken.** Letting a voter with its own disk keep its seat: after a reboot it cannot know that the disk is its latest. For that reason three machines
 that lose power together all have to return, or be forgotten.

@@ -9,7 +9,7 @@
 **Fix.** A worker says when it begins a task, a constructor, a restore, or a call that cannot afford a wrong charge. A death counts only against
 what has begun. The guard that waited for a newly forked worker is gone, and the test bed no longer stops the node while it kills workers.
 
-**Tests.** `tests/bugs/retries/one_kill_uses_two_restarts.py` and `one_kill_uses_up_all_retries.py`.
+**Tests.** `tests/bugs/steps/one_kill_uses_two_restarts.py` and `one_kill_uses_up_all_retries.py`.
 
 **Cost.** The request `Op::Begin` is new: one more write for each task that is not in a bundle, and for each call of a threaded or async actor. It is not logged.
 

@@ -14,6 +14,6 @@ A bare thread may serve many calls, so its crash still counts against all that a
 
 Starting the calls one at a time after a crash was rejected, since they may wait for each other, and a timeout would be another guess.
 
-**Tests.** `tests/bugs/retries/poison_call_fails_its_neighbours.py`, and `test_a_bad_call_fails_alone_though_others_are_running` in `tests/test_crashes.py`.
+**Tests.** `tests/bugs/steps/poison_call_fails_its_neighbours.py`, and `test_a_bad_call_fails_alone_though_others_are_running` in `tests/test_crashes.py`.
 
 **Cost.** None beyond those two. The kernel does not say which call used up the memory, so such a kill counts against all that were running.

@@ -9,4 +9,4 @@
 **Fix.** Every task runs on its worker's main thread, and the other way of interrupting one is deleted: see
 [C5](C5-one-task-to-a-process.md), which also has the cost.
 
-**Test.** `tests/bugs/retries/cancel_during_import_breaks_worker.py`.
+**Test.** `tests/bugs/environments/cancel_during_import_breaks_worker.py`.

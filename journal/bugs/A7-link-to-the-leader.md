@@ -13,7 +13,7 @@ The driver got nothing done for 48 s, though five other nodes were in reach.
 - A node that the leader has not answered for a second asks to join through the voters, and half of them are enough again.
 - A stand-in that gives up on a shard's home node hands the shard to a backup, which may reach it.
 
-**Tests.** `durability/broken_link_to_leader_stops_driver.py`, and `a_node_that_cannot_reach_the_leader…` in the coordinator. A first
+**Tests.** `partitions/broken_link_to_leader_stops_driver.py`, and `a_node_that_cannot_reach_the_leader…` in the coordinator. A first
 version of the program was often right without the fix, since the shard may go to a third node. Its tasks now need the driver's machine.
 
 **Cost.** Up to four more messages with each ping of a silent node. A shard whose home is slow to catch up changes hands at each eviction.
@@ -21,8 +21,8 @@ Neither is measured. There is a new message.
 
 **A driver with no node on its machine** reached its shard's primary only directly, and waited until the link was mended. Now, when its connection has timed
 out and the primary does not answer, it goes through the last node that did. That node only copies bytes (`runtime/src/net/relay.rs`), and is left if it is declared
-dead. The test is `durability/broken_link_stops_driver_without_node.py`. The driver loses about 15 s, and keeps to the longer way until that connection ends.
+dead. The test is `partitions/broken_link_stops_driver_without_node.py`. The driver loses about 15 s, and keeps to the longer way until that connection ends.
 There is a new `Hello`. At first only silence counted, so a firewall that refuses left the driver waiting. Now any failure to connect does, which costs one more
-question each round while a primary is dead (`durability/firewall_refuses_driver_without_node.py`, in which the node between then hangs too).
+question each round while a primary is dead (`partitions/firewall_refuses_driver_without_node.py`, in which the node between then hangs too).
 
 **Left.** A new node that knows no voter but the leader must reach the leader.

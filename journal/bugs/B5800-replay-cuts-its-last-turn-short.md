@@ -10,4 +10,4 @@
 
 **Left.** A print that came over 10 s into such a turn may be repeated with other words.
 
-**Tests.** `reruns/replay_cuts_its_last_turn_short.py`.
+**Tests.** `concurrency/replay_cuts_its_last_turn_short.py`.

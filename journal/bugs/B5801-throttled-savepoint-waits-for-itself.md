@@ -11,4 +11,4 @@ The path is old. [Turns](../task-turns.md) made it common, since they take a sav
 
 **Fix.** A thread that makes a checkpoint is never paced.
 
-**Tests.** `checkpoints/throttled_savepoint_waits_for_itself.py`.
+**Tests.** `images/throttled_savepoint_waits_for_itself.py`.

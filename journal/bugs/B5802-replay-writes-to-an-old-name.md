@@ -14,4 +14,4 @@ Only what lies beyond the first file's end is copied from the replay's. That may
 
 **Not tried.** Actors, lost disks, and a second death between the making of that file and its removal. By reading, the last leaves a stray file under the old name, and loses no write.
 
-**Tests.** In `files/`: `replay_writes_to_the_old_name_of_an_open_file.py`, `replay_appends_to_the_old_name_of_a_renamed_file.py` and `replay_appends_to_a_file_that_was_linked_and_renamed.py`.
+**Tests.** In `tests/bugs`: `replay_writes_to_the_old_name_of_an_open_file.py`, `replay_appends_to_the_old_name_of_a_renamed_file.py` and `replay_appends_to_a_file_that_was_linked_and_renamed.py`.

@@ -12,14 +12,14 @@ code.
 work, if it is an error, if it has a class that the task defined (C10), or if its worker has loaded any module that is not
 installed. A re-run asks for no core: it is brief, and the recovery lane has rationed it already.
 
-**Tests.** `tests/bugs/calls/uncopied_result_*.py`. `tests/test_lineage.py` shows that the rest is still recomputed.
+**Tests.** `tests/bugs/*/uncopied_result_*.py`. `tests/test_lineage.py` shows that the rest is still recomputed.
 
 **Cost.** A program that imports its own modules in its tasks now has all large results copied. That includes `benchmarks/fleet`,
 whose earlier figures for recomputing were taken before this. Re-runs may oversubscribe the node that took the shard over. Neither
 was measured. Protocol: `Op::Unrepeatable`.
 
 What stayed open: installed packages were trusted to stay as they are, and to agree between machines, while a value is held. After an upgrade
-and a death, such a value raises `NondeterminismError`. `tests/bugs/calls/uncopied_result_after_upgrade.py` shows it. No re-run can give the old bytes once the old
+and a death, such a value raises `NondeterminismError`. `tests/bugs/environments/uncopied_result_after_upgrade.py` shows it. No re-run can give the old bytes once the old
 code has gone, so the only cure is to copy every result, and to have no lineage.
 That was tried, by calling every declared task unrepeatable. The program then passed, but nothing was recomputed any more, so
 `test_values_that_nobody_reads_are_not_recomputed` failed. It was not kept, and its cost in speed was not measured.

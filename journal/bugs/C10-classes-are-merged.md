@@ -9,6 +9,6 @@ changed the first.
 
 **Fix.** The task is always in the ID, and such a result is copied rather than recomputed (C1).
 
-**Tests.** `tests/bugs/calls/returned_classes_are_merged.py`.
+**Tests.** `tests/bugs/code/returned_classes_are_merged.py`.
 
 **Cost.** A reader loads one class for each such task, as with plain cloudpickle.

@@ -10,6 +10,6 @@ empty, and the child held it open.
 
 **Fix.** The node sets `O_NONBLOCK` on its end of each pipe that it is handed. The worker's end blocks as before.
 
-**Tests.** `tests/bugs/calls/actor_with_subprocess_freezes_node.py` and `crashing_task_with_child_stops_cluster.py`.
+**Tests.** `tests/bugs/processes/actor_with_subprocess_freezes_node.py` and `crashing_task_with_child_stops_cluster.py`.
 
 **Cost.** Two system calls for each worker. Not measured.

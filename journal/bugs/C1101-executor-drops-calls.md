@@ -8,10 +8,10 @@
 
 **Fix.** The exit waits for every executor, where it does for Python's own. `shutdown()` on a cluster waits until the waiting calls are saved. After a Ctrl-C it does not, and their futures raise `SessionLost`. At first any exception had that effect, until a tester pointed out that nobody need read those futures.
 
-**Test.** `clients/executor_drops_calls_at_exit.py`. `tests/test_leaving.py`.
+**Test.** `libraries/executor_drops_calls_at_exit.py`. `tests/test_leaving.py`.
 
 **Cost.** Those waits.
 
 **Rejected.** Submitting all waiting calls at once needs no wait, but breaks `max_workers`.
 
-**Missed at first,** and found by review of the fix: on a private node, calls that an exit handler made were dropped. Executors are now waited for again after the handlers (`clients/executor_in_exit_handler_drops_calls.py`).
+**Missed at first,** and found by review of the fix: on a private node, calls that an exit handler made were dropped. Executors are now waited for again after the handlers (`libraries/executor_in_exit_handler_drops_calls.py`).

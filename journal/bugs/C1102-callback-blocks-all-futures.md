@@ -8,6 +8,6 @@
 
 **Fix.** In a driver each `Executor` and `Pool` has a thread for its callbacks, as Python's have. A worker keeps the single thread, whose order a replay repeats. Beside that, an error in the input of `imap` now comes after the results before it.
 
-**Test.** `clients/joblib_over_executor_hangs_all_futures.py`.
+**Test.** `libraries/joblib_over_executor_hangs_all_futures.py`.
 
 **Cost.** A thread is started for each burst of results. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** `_core/classes.py` looks for the class first, and leaves it alone if it is the reader's: defined there, part of its code, or already received in this step. A task's arguments still bring its caller's version, or warm workers would differ from new ones.
 
-**Test.** `outside/result_rewinds_drivers_class.py`. `tests/test_callers_code.py`.
+**Test.** `code/result_rewinds_drivers_class.py`. `tests/test_callers_code.py`.
 
 **Cost.** An argument no longer updates a class that an actor's code uses. A class that a worker knows only from values still follows them.

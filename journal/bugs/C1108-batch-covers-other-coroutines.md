@@ -8,6 +8,6 @@
 
 **Fix.** A request is part of a batch only while the frame that entered it is on the stack. That also covers generators, which a context variable would not.
 
-**Test.** `clients/batch_of_another_coroutine_loses_a_call.py`.
+**Test.** `client/batch_of_another_coroutine_loses_a_call.py`.
 
 **Cost.** A look at about two frames for each request in a batch.

@@ -9,6 +9,6 @@
 **Fix.** Pacing also stops once nothing but the stream holds its next link. That was meant to replace the other two rules, but the
 simulator then hung in 12 seeds of 1,000, so they stay.
 
-**Tests.** `tests/bugs/calls/dead_reader_blocks_generator.py`.
+**Tests.** `tests/bugs/steps/dead_reader_blocks_generator.py`.
 
 **Cost.** None known.

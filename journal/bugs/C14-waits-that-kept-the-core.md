@@ -10,6 +10,6 @@
 queued job on the task's CPU, and no other until that one ends. A deeper job starts so even on a node that is overcommitted: otherwise one poller
 too many would keep out the children of all.
 
-**Tests.** `tests/bugs/calls/polling_task_keeps_core.py` and `get_in_thread_keeps_core.py`, and the scheduler's own.
+**Tests.** `tests/bugs/scheduling/polling_task_keeps_core.py` and `get_in_thread_keeps_core.py`, and the scheduler's own.
 
 **Cost.** A task that computes while one of its threads or futures waits, or that polls now and then, shares its core. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** The node remembers every step's serial that it has passed on to the running task (`execution/interruptions.rs`). That needs no record, since the worker ends with its node.
 
-**Test.** `listed/replayed_cancel_interrupts_a_save.py`.
+**Test.** `steps/replayed_cancel_interrupts_a_save.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A replay that reads a cancellation tells its node (`Op::ReadCancellation`). If it has caught up, and is cancelled itself, it is interrupted in that `get`. The same goes for a task that has lost its worker.
 
-**Test.** `moves/evicted_task_misses_its_interrupt.py`.
+**Test.** `steps/evicted_task_misses_its_interrupt.py`.
 
 **Cost.** A new request, and one round trip for each cancellation that a replay reads.

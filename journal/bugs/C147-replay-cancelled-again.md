@@ -8,7 +8,7 @@
 
 **Fix.** A step counts its cancellations of each task, from a hash of both. So a replay sends the same serials, and one that is not the latest changes nothing.
 
-**Test.** `calls/replay_cancels_again.py`.
+**Test.** `steps/replay_cancels_again.py`.
 
 **Cost.** None.
 

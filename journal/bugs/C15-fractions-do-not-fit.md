@@ -8,6 +8,6 @@
 
 **Fix.** It is rounded down, with slack for floats such as 0.29.
 
-**Tests.** `tests/bugs/calls/fractions_do_not_add_up.py`.
+**Tests.** `tests/bugs/scheduling/fractions_do_not_add_up.py`.
 
 **Cost.** None.

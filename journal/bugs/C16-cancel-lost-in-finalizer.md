@@ -9,6 +9,6 @@
 **Fix.** Each `cancel` has a serial, and each new one interrupts a task again. The same one may arrive twice, as when a parent passes it on, and
 must not then cut short the task's cleaning up. A worker also interrupts again by itself when `sys.unraisablehook` shows that one was dropped.
 
-**Tests.** `tests/bugs/calls/cancel_lost_in_finalizer.py`, and `test_each_cancel_interrupts_a_task_once`.
+**Tests.** `tests/bugs/concurrency/cancel_lost_in_finalizer.py`, and `test_each_cancel_interrupts_a_task_once`.
 
 **Cost.** None measured. **Format.** `Cancel` has a `serial`.

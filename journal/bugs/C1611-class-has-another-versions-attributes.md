@@ -8,7 +8,7 @@
 
 **Fix.** Each loaded function keeps its version, and puts it back before its task. Running code merges: it has a digest of each attribute as that came, and takes the sender's only if its own still has that digest. So a list that was changed in place is noticed. `_core/classes.py` lists the rules. An actor's pickle holds the digests, or after a recovery it would take its callers' changes for its own.
 
-**Tests.** `actor_ignores_its_arguments_settings.py`, `task_reads_first_version_of_a_class.py` and `argument_changes_later_tasks_class.py` in `tests/bugs/clients`. `tests/test_callers_code.py`.
+**Tests.** `actor_ignores_its_arguments_settings.py`, `task_reads_first_version_of_a_class.py` and `argument_changes_later_tasks_class.py` in `tests/bugs`. `tests/test_callers_code.py`.
 
 **Cost.** A worker pickles the attributes of a script's class once or twice more whenever it gets an instance, or an actor is given one. Not measured.
 

@@ -10,7 +10,7 @@
 it does any other. The fetch gets at least a second, so that `timeout=0` still gives what is ready elsewhere, and it goes on
 afterwards.
 
-**Tests.** `tests/bugs/calls/get_ignores_timeout.py`, `get_ignores_timeout_while_cut_off.py`.
+**Tests.** `tests/bugs/client/get_ignores_timeout.py`, `get_ignores_timeout_while_cut_off.py`.
 
 **Cost.** A timed `get` of large values always asks the node twice. Protocol: `Op::Wait` has `fetches`.
 

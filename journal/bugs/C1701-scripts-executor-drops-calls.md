@@ -8,4 +8,4 @@
 
 **Fix.** It makes the same waits (`_driver/ending.py`).
 
-**Test.** `tests/bugs/clients/submitted_scripts_executor_drops_calls.py`.
+**Test.** `tests/bugs/jobs/submitted_scripts_executor_drops_calls.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It is made in a `batch()`, so the reader has the ref before it waits.
 
-**Tests.** `tests/bugs/clients/queue_loses_item_of_interrupted_get.py`, `tests/test_queue.py`.
+**Tests.** `tests/bugs/libraries/queue_loses_item_of_interrupted_get.py`, `tests/test_queue.py`.
 
 **Limits.** As with Python's own queue, an exception that comes in the few instructions round a wait can still lose the item.

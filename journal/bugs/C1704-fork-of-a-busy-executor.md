@@ -6,4 +6,4 @@
 
 **Fix.** After a fork each executor forgets them, and so do the threads for callbacks.
 
-**Test.** `tests/bugs/clients/forked_child_of_busy_executor_hangs.py`.
+**Test.** `tests/bugs/libraries/forked_child_of_busy_executor_hangs.py`.

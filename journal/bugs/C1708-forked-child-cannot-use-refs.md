@@ -8,11 +8,11 @@
 
 **Fix.** A fork that joins the same cluster accepts those of its ancestors, and holds each from its first use until the session ends.
 
-**Test.** `tests/bugs/clients/forked_child_uses_inherited_refs.py`.
+**Test.** `tests/bugs/processes/forked_child_uses_inherited_refs.py`.
 
 ## Later cases
 
-| What failed | Fix | Test in `tests/bugs/clients` |
+| What failed | Fix | Test in `tests/bugs` |
 |---|---|---|
 | A `Process`'s arguments expired, since it drops them as it starts | A driver holds the refs among them until the child has ended (`_driver/fork_arguments.py`). It searches up to 20,000 objects at each start. At first it walked a whole corpus (`fork_searches_a_whole_corpus.py`) | `forks_arguments_expire_under_it.py` |
 | A worker's fork was refused, since a replay would repeat its calls | It is accepted, and its parent takes a savepoint once it has ended. That is in reserve while the `Process` keeps its pipes, so a replay turns to it. One that used `get_actor` had always been accepted, and repeated its calls | `submitted_scripts_fork_cannot_use_its_queue.py`, `finished_childs_call_is_made_twice.py` |

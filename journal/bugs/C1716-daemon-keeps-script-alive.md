@@ -6,4 +6,4 @@
 
 **Fix.** The wait ahead of Python's joining of threads ends once a daemon thread submits. During the last wait such a thread is refused, as by Python's own executors.
 
-**Test.** `tests/bugs/clients/daemon_thread_with_executor_blocks_exit.py`.
+**Test.** `tests/bugs/libraries/daemon_thread_with_executor_blocks_exit.py`.

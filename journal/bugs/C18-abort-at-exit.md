@@ -8,9 +8,9 @@
 
 **Fix.** `pickle.loads` is called from Python, and the methods of a ref that run Python are written in Python.
 
-**Tests.** `tests/bugs/calls/driver_aborts_at_exit.py`.
+**Tests.** `tests/bugs/client/driver_aborts_at_exit.py`.
 
 **Cost.** One more Python call for each small value. Not measured.
 
 A daemon thread that was submitting generators still aborted seven times in eight, since Rust makes each `ObjectRefGenerator`. Such a thread
-now stays where it is: `tests/bugs/calls/driver_aborts_amid_generators.py`.
+now stays where it is: `tests/bugs/client/driver_aborts_amid_generators.py`.

@@ -12,7 +12,7 @@ its driver has gone, and when it is over each shard ends its own. What descends 
 program's actor, since a call lends its driver to whatever it makes, and `upwell stop` now spares that too. Those end with their last handle, as before,
 and so do the actors that a thread makes after its task has returned.
 
-**Test.** `tests/bugs/calls/tasks_actors_outlive_their_program.py`.
+**Test.** `tests/bugs/objects/tasks_actors_outlive_their_program.py`.
 
 **Cost.** One letter for each shard on which a program's steps make actors, and at least two polls of every shard after such a program. Not measured.
 Format: `Word::Scattered`, `Word::Over` and two tables.

@@ -6,6 +6,6 @@
 
 **Fix.** That `init`'s archives are kept, and stand in for a path that has gone.
 
-**Test.** `clients/removed_working_dir_stops_later_use.py`.
+**Test.** `environments/removed_working_dir_stops_later_use.py`.
 
 **Cost.** A driver that names its cluster keeps them in memory.

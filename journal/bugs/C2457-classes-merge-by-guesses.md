@@ -15,13 +15,13 @@ The first fix took all the methods anew if any global differed, and counted only
 
 Calls of formats 35 and 36 were replayed by the new rules, which changed an actor's state. A class with no stamp now follows each pickle, as it did then.
 
-**Tests.** The programs of this ID in `tests/bugs/clients` and `tests/bugs/operator`.
+**Tests.** The programs of this ID in `tests/bugs`.
 
 **Cost.** A script hashes the globals of a class's methods whenever it sends that class, and so does an actor that is sent it. Not measured.
 
 ## Four that the last release got right
 
-| Program in `tests/bugs/clients` | Fix |
+| Program in `tests/bugs` | Fix |
 |---|---|
 | `stored_configs_all_take_the_last_rate.py` | A class that only a type hint has brought follows each argument, of any age, as it would without the hint. An actor walks its code once to find those |
 | `tasks_stored_policy_arrives_stale.py` | A task that has changed a class says from which version. That counts behind a ref too, unless the actor has a later one |
@@ -47,15 +47,15 @@ The "last release" above is 0.1. Against 0.2.0 these rules had made right progra
 | A type hint names the class, and an old value comes | The script's settings | The old ones |
 | An actor of 0.2.0 is replayed | | Its pickles have no stamp, so it took each |
 
-[C1611's rule](C1611-class-has-another-versions-attributes.md#one-rule) replaces them all. `tests/test_class_versions.py` has the first two, `stored_configs_all_take_the_last_rate.py` the third, and `operator/upgrade_replays_0_2_0s_class_by_new_rules.py` the last.
+[C1611's rule](C1611-class-has-another-versions-attributes.md#one-rule) replaces them all. `tests/test_class_versions.py` has the first two, `stored_configs_all_take_the_last_rate.py` the third, and `upgrades/upgrade_replays_0_2_0s_class_by_new_rules.py` the last.
 
 That third program now expects what was its symptom. This is by design, and no fix: an older value does not set back a class that an actor's code names.
 
-**Given up:** `operator/upgrade_replays_a_class_by_new_rules.py`, which fails in 0.2.0 too. 0.1 let each pickle overwrite an actor's class, and 0.2.0 let none. Their stored code, arguments and programs have the same fields and names (compared file by file), so a replay cannot tell which rule had run. It takes the later release's. Code now carries its format.
+**Given up:** `upgrades/upgrade_replays_a_class_by_new_rules.py`, which fails in 0.2.0 too. 0.1 let each pickle overwrite an actor's class, and 0.2.0 let none. Their stored code, arguments and programs have the same fields and names (compared file by file), so a replay cannot tell which rule had run. It takes the later release's. Code now carries its format.
 
 **One more attempt.** The constructor's input log does tell the two apart: only 0.2.0 and later record `tracebacks.are_logged` there. So [an actor without that entry took each pickle](../patches/first-releases-actors-take-each-pickle.diff), as in 0.1.
 
-| Program in `tests/bugs/operator` | Now | With that |
+| Program in `tests/bugs` | Now | With that |
 |---|---|---|
 | `upgrade_replays_a_class_by_new_rules.py`: from 0.1 straight to this release | `[3, 3, 3]` | Right |
 | `upgrade_through_0_2_0_keeps_an_actors_class.py`: made in 0.1, used in 0.2.0 | Right | A count of 1 for 3 |

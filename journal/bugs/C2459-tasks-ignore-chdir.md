@@ -10,9 +10,9 @@
 
 At first the new workers could not import what a notebook had imported from the former directory, by a relative entry of its search path. The path is now looked at again, and ends with where such entries led at first.
 
-A warm worker also kept a folder that the script had renamed and made anew, as the tester of the fix found (`clients/remade_directory_stays_the_old_one.py`). It now enters a later directory again before each task.
+A warm worker also kept a folder that the script had renamed and made anew, as the tester of the fix found (`environments/remade_directory_stays_the_old_one.py`). It now enters a later directory again before each task.
 
-**Tests.** `clients/task_reads_the_folder_before_chdir.py`, and `tests/test_callers_code.py`.
+**Tests.** `environments/task_reads_the_folder_before_chdir.py`, and `tests/test_callers_code.py`.
 
 **Cost.** A driver calls `getcwd` for each task. In a new directory it starts new workers, and stores each function again. Ray's tasks stay in the first directory.
 

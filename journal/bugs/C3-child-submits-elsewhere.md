@@ -11,7 +11,7 @@ Children that ran ahead lost their last calls.
 the `runtime_env`. A child never runs ahead. Flushing from `multiprocessing.util.Finalize` was set aside, since `with Pool()` ends
 its children by a signal.
 
-**Tests.** `tests/bugs/calls/forked_child_submits_elsewhere.py`, `run_ahead_child_ends_unsaved.py`, and
+**Tests.** `tests/bugs/processes/forked_child_submits_elsewhere.py`, `run_ahead_child_ends_unsaved.py`, and
 `test_a_child_process_joins_its_parents_cluster`.
 
 **Cost.** `run_ahead=True` gains nothing in a child process.

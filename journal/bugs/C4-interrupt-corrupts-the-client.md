@@ -19,7 +19,7 @@ A second cause was found by aiming 21,000 interrupts at `ref.future()`. It start
 weak reference's callback, so that a loop never ended, and turned 5 into `RuntimeError`. Another thread now does that. Since then the first program
 has been right 25 times in 25 on a busy machine.
 
-**Tests.** `tests/bugs/calls/interrupt_is_lost_in_a_future.py`,
+**Tests.** `tests/bugs/client/interrupt_is_lost_in_a_future.py`,
 `interrupt_leaves_batch_open.py`, `interrupt_breaks_later_futures.py`,
 `cancel_breaks_later_futures.py`.
 

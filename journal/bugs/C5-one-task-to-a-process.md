@@ -25,7 +25,7 @@ So a task must have waited ten times as long as it had run. And giving a woken t
 That grace left no firm bound: about ten tasks for each core waited out theirs, and twice as many when quick runs followed slow ones. CI once counted 41 processes at a bound of 4.
 It now ends at twice the bound and eight more, and the task that is due first goes.
 
-**Tests.** `tests/test_dormancy.py`. Four in five of the simulator's seeds have a bound of 0 or 2. In `tests/bugs/calls`: `blocked_tasks_share_globals.py`, `blocked_tasks_overwrite_results.py`, `task_off_main_thread.py`,
+**Tests.** `tests/test_dormancy.py`. Four in five of the simulator's seeds have a bound of 0 or 2. In `tests/bugs`: `blocked_tasks_share_globals.py`, `blocked_tasks_overwrite_results.py`, `task_off_main_thread.py`,
 `crash_fails_blocked_neighbours.py` and `declared_child_overwrites_parents_global.py`. `tests/test_children.py` has a deep tree and a wide one.
 The simulator flags any task that is sent to a busy worker, and the scheduler's own tests have a crowd and a barrier.
 
@@ -54,7 +54,7 @@ The test is `nested_tasks_that_need_no_cpu_start_a_few_at_a_time`.
 `Reply::OfferDormancy` and `Op::AcceptDormancy` are new.
 
 **Still open.** Tasks that cannot be made dormant, which [the specification](../../docs/specification.md) lists, still take a process each, so some thousands of them
-in a chain exhaust a machine (`tests/bugs/calls/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. So its state
+in a chain exhaust a machine (`tests/bugs/scheduling/chain_without_retries_takes_a_process_each.py`). To run such a task again would repeat what it must not. So its state
 must be kept. Having each task of a chain of 60 take a savepoint before it waited was tried: that took 0.11 s and 19 MB of disk a task, on three nodes, to stand in for 9 MB of its own memory
 (*measured* once, at a load of 50). Its worker also stayed, and that was not mended, since the disks would fill sooner than memory does. Those 9 MB are the pages that differ from the template.
 Which tasks may be dormant is the subject of [W2](W2-dormant-task-repeats-effects.md).

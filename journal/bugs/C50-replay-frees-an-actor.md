@@ -9,6 +9,6 @@ the last call has been replayed. But the worker has that call's ref only when th
 
 **Fix.** A worker names nothing while it is making an object (`Lease::begin_making`).
 
-**Test.** `tests/bugs/retries/replay_frees_an_actor_it_needs.py`.
+**Test.** `tests/bugs/objects/replay_frees_an_actor_it_needs.py`.
 
 **Cost.** Two atomic operations for each call or put. Not measured.

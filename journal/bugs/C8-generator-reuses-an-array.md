@@ -11,6 +11,6 @@ items.
 **Fix.** Each item is copied as it is yielded, and so is each of an iterator that a task returns. The end of the items is a value,
 and no exception.
 
-**Tests.** `tests/bugs/calls/generator_reuses_array.py`, and two tests at the end of `tests/test_generators.py`.
+**Tests.** `tests/bugs/steps/generator_reuses_array.py`, and two tests at the end of `tests/test_generators.py`.
 
 **Cost.** One more copy of each such item. Not measured.

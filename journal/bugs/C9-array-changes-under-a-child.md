@@ -12,7 +12,7 @@ locks belong to a mapping that a child inherits, so they last until it ends or e
 **Tried first.** The parent kept its loans until a pipe that the child inherited was closed. That missed a child that outlived its
 parent, and one that closed all descriptors, as a daemon does.
 
-**Tests.** `tests/bugs/calls/array_changes_under_forked_child.py`, `array_changes_under_orphaned_child.py`, and the arena's own.
+**Tests.** `tests/bugs/processes/array_changes_under_forked_child.py`, `array_changes_under_orphaned_child.py`, and the arena's own.
 
 **Cost.** A long-lived child keeps all that was on loan at its fork in the store's memory. One more system call for each blob that is
 freed. Not measured.

@@ -12,7 +12,7 @@ replaced by an idle process, and a logged HTTP request is held back and never co
 its disk is lost (`disks.py`); it was scratch that the step has removed, which native code may use in between; or it was sent to a child process that died
 with the worker. A change is synchronised before it is logged as done, or a power cut could lose what the log says is there.
 
-**Tests.** The programs of F1 in `tests/bugs/files`, and `tests/recovery/test_outside.py`.
+**Tests.** The programs of F1 in `tests/bugs`, and `tests/recovery/test_outside.py`.
 
 **Holes in that fix.** A replay left out the removal that had made room for a Unix socket, and could not bind it. It now removes the dead socket, if the path was free the first time.
 A command whose variables were bytes raised `TypeError`. A folder that the step had moved, or made only as the parent of another, was missing for native code. All have tests in `test_outside.py`.
@@ -39,7 +39,7 @@ started it, or that may have been talked to in a way that is not recorded, is st
 its tape, changes included ([A2](A2-kills-redraw-inputs.md)). Keeping them would hand it back the very file that kills it.
 
 **A retry acted on a log that was not saved.** If a worker died while it waited for the save ahead of a change, its retry on the same node found that
-entry, and made the change without waiting. If the node was cut off and was then lost, the change was made again (`tests/bugs/files/run_ahead_retry_moves_unsaved.py`).
+entry, and made the change without waiting. If the node was cut off and was then lost, the change was made again (`tests/bugs/steps/run_ahead_retry_moves_unsaved.py`).
 Now a re-run waits once for the log that it was given, as it first touches the outside world.
 
 **A command or a request that was under way** is made again with a warning, or raises if there are no retries: see [what was under way](../unknown-outcomes.md).

@@ -18,7 +18,7 @@ Emptying a temporary database for the replay was tried first. It served no datab
 
 A connection that is made with a `factory` of its own is not recorded, and counts as [native code](F13-native-readers.md).
 
-**Temporary tables.** One that was filled from the file's own tables was filled again from what those held by then, in silence (`tests/bugs/files/temporary_table_is_filled_from_later_rows.py`).
+**Temporary tables.** One that was filled from the file's own tables was filled again from what those held by then, in silence (`tests/bugs/sqlite/temporary_table_is_filled_from_later_rows.py`).
 A statement that copies to one is now logged with the rows that it added, or else the whole table, and a replay puts those back (`temporary_tables.py`). That stops at a million rows for a
 connection, and does not cover a database that is attached in memory. The values were first logged by SQLite's `quote`, so a replay failed on an infinity, and cut a text at a NUL.
 

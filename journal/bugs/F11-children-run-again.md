@@ -22,12 +22,12 @@ Its result is now logged too, up to 1 MB, and a replay is given that.
 
 **Cost.** A save for each such command or piece. The end of a pipeline waits up to 0.2 s for a child that nobody has waited for.
 
-**A child that was running** was started again from its beginning. Now [each of its changes waits for a cut](../child-changes.md) that holds it (`tests/bugs/files/running_*.py`).
+**A child that was running** was started again from its beginning. Now [each of its changes waits for a cut](../child-changes.md) that holds it (`tests/bugs/*/running_*.py`).
 
 **Still open.** With no such cut it is started again as before, and the driver is told (`child_with_no_cuts_appends_in_silence.py`). Nothing sees its stores to a map.
-And a replay runs a finished command again if its files are lost, and does not know whether that makes the same ones. The driver is told (`commands/lost_command_runs_again_in_silence.py`), but not by a child, which has no session.
+And a replay runs a finished command again if its files are lost, and does not know whether that makes the same ones. The driver is told (`processes/lost_command_runs_again_in_silence.py`), but not by a child, which has no session.
 
-**`openat2` and `io_uring`** were not seen. The first is now held as `openat` is. The second is refused, as it is to the worker (`commands/child_makes_files_by_newer_calls.py`).
+**`openat2` and `io_uring`** were not seen. The first is now held as `openat` is. The second is refused, as it is to the worker (`processes/child_makes_files_by_newer_calls.py`).
 
 To log the end of an async actor's command for the call that started it was tried, and undone. Such a command then ran once, but [an actor that had read its output piece by piece died](F330-streamed-command.md).
 
@@ -35,8 +35,8 @@ To cut the files that its command names back to their first sizes, before it is 
 
 ## A finished command's files, and commands with no retries
 
-The tester of the known issues showed both. A command with no retries now has a filter as any other has (`listed/command_with_no_retries_loses_its_file.py`).
-What a command leaves on a local disk is kept in the store unless cuts have it, and a replay puts that back and does not run it (`listed/finished_command_makes_another_file.py`). That costs a copy of those files. If they exceed a step's room for inputs, it runs again as before.
+The tester of the known issues showed both. A command with no retries now has a filter as any other has (`processes/command_with_no_retries_loses_its_file.py`).
+What a command leaves on a local disk is kept in the store unless cuts have it, and a replay puts that back and does not run it (`processes/finished_command_makes_another_file.py`). That costs a copy of those files. If they exceed a step's room for inputs, it runs again as before.
 
 ## Files that are too large to keep
 
@@ -46,7 +46,7 @@ The bytes are gone, so the right answer is given up. The command's trace has a c
 
 ## A pool's piece
 
-It ran again if its files were lost, and nothing compared them (`listed/pools_piece_makes_another_file.py`). In work with no snapshots, what a piece has written whole on a local disk is now kept, and put back with its first result.
+It ran again if its files were lost, and nothing compared them (`processes/pools_piece_makes_another_file.py`). In work with no snapshots, what a piece has written whole on a local disk is now kept, and put back with its first result.
 That would lose a file that its native code had written unseen, so it is done only if the kernel's count of its written bytes is no more than those files hold. Otherwise, or if they are too large, it runs again, and a file with another checksum fails the work.
 A file that it has only appended to or updated, or that another piece has written too, is not compared.
 

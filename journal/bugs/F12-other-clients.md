@@ -26,7 +26,7 @@ if the first run had been slow to read, and sent all again after five idle secon
 An `ssl.SSLSocket` is followed above its encryption (`_worker/inputs/tls.py`), and a replay leaves out the handshake. So its answers are in the log as plain text, as those of HTTPS are.
 `HTTPHandler` and `SocketHandler` send a record's PID, thread and age, which are now recorded as those of a formatted line were.
 
-The tests are `tests/bugs/files/selected_socket_is_sent_again.py` and `awaited_socket_is_sent_again.py`. CPython's own tests of `ssl`, `select`, `poll`, `selectors`, `logging` and six clients were also run in a task, with every
+The tests are `tests/bugs/network/selected_socket_is_sent_again.py` and `awaited_socket_is_sent_again.py`. CPython's own tests of `ssl`, `select`, `poll`, `selectors`, `logging` and six clients were also run in a task, with every
 connection followed. Two of some 1,000 newly failed: one calls the type of a `poll` object, and the other has `fileno()` change the list that `select` is reading. A followed TLS connection now costs what a plain one does. That was not measured.
 
 ## Datagrams
@@ -37,7 +37,7 @@ may come twice, as any datagram may.
 
 ## What was open, or could not be followed
 
-What was sent on a socket that was open at the death is sent again: `tests/bugs/files/robot_on_a_socket_moves_twice.py`. No engine can know better. Take two servers that answer `done` to each line. One moves a robot.
+What was sent on a socket that was open at the death is sent again: `tests/bugs/network/robot_on_a_socket_moves_twice.py`. No engine can know better. Take two servers that answer `done` to each line. One moves a robot.
 The other sets up a simulation that ends with its connection. The bytes are the same, and before the next line the first must be sent none of the old ones, and the second all of them.
 
 So are the datagrams of code that also receives them, for the same reason. So is a request whose body has something that is not recorded, since it cannot be told from another request.
@@ -77,7 +77,7 @@ so the request raced with the end of its worker. Both are mended.
 
 **Still open** with a GPU. Such work has no cuts, and by default goes on after any divergence, with a warning. We did not make it fail: that would end a training run for the sake of one repeated metric.
 
-`listed/gpu_tasks_request_differs.py` shows what is still open.
+`network/gpu_tasks_request_differs.py` shows what is still open.
 
 ## With a GPU
 

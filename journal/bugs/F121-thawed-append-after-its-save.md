@@ -8,7 +8,7 @@
 
 **Fix.** It looks after the wait. And any change whose save has taken over half a second is saved once more, which an attempt that has been given up cannot do (`_worker/inputs/outside.py`).
 
-**Test.** `tests/bugs/files/thawed_task_appends_after_its_save.py`.
+**Test.** `tests/bugs/appends/thawed_task_appends_after_its_save.py`.
 
 **Cost.** A second save for each change on a machine so crowded that one takes over half a second.
 
@@ -53,7 +53,7 @@ And a new inode would lose the lines of every other process that has the file op
 
 ## A fork's stores
 
-A worker's fork that inherits a writable map, or makes one in Python, has a fence of its own: a thread renews its timers, whose signal holds it until the lease is back (`listed/thawed_child_stores_over_a_later_value.py`).
+A worker's fork that inherits a writable map, or makes one in Python, has a fence of its own: a thread renews its timers, whose signal holds it until the lease is back (`maps/thawed_child_stores_over_a_later_value.py`).
 
 ## A command's stores
 
@@ -66,19 +66,19 @@ Timers do not outlast `exec`, and nothing of the engine's runs in a command. So 
 | Kill it whenever the lease runs out | That is after one second, so a crowded node would use up its tasks' retries |
 | **Stop it, and also have a timer kill the supervisor unless that is awake** | Chosen. The kernel then sends `SIGKILL` to the command and its worker, by pipes that have `O_ASYNC`. No process needs to run for that but the dying one |
 
-The tests are `listed/thawed_command_stores_over_a_later_value.py` and `listed/thawed_commands_fork_stores_over_a_later_value.py`. In one trial a node was paused for 1.3 s: its command stood still for a second, and went on in the same worker.
+The tests are `maps/thawed_command_stores_over_a_later_value.py` and `maps/thawed_commands_fork_stores_over_a_later_value.py`. In one trial a node was paused for 1.3 s: its command stood still for a second, and went on in the same worker.
 
-A task with no retries is not killed, so a thaw may beat its fence. Only a command that a cut holds is fenced. Any other would be started again after a pause of the whole cluster, and repeat its changes (`listed/thawed_command_with_no_snapshot_stores.py`).
+A task with no retries is not killed, so a thaw may beat its fence. Only a command that a cut holds is fenced. Any other would be started again after a pause of the whole cluster, and repeat its changes (`maps/thawed_command_with_no_snapshot_stores.py`).
 If the kernel was frozen too, the command may run for the moment that the supervisor takes to die. If the clocks stood still, no timer fires: a node that learns that it was given up kills such children first, and logs their files. No test stops the clocks.
 
 ## A command of a task with no retries
 
 Given up. A thawed machine cannot know whether it alone was frozen until it hears from the others. If all were, the task must go on, and if not, its command must not store. So the command must be held through the thaw, alive, by something that needs no process to run.
-As it is, `listed/thawed_command_with_no_retries_stores.py` was wrong in two runs of three.
+As it is, `maps/thawed_command_with_no_retries_stores.py` was wrong in two runs of three.
 
 | Tried | Outcome |
 |---|---|
-| Kill it, as other work's (`has_retries=True`) | That program is right three times of three. But a pause of all nodes for 3 s fails the task three times of three (`files/commands_map_outlasts_its_surroundings.py`), and it is right now |
+| Kill it, as other work's (`has_retries=True`) | That program is right three times of three. But a pause of all nodes for 3 s fails the task three times of three (`maps/commands_map_outlasts_its_surroundings.py`), and it is right now |
 | Have the dying process's pipes send `SIGSTOP` in place of `SIGKILL`, in a model of three processes | The thaw's `SIGCONT` undoes it. The command ran on in five trials of five |
 | Have the supervisor trace it, since no `SIGCONT` ends a tracer's stop, in the same model | It holds a command with one thread, five times of five. With two, the frozen tracer never passes the stop on, and the other thread stored all through the freeze. And a second tracer is refused, so no cut could be taken |
 

@@ -9,7 +9,7 @@
 **Fix.** A change to a file by such a thread is noise, so a plain actor's next reply has a checkpoint (`note_stray_change` in `_worker/inputs/outside.py`). Two things then kept those actors from a snapshot.
 A thread that waited in `os.read` seemed to be in the engine's code. And Zarr's was at times still on its way back from answering the call, so a reply now waits up to 0.5 s for threads to come to rest.
 
-**Test.** `tests/bugs/files/thread_of_a_library_appends_twice.py`.
+**Test.** `tests/bugs/appends/thread_of_a_library_appends_twice.py`.
 
 **Cost.** An actor whose library writes for each call is checkpointed with each reply. Not measured.
 

@@ -9,7 +9,7 @@
 **Fix.** It also holds the contents, if the map is of a whole file of up to 32 MB on a disk that is not shared. A restore that finds another disk there, and no file, writes the file anew (`_worker/checkpoints/files.py`).
 The replay then has no view of it, since the file lacks all that followed the checkpoint.
 
-**Test.** `tests/bugs/files/map_is_on_a_lost_disk.py`.
+**Test.** `tests/bugs/maps/map_is_on_a_lost_disk.py`.
 
 **Cost.** Each reply of such an actor saves its map. That took 4 to 6 ms for each MB, on a crowded machine.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A change counted as lost only on another file system or another machine.
 
-**What was left open.** `reboot_empties_temporary_folder.py` and `restart_empties_temporary_folder.py` in `tests/bugs/files` show it. The first changes the boot's ID. No real reboot has been tried.
+**What was left open.** `reboot_empties_temporary_folder.py` and `restart_empties_temporary_folder.py` in `tests/bugs` show it. The first changes the boot's ID. No real reboot has been tried.
 
 **A failed attempt.** A change also counted as lost if the machine had booted since, nothing in the temporary folder was older than that, and the file had gone. That made the first program right.
 But programs written to test the fixes to files showed that it harmed files that had lasted. A command whose output had gone to that folder counted as lost, and appended to a ledger again (`reboot_runs_commands_again.py`).

@@ -16,7 +16,7 @@ version by MuJoCo in every round. And the replay of a `joblib.Memory` found hits
 
 **Any other writer.** A task that added episodes to a file by h5py added them all again. Native code that opens a file for writing, and does not begin it afresh, is now
 [noticed](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). A savepoint goes ahead of the task's next call or item, and a checkpoint with an actor's reply. That takes 60 ms or more.
-The test is `tests/bugs/files/native_code_appends_twice.py`.
+The test is `tests/bugs/appends/native_code_appends_twice.py`.
 
 A savepoint ahead of every output had been tried, and broke a commoner program. A task wrote a scratch file by C, made a call, and read the file after its disk was lost.
 A replay from the beginning writes that again, and the savepoint did not. Now the files' names are known, so no such savepoint is kept unless other machines have them too,

@@ -7,7 +7,7 @@
 **Fix.** A task that dies of a fault, and has logged only changes to files, says so in its last words (`Op::KeepInputs`). It uses a retry, and keeps its log.
 Code that exits is treated as before, since it may be counting its attempts in that file.
 
-**Test.** `listed/crashing_task_writes_four_times.py`.
+**Test.** `files/crashing_task_writes_four_times.py`.
 
 **Cost.** A new request. Such a task has no free re-runs.
 
@@ -25,7 +25,7 @@ Code that keeps its progress in a file is let go on, since forgetting is how it 
 
 **Tried.** To count every change needs no word from the worker, but fails code that only writes a file whole, and gets past its crash rightly. To count an append to a file that is gone by now, or a command that only removes, broke two programs of [F3](F3-own-changes.md). To keep the inputs and use up the retries would never end with `max_retries=-1`.
 
-**Tests.** `listed/crashing_task_with_a_clock_writes_again.py`, and two in `tests/test_crashes.py`.
+**Tests.** `clocks/crashing_task_with_a_clock_writes_again.py`, and two in `tests/test_crashes.py`.
 
 A fork's append counts where children are followed: no replay starts a fork that had ended, so the node remembers what the first attempt said.
 
@@ -46,7 +46,7 @@ With no cluster nothing follows a child, so a `multiprocessing` child that is jo
 
 ## Given up
 
-**A file's increment** (`listed/crashing_task_increments_again.py`). Take `write(n := read() + 1)`, followed in one task by `if n < 3: crash()`, and in the other by `crash()`. Up to the second attempt's write, the two leave the same log, disk and system calls.
+**A file's increment** (`steps/crashing_task_increments_again.py`). Take `write(n := read() + 1)`, followed in one task by `if n < 3: crash()`, and in the other by `crash()`. Up to the second attempt's write, the two leave the same log, disk and system calls.
 The first counts its attempts, and needs that write. The second keeps a total, and must not make it. To [raise ahead of it](../patches/refuse-every-repeat.diff) was tried: the total stayed at 1, and the task that had returned with 3 raised too. That is how most tests of retries are written.
 
 **What followed the last note of progress.** Two tasks write a row's number to a note, append `tick`, and crash after the second. One resumes at the noted row, and the other after it. Both leave the same log and disk, and each retry then appends `tick`.

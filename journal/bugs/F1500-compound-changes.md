@@ -10,7 +10,7 @@
 A rename or a removal in doubt is settled by the inode and the birth that its intent has, so a later file with the old name is left alone. A folder's `fstat` is recorded, since `rmtree` compares it with a recorded `lstat`.
 `exist_ok` is found by its place, and no longer taken from any last `True`. A rename syncs both of its folders, and a copy the one that it really went to.
 
-**Tests.** Five programs in `training`, `assumptions` and `design`. `commands/death_at_each_change_on_a_shared_disk.py` and its twin for a lost disk kill 139 tasks, each at another system call.
+**Tests.** Five programs in `training`, `assumptions` and `design`. `files/death_at_each_change_on_a_shared_disk.py` and its twin for a lost disk kill 139 tasks, each at another system call.
 
 **Cost.** A call with a user's function waits for two saves for each file. Not timed.
 

@@ -8,8 +8,8 @@
 
 **Fix.** A checkpoint lists the folders in which the job has ever made anything. On another disk, what bears the job's mark there and is not in the checkpoint is set aside. The mark now has the file's name, so one that another has renamed is spared, and a log loses its mark once it is shared.
 
-**Test.** `training/trainer_meets_its_old_checkpoints.py`.
+**Test.** `disks/trainer_meets_its_old_checkpoints.py`.
 
 **Cost.** A listing of those folders at a restore.
 
-**A wrong guess.** That all with the mark was stale. A review of this fix showed a second crash set aside what had been made on that very disk since the checkpoint (`moves/crash_after_move_drops_others_rows.py`). A mark now names the life from whose checkpoint its maker came.
+**A wrong guess.** That all with the mark was stale. A review of this fix showed a second crash set aside what had been made on that very disk since the checkpoint (`sqlite/crash_after_move_drops_others_rows.py`). A mark now names the life from whose checkpoint its maker came.

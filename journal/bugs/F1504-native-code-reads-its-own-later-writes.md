@@ -8,6 +8,6 @@
 
 **Fix.** A native read of such a descriptor, if it can also write, is an unlogged read. So a cut goes ahead of the next change (`files/read_back.rs`).
 
-**Test.** `training/counts_in_a_file_are_doubled.py`.
+**Test.** `files/counts_in_a_file_are_doubled.py`.
 
 **Cost.** A cut for each turn from reading to writing. Work that can have no cuts is still wrong, as in [F13](../../docs/known-issues.md).

@@ -9,7 +9,7 @@
 **Fix.** A job's appends to a local log are a stream, which its checkpoints carry (`replay/logs.py`). Each logged write says which disk it went to. A recovery adds what is missing to the job's own log, or to one that it has written to before. A replay also adds it to a log that a recovery has begun.
 Any other log is still left alone. The job then reads a hidden file with its earlier lines and that log's. A command or native code that opens the path sees only the latter.
 
-**Tests.** `listed/shared_log_loses_an_actors_lines.py` and `training/own_log_loses_its_middle.py`.
+**Tests.** `appends/shared_log_loses_an_actors_lines.py` and `appends/own_log_loses_its_middle.py`.
 
 **Cost.** On a cluster of several machines, checkpoints hold a job's own lines in a shared local log, until that is rotated.
 

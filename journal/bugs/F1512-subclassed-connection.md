@@ -6,6 +6,6 @@
 
 **Fix.** A worker's `sqlite3.Connection` is the class that records, and its constructor is the one way in.
 
-**Test.** `design/subclassed_connection_commits_twice.py`.
+**Test.** `sqlite/subclassed_connection_commits_twice.py`.
 
 **Tried.** To treat every connection as a native library's. Rows were committed twice in WAL mode, and 50 commits took 23 s.

@@ -18,19 +18,19 @@ A statement that commits by itself is given a transaction for this, unless anoth
 
 A review of this fix found that a driver's equal increment passed for the lost commit. So a commit first waits for readers, by `sqlite3_db_cacheflush`, and is only preparing until then. That still happens if the death comes amid SQLite's own writes.
 
-**Tests.** `moves/equal_increment_hides_a_lost_commit.py`, `assumptions/commit_in_doubt_is_dropped.py`, and the three programs that use `sweeping.py`.
+**Tests.** `sqlite/equal_increment_hides_a_lost_commit.py`, `sqlite/commit_in_doubt_is_dropped.py`, and the three programs that use `sweeping.py`.
 
 **Cost.** Four changes of an attribute and a query for each commit. Not timed.
 
-**Tried.** To say "done" before the sync. The sweep with a power cut found the attribute on the disk without the WAL. To trust the change counter in exclusive locking mode, where it stands still (`moves/exclusive_database_commits_twice.py`). A table of the engine's in the user's database would leave no doubt at all, but would show in every listing of its schema.
+**Tried.** To say "done" before the sync. The sweep with a power cut found the attribute on the disk without the WAL. To trust the change counter in exclusive locking mode, where it stands still (`sqlite/exclusive_database_commits_twice.py`). A table of the engine's in the user's database would leave no doubt at all, but would show in every listing of its schema.
 
 ## A proof
 
-With a rollback journal, one system call commits: it removes the journal, empties it or clears its header. The net now has that call move the journal to a hidden name (`files/journals.rs`). That name is there just if the commit took effect, whatever others have done since (`moves/equal_increment_hides_a_commit_in_the_act.py`). It costs one more removal for each commit. The tester of this fix found that a death could leave the proof for good, so a replay now removes those of logged commits (`moves/commits_proof_is_left_in_the_folder.py`).
+With a rollback journal, one system call commits: it removes the journal, empties it or clears its header. The net now has that call move the journal to a hidden name (`files/journals.rs`). That name is there just if the commit took effect, whatever others have done since (`sqlite/equal_increment_hides_a_commit_in_the_act.py`). It costs one more removal for each commit. The tester of this fix found that a death could leave the proof for good, so a replay now removes those of logged commits (`sqlite/commits_proof_is_left_in_the_folder.py`).
 
 ## A toggle
 
-A WAL's commit is a store to shared memory, and another's equal change leaves the very same frames. Only something within the transaction can tell them apart. The one spare field that SQL can write is `default_cache_size`, and a nonce there would change every other connection's cache. But one bit is enough, since each commit settles the witnesses of others before it flips that, and no outside program touches it (`effects/sqlite/toggles.py`). The test is `moves/equal_increment_hides_a_commit_to_a_wal.py`.
+A WAL's commit is a store to shared memory, and another's equal change leaves the very same frames. Only something within the transaction can tell them apart. The one spare field that SQL can write is `default_cache_size`, and a nonce there would change every other connection's cache. But one bit is enough, since each commit settles the witnesses of others before it flips that, and no outside program touches it (`effects/sqlite/toggles.py`). The test is `sqlite/equal_increment_hides_a_commit_to_a_wal.py`.
 
 **Cost.** One more page and five or six pragmas for each such commit. Not timed. Programs could see the bit, which is [F2700](F2700-commit-changes-the-cache-size.md).
 
@@ -50,7 +50,7 @@ The witness now has the number and the header of the last such frame, whose chec
 
 **Unknown raises `OutcomeUnknownError`.** A commit that changes nothing is simply made again.
 
-**Given up** is the right answer where the WAL has been begun again or removed before the recovery, the transaction has spilled pages or written two files, a lone statement cannot be given a transaction, or the file system has no attributes. Two equal commits then leave the same files (`moves/commit_to_a_removed_wal_is_unknown.py`).
+**Given up** is the right answer where the WAL has been begun again or removed before the recovery, the transaction has spilled pages or written two files, a lone statement cannot be given a transaction, or the file system has no attributes. Two equal commits then leave the same files (`sqlite/commit_to_a_removed_wal_is_unknown.py`).
 A hard link would keep a removed WAL, but not its index, and complete frames may never have been committed.
 
 **Cost.** Two pragmas and three short reads for each such commit, in place of the toggle's page and a query of up to 16 rows. Not timed.

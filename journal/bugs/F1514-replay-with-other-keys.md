@@ -8,4 +8,4 @@
 
 **Fix.** It turns there after any nondeterminism that has not been saved.
 
-**Test.** `record/wal_row_differs_from_the_result.py`.
+**Test.** `sqlite/wal_row_differs_from_the_result.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It logs both.
 
-**Test.** `assumptions/open_transaction_gets_new_times.py`.
+**Test.** `sqlite/open_transaction_gets_new_times.py`.

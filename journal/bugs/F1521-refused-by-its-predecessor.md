@@ -8,6 +8,6 @@
 
 **Fix.** An attribute names the last worker to lock a whole file exclusively. One that is refused waits if that is an attempt of its own job: for as long as it lives on the same machine, and otherwise for five minutes (`files/predecessors.rs`). Python's `flock` and DuckDB go the same way.
 
-**Test.** `record/paused_nodes_worker_keeps_a_lock.py`.
+**Test.** `files/paused_nodes_worker_keeps_a_lock.py`.
 
 **Cost.** A few system calls for each such lock. Not timed.

@@ -8,7 +8,7 @@
 
 **Fix.** An actor keeps a hidden name for life. A log that it has had to itself and reads is displaced, and so is a folder that it has made and lists, and in which it has seen only its own files (`replay/twins.py`). Its links are pointed at the hidden names.
 
-**Tests.** The four programs `moves/moved_actor*`.
+**Tests.** The four programs `disks/moved_actor*`.
 
 **Cost.** Others do not find such a folder or log by its path. The warning says where it is.
 

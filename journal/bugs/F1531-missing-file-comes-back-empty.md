@@ -8,4 +8,4 @@
 
 **Fix.** Its logged uses are replayed, and its first new one fails with the file's name. The same goes for a file that is open as `a+`.
 
-**Test.** `moves/missing_database_comes_back_empty.py`.
+**Test.** `sqlite/missing_database_comes_back_empty.py`.

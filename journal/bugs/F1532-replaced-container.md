@@ -8,6 +8,6 @@
 
 **Fix.** An overlay is also known by the birth of its root.
 
-**Test.** `operator/replaced_pod_forgets_own_files.py`.
+**Test.** `deployment/replaced_pod_forgets_own_files.py`.
 
 **Left.** Volumes that are cloned from one image have one ID, as has a virtual machine that is made again under its old name. That was not run.

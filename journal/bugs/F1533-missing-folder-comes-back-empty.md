@@ -9,15 +9,15 @@
 **Fix.** `chdir` logs up to 256 of their names, and whether there were more. A folder that a recovery makes has an attribute. Until one of those names is back, these raise `RuntimeError` for that folder (`replay/lost_folders.py`):
 a new listing or walk that could have shown one, an `open` or a `stat` of one, a question whether one exists, and any command of the user's that starts there.
 
-At first every listing raised. That broke an actor which looks only for its own files there (`moves/moved_actor_cannot_list_its_own_files.py`), as would refusing every use of the folder.
-Then only an empty listing did, which left the rest silent (`moves/lost_folder_is_listed_in_part.py`, `moves/command_finds_a_lost_folder_empty.py` and `moves/lost_folder_answers_other_questions.py`).
+At first every listing raised. That broke an actor which looks only for its own files there (`disks/moved_actor_cannot_list_its_own_files.py`), as would refusing every use of the folder.
+Then only an empty listing did, which left the rest silent (`disks/lost_folder_is_listed_in_part.py`, `disks/command_finds_a_lost_folder_empty.py` and `disks/lost_folder_answers_other_questions.py`).
 
 A second reading found that `os.access` was still silent, which is mended. It also showed the price: a command that needs only the actor's own files raises too, since nothing tells what a command will look for. The error says how to go on.
 
 The error was `FileNotFoundError` at first, so code that has a default took it. Any `OSError` would meet the same in `except OSError`, `os.walk` and `glob`.
-A child with no input log passed by the guard. A fork now keeps it, and a spawned child gets it among its settings, only if a folder is lost (`moves/lost_folder_fools_forks_and_defaults.py`).
+A child with no input log passed by the guard. A fork now keeps it, and a spawned child gets it among its settings, only if a folder is lost (`disks/lost_folder_fools_forks_and_defaults.py`).
 
-**Tests.** `moves/missing_folder_comes_back_empty.py` and `moves/missing_folder_is_missed_after_a_checkpoint.py`.
+**Tests.** `disks/missing_folder_comes_back_empty.py` and `disks/missing_folder_is_missed_after_a_checkpoint.py`.
 
 ## Native code
 
@@ -31,7 +31,7 @@ A child's openings are held by its supervisor, and one of a known name ends its 
 **So were its listings.** To count a child's opening of the folder itself made a fork's `opendir` raise. But an interpreter lists its working folder as it starts, so a spawned pool that computed `1 + 1` raised too, and one of a fork server hung. Both are right without that.
 An append that creates its file reads nothing, so it differs only by the bytes that went with the disk.
 
-**Test.** `moves/native_code_finds_a_lost_folder_empty.py`.
+**Test.** `disks/native_code_finds_a_lost_folder_empty.py`.
 
 ## Cloned volumes
 
@@ -43,14 +43,14 @@ A clone of a labelled volume still passed for it. So each machine and each boot 
 
 **Tried.** To know every local disk by its machine alone. A volume that had really moved was then taken for lost, and a row that its database already had was inserted again: 3 rows for 2.
 
-**Tests.** `moves/cloned_disk_passes_for_the_same.py`, and `moves/clone_of_a_used_volume_passes_for_it.py`, which has that database too.
+**Tests.** `disks/cloned_disk_passes_for_the_same.py`, and `disks/clone_of_a_used_volume_passes_for_it.py`, which has that database too.
 
 ## Names that two actors come to later
 
 **Cause.** Only a recovery displaced a file, so trainers that went on to the same step wrote one checkpoint.
 
-**Tried, and undone.** Each actor's file named its class and its first disk, and whichever of two such actors met the other's file displaced that of the one which had moved. That made `moves/twins_go_on_to_the_same_new_name.py` right.
-But the tester of the fix showed that it hid a checkpoint from its reader, and gave each actor a lock of its own (`moves/reader_hides_a_recovered_actors_file.py`, `moves/moved_actor_gets_a_lock_of_its_own.py`).
+**Tried, and undone.** Each actor's file named its class and its first disk, and whichever of two such actors met the other's file displaced that of the one which had moved. That made `disks/twins_go_on_to_the_same_new_name.py` right.
+But the tester of the fix showed that it hid a checkpoint from its reader, and gave each actor a lock of its own (`files/reader_hides_a_recovered_actors_file.py`, `disks/moved_actor_gets_a_lock_of_its_own.py`).
 To part them only at an overwrite made all three right, but would still split a status file that they mean to share. Nothing shows which is meant.
 
 ## Left

@@ -6,4 +6,4 @@
 
 **Fix.** Both rise with no call between them (`_worker/effects/files/handles.py`).
 
-**Test.** `tests/bugs/files/threads_lose_appends_to_one_descriptor.py`.
+**Test.** `tests/bugs/appends/threads_lose_appends_to_one_descriptor.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** No copy is made if the way to the target has a link in a scratch folder.
 
-**Test.** `tests/bugs/extras/replay_copies_through_a_link.py`.
+**Test.** `tests/bugs/debugging/replay_copies_through_a_link.py`.
 
 **Cost.** If the link only leads to more scratch, the replay lacks that copy.

@@ -10,6 +10,6 @@
 
 That also took such a task's cuts out of the reserve, so it no longer looked afresh after a death, as it had in the release. The programs of R313 and R352 showed it. A look now keeps them in reserve, unsealed.
 
-**Test.** `operator/restart_repeats_writes_before_unrecorded.py`.
+**Test.** `files/restart_repeats_writes_before_unrecorded.py`.
 
 **What is left.** A task that has really read something there still loses its cuts with the last node's memory. That is the price of keeping its secret off the disks, and is part of [R540](R540-no-cut-can-be-had.md).

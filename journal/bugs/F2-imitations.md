@@ -12,7 +12,7 @@ Writes are counted in bytes, since a buffer may be flushed at other times. `scan
 A file that was opened with `"w"` or `"x"` logs only its closing, which spares a save for every 8 kB. If it was still open at the death, the replay's writes
 are kept in memory and made again once it has caught up, since they may have died in the machine's cache.
 
-**Tests.** The programs of F2 in `tests/bugs/files`, and `tests/recovery/test_outside.py`.
+**Tests.** The programs of F2 in `tests/bugs`, and `tests/recovery/test_outside.py`.
 
 **A hole in that fix.** Writes were kept back for as long as the *step* had logged calls ahead of it, and dropped if the file was closed by then. So a thread that
 ran ahead of the others left empty files, and a `multiprocessing.Array`, whose file is named after its process, could not be made. Now nothing is kept back from a file that no earlier attempt

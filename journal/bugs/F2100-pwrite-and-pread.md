@@ -8,6 +8,6 @@
 
 **Fix.** Both are logged as other reads and writes are, and touch neither the position nor the handle's counts. A seek from the end was two calls too, and is now one.
 
-**Tests.** `listed/threads_pwrite_to_the_wrong_places.py` and `listed/replay_preads_its_own_later_writes.py`.
+**Tests.** `concurrency/threads_pwrite_to_the_wrong_places.py` and `files/replay_preads_its_own_later_writes.py`.
 
 **Cost.** What `pread` gives takes room in the log.

@@ -8,7 +8,7 @@
 
 **Fix.** A file that was begun afresh, and not closed, is real as soon as its number is given out. In a call that had finished it is when that is copied, since a later call may have closed it and written another version.
 
-**Test.** `listed/writes_to_a_duplicate_descriptor_are_lost.py`.
+**Test.** `files/writes_to_a_duplicate_descriptor_are_lost.py`.
 
 ## A copy that outlives the original
 
@@ -23,9 +23,9 @@ Of 24 such writers 17 lost data, and every reader was stuck at an old end of its
 
 To open the real file at the `dup`, even in a finished call, would have written an old version over a later one.
 
-**Tests.** `moves/actors_duplicate_descriptor_loses_writes.py`, `moves/second_descriptors_outlive_a_death.py` and `files/tasks_duplicate_outlives_its_file_object.py`.
+**Tests.** `files/actors_duplicate_descriptor_loses_writes.py`, `files/second_descriptors_outlive_a_death.py` and `files/tasks_duplicate_outlives_its_file_object.py`.
 
 **Cost.** To close a file whose number was given out lists the process's descriptors. A call whose native code reads a file that an earlier call opened, as `np.fromfile(self.file)` does, has a checkpoint with its reply.
 
 **A regression,** found by the tester of this fix. Appends by a duplicate are in no log until it inherits the handle. The logged ones that followed put their cuts in reserve, and the replay made the first ones again.
-To duplicate a file that appends now keeps all later cuts out of reserve (`files/duplicates_appends_are_repeated.py`).
+To duplicate a file that appends now keeps all later cuts out of reserve (`appends/duplicates_appends_are_repeated.py`).

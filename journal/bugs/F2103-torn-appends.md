@@ -8,6 +8,6 @@
 
 **Fix.** A recovery writes a torn append again in its place, and syncs one that it finds (`crates/files/src/appends.rs`). Runs are [the node's to make](../node-appends.md).
 
-**Test.** `durability/power_cut_at_each_system_call.py`.
+**Test.** `disks/power_cut_at_each_system_call.py`.
 
 The same sweep left HDF5 and DuckDB files unreadable. A cut just ahead of a file's opening had crossed it off as synced, and no later one synced it. Each cut now syncs all that is open for writing, and LMDB's table of locks.

@@ -8,6 +8,6 @@
 
 **Fix.** Both are marked ahead. The write may follow within 5 s, if nobody has read the file since. And a file may be shorter than its mark says, as after a power cut (`files/marks.rs`).
 
-**Test.** `moves/worker_dies_at_each_system_call.py`.
+**Test.** `files/worker_dies_at_each_system_call.py`.
 
 **Cost.** One more change of an attribute for each logged write.

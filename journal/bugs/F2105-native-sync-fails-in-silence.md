@@ -6,7 +6,7 @@
 
 **Fix.** The write, closing, creation, move or removal fails with that error.
 
-**Test.** `durability/each_sync_fails.py`.
+**Test.** `storage/each_sync_fails.py`.
 
 A checkpoint whose sync failed was given up, and the next one left those files out. It now syncs them again, and the driver is warned.
 

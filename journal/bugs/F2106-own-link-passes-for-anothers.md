@@ -8,4 +8,4 @@
 
 **Fix.** A folder has the marks of up to 17 of its links.
 
-**Test.** `moves/disk_is_lost_at_each_system_call.py`.
+**Test.** `disks/disk_is_lost_at_each_system_call.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The log has the file's birth too. If that is the same, the first new read goes to the file, and so do maps at the first wait or call after the replay (`effects/files/mapped_copies.py`).
 
-**Test.** `listed/recovered_reader_never_sees_new_weights.py`.
+**Test.** `replay/recovered_reader_never_sees_new_weights.py`.
 
 **Left.** A file system that gives no births is as before.

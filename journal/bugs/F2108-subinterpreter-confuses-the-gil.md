@@ -6,4 +6,4 @@
 
 **Fix.** All three places compare the thread's state with the current one.
 
-**Test.** `assumptions/subinterpreter_confuses_the_gil.py`.
+**Test.** `concurrency/subinterpreter_confuses_the_gil.py`.

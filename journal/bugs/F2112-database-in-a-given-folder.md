@@ -6,4 +6,4 @@
 
 **Fix.** It does.
 
-**Test.** `moves/database_in_a_given_folder_kills_its_actor.py`.
+**Test.** `sqlite/database_in_a_given_folder_kills_its_actor.py`.

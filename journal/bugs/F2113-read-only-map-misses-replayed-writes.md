@@ -14,6 +14,6 @@
 
 What is left, for work with no snapshots, is [F5](F5-half-live.md): a map shows another's changes, or an unanswered call's, as they are now.
 
-**Tests.** `moves/actor_maps_the_file_that_it_writes.py` and `files/read_maps_follow_their_files.py`.
+**Tests.** `maps/actor_maps_the_file_that_it_writes.py` and `maps/read_maps_follow_their_files.py`.
 
 **Cost.** Work that keeps a small file mapped for reading takes a cut with each output.

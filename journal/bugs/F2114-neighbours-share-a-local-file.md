@@ -16,4 +16,4 @@ A second reading showed an actor that had once followed a task's turn, and then 
 
 **Still open** for an actor that had yet to see the other's turn, and for updates in place, which leave no mark.
 
-**Tests.** `moves/neighbours_go_on_from_an_old_version.py`, and `moves/neighbours_that_share_a_file_die_when_moved.py` for the right count.
+**Tests.** `disks/neighbours_go_on_from_an_old_version.py`, and `disks/neighbours_that_share_a_file_die_when_moved.py` for the right count.

@@ -9,4 +9,4 @@ And if the database was displaced but no journal was there, the saved one was pu
 
 **Fix.** A journal takes the name of its database, and is set aside or discarded with that (`checkpoint/own_files.py`, `replay/owned.py`).
 
-**Test.** `moves/database_is_parted_from_its_journal.py`.
+**Test.** `sqlite/database_is_parted_from_its_journal.py`.

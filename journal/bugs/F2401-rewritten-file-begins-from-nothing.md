@@ -10,7 +10,7 @@
 
 To keep the answer for any file that was read would break a cache that later calls read without asking.
 
-At first a task kept it too. The tester of the fix showed one that rewrote its cache's index, and then missed the shards which it would have fetched again (`moves/cache_with_an_index_is_not_fetched_again.py`).
+At first a task kept it too. The tester of the fix showed one that rewrote its cache's index, and then missed the shards which it would have fetched again (`disks/cache_with_an_index_is_not_fetched_again.py`).
 An actor that does the same now fails by a shard's name. Nothing tells such an index from a count, and that is the lesser harm than a state which silently differs.
 
-**Test.** `moves/rewritten_file_begins_from_nothing.py`.
+**Test.** `disks/rewritten_file_begins_from_nothing.py`.

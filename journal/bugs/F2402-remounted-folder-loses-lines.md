@@ -8,4 +8,4 @@
 
 **Fix.** A command's trace has the inode and birth of each of its own files. One that has those and the work item's mark is not lost, whatever the disk seems to be (`effects/processes/commands.py`).
 
-**Test.** `moves/remounted_folder_loses_appended_lines.py`.
+**Test.** `disks/remounted_folder_loses_appended_lines.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** An absent file counts as lost if the log says too little of its disk. One of format 35 is made again, with a warning. If a statement then comes out differently it had others' rows, and its use raises.
 
-**Test.** `operator/upgrade_with_a_new_disk_loses_rows.py`.
+**Test.** `upgrades/upgrade_with_a_new_disk_loses_rows.py`.
 
 **Limits.** A checkpoint of the first release has no files. An actor that has one fails on a new disk, as it did in that release.

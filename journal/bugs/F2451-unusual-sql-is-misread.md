@@ -8,4 +8,4 @@
 
 **Fix.** They do. Python's own test for the statements that begin a transaction has a pattern of its own. A user's `text_factory` is not given the texts of the engine's queries.
 
-**Test.** `assumptions/unusual_sql_is_misread.py`.
+**Test.** `sqlite/unusual_sql_is_misread.py`.

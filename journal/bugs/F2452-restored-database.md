@@ -6,4 +6,4 @@
 
 **Fix.** Both renew their connections, as in [F480](F480-native-change-ahead-of-the-log.md). A cut does so only on the disk that it was taken on, since a file of that name on another may be a stranger's.
 
-**Test.** `operator/restored_database_kills_its_actor.py`.
+**Test.** `sqlite/restored_database_kills_its_actor.py`.

@@ -8,17 +8,17 @@
 
 **Fix.** Each entry names its transaction. If one comes out differently when it is run again, the log is told that its entries are void, and the step is replayed once more without them (`effects/sqlite/conflicts.py`). Calls and replies that rested on the old rows count as a divergence. Writes to files that did are not compared, so the driver is warned.
 
-**Test.** `assumptions/recovered_transaction_undoes_anothers_commit.py`.
+**Test.** `sqlite/recovered_transaction_undoes_anothers_commit.py`.
 
-The tester of this fix found that a transaction which had only read could no longer commit (`files/read_transaction_is_taken_for_a_conflict.py`). Only one that has changed something is now refused, and a mere reader of a WAL keeps its old rows. A converter's or a function's result also passed for another's change (`files/lone_transaction_is_rolled_back.py`). There is now no conflict if the file is known to have the same version.
+The tester of this fix found that a transaction which had only read could no longer commit (`sqlite/read_transaction_is_taken_for_a_conflict.py`). Only one that has changed something is now refused, and a mere reader of a WAL keeps its old rows. A converter's or a function's result also passed for another's change (`sqlite/lone_transaction_is_rolled_back.py`). There is now no conflict if the file is known to have the same version.
 
 **Cost.** Some forty bytes for each logged statement, a look at the file's version for each transaction, and a second replay after such a conflict.
 
-**Still open** is a transaction that began in an earlier call, or before the snapshot from which its process goes on. The code has the old rows, and cannot go back. Its commit now raises and rolls back, so the other's commit stays and the actor lives (`assumptions/transaction_over_two_calls_is_rolled_back.py`). Only a lock that outlasts its holder would avoid that, and SQLite in a driver or an outside program would not know of one.
+**Still open** is a transaction that began in an earlier call, or before the snapshot from which its process goes on. The code has the old rows, and cannot go back. Its commit now raises and rolls back, so the other's commit stays and the actor lives (`sqlite/transaction_over_two_calls_is_rolled_back.py`). Only a lock that outlasts its holder would avoid that, and SQLite in a driver or an outside program would not know of one.
 
 ## What it had written to files
 
-Those kept the old values, while the database and the result had the new. Now the checksums of writes, and the names of changed files, are logged while a transaction is open. One that is run afresh raises at the first that differs (`replay/open_transactions.py`, `assumptions/file_keeps_a_row_that_was_rolled_back.py`).
+Those kept the old values, while the database and the result had the new. Now the checksums of writes, and the names of changed files, are logged while a transaction is open. One that is run afresh raises at the first that differs (`replay/open_transactions.py`, `sqlite/file_keeps_a_row_that_was_rolled_back.py`).
 To raise for any write at all was rejected: most, such as a PID or a heartbeat, rest on no row.
 
 ## Omissions, commands and requests

@@ -8,4 +8,4 @@
 
 **Fix.** It raises as the real one does, and the engine calls the real one.
 
-**Test.** `tests/bugs/files/subclass_of_a_raw_file_breaks_commands.py`.
+**Test.** `tests/bugs/processes/subclass_of_a_raw_file_breaks_commands.py`.

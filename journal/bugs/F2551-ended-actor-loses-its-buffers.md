@@ -15,4 +15,4 @@ Afterwards the actor's attributes are dropped, so that a `GzipFile` among them w
 
 **The same elsewhere.** A task that left a file open in a global lost its rows when its worker ended. Such files are now flushed ahead of its result. Review of the fix found that a file from a pickle was not known.
 
-**Tests.** `extras/ended_actor_loses_buffered_rows.py`, and `pickled_actor_loses_buffered_rows.py` and `tasks_log_stays_in_its_buffer.py` in `tests/bugs/files`.
+**Tests.** `files/ended_actor_loses_buffered_rows.py`, and `pickled_actor_loses_buffered_rows.py` and `tasks_log_stays_in_its_buffer.py` in `tests/bugs`.

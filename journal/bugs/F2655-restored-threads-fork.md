@@ -9,4 +9,4 @@ Two guesses at time lay beside it. A cut between that one and the fork had no tw
 
 **Fix.** That fork is lent the views. Its thread counts as storing until the fork has been made, and later cuts wait from then. None of 11 such kills repeated a store.
 
-**Test.** `listed/restored_threads_fork_stores_twice.py`.
+**Test.** `maps/restored_threads_fork_stores_twice.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** Nothing is written there. [The WAL's frames](F1513-commit-in-doubt.md#frames-and-no-guess) tell instead.
 
-**Tests.** `files/commit_changes_the_cache_size.py` and `files/driver_sees_a_commits_cache_size.py`.
+**Tests.** `sqlite/commit_changes_the_cache_size.py` and `sqlite/driver_sees_a_commits_cache_size.py`.

@@ -6,7 +6,7 @@
 
 **Fix.** So does a file that native code has open for writing, and an attribute that is a mapping with a finalizer, if the actor has written any file (`effects/files/buffers.py`).
 Each stream that wraps an open file is closed, outermost first, wherever it is kept.
-At first any attribute that could be closed counted. An actor with a pipe then waited 30 s for its child (`files/ended_actor_keeps_its_core_for_its_child.py`).
+At first any attribute that could be closed counted. An actor with a pipe then waited 30 s for its child (`scheduling/ended_actor_keeps_its_core_for_its_child.py`).
 
 **Cost.** More actors are recovered only for that step. Each reply looks at a list of what native code has opened.
 
@@ -24,7 +24,7 @@ A second reading found that this close wrote over what others had written since:
 One that has changed is not finished, nor is one that a task has opened as it was run again for its result. If that is a shelf's or native code's, none of those is. A change during a later task is another's if the file's position has not moved, or if that task did not write the shelf's index.
 Nothing says the same of a file that native code keeps open, which HDF5's own lock has to guard.
 
-**Given up** is a worker that is killed, or whose node is (`extras/killed_workers_archive_is_broken.py`). The archive's ending is only in that process, and its tasks have finished, so nothing replays them. The file would have to be whole after each task. Two ways were run, with 30 tasks that write to one global:
+**Given up** is a worker that is killed, or whose node is (`files/killed_workers_archive_is_broken.py`). The archive's ending is only in that process, and its tasks have finished, so nothing replays them. The file would have to be whole after each task. Two ways were run, with 30 tasks that write to one global:
 
 | At each task's end | A ZIP file | A gzip stream that appends |
 |---|---|---|
@@ -39,13 +39,13 @@ To release the command would leave for good each simulator that ignores the end 
 At first an open file alone counted, and an idle simulator with a log held its core for 25 s.
 It is 25 s at most. A command that is then ended is named on standard error.
 
-**Tests.** In `tests/bugs/extras`: `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py`, `nested_archives_stay_broken.py`, `exiting_concurrent_actors_archive_is_broken.py`, `tasks_global_archive_is_broken.py`, `tasks_archives_end_with_their_workers.py`, `workers_end_spares_a_later_version.py` and `ended_actors_command_is_cut_short.py`.
+**Tests.** In `tests/bugs`: `ended_actor_leaves_broken_archives.py`, `ended_actors_global_archive_is_broken.py`, `exiting_actors_global_archive_is_broken.py`, `nested_archives_stay_broken.py`, `exiting_concurrent_actors_archive_is_broken.py`, `tasks_global_archive_is_broken.py`, `tasks_archives_end_with_their_workers.py`, `workers_end_spares_a_later_version.py` and `ended_actors_command_is_cut_short.py`.
 
 ## A thread that went on
 
 An exiting actor's threads were frozen, but the end of any call thawed them, and one that had been preempted was not waited for. It then used HDF5 beside its exit handler. The worker crashed, and once a file was left unreadable.
 
-| `extras/exiting_concurrent_actors_archive_is_broken.py`, 24 or more at once | Runs with a crash |
+| `concurrency/exiting_concurrent_actors_archive_is_broken.py`, 24 or more at once | Runs with a crash |
 |---|---|
 | Waiting until the others wait | 14 of 48 |
 | And no thaw | 1 of 88 |

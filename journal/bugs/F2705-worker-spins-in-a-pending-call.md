@@ -1,6 +1,6 @@
 # F2705: a worker with a profiler spun for ever
 
-**Found by** the tester of clients. It is the likely cause of a failure of `durability/power_cut_at_each_change.py` in CI, whose tasks have a profiler.
+**Found by** the tester of clients. It is the likely cause of a failure of `disks/power_cut_at_each_change.py` in CI, whose tasks have a profiler.
 
 **How it showed.** A task that wrote HDF5 under `cProfile` never ended. Nor, now and then, did a recovered one that had no profiler but the engine's own.
 

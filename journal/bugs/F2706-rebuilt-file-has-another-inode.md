@@ -9,7 +9,7 @@
 **Fix.** If a work item has asked for the status of a file that it has open for writing, and that is rebuilt, Python's `stat` and `fstat` go on giving the former inode (`effects/files/former_inodes.py`).
 Like machines have the same device numbers and much the same inodes, so an unrelated file may have that one. It is given the rebuilt file's in exchange, and so no two files seem to be one.
 
-**Tests.** `moves/moved_task_never_frees_its_soft_lock.py` and `moves/moved_watched_log_is_emptied.py`.
+**Tests.** `disks/moved_task_never_frees_its_soft_lock.py` and `disks/moved_watched_log_is_emptied.py`.
 
 **Cost.** For those two inodes, native code, `DirEntry.inode` and other processes have other numbers than the work item has.
 

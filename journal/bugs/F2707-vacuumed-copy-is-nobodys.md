@@ -9,4 +9,4 @@
 **Fix.** SQLite's authorizer gives the name, and refuses the first try. The name is saved as an intent, so a recovery removes what an attempt that died in the act has left. The copy is synced, and is the work item's own (`effects/sqlite/vacuums.py`).
 A replay makes it again only if it is lost. If the database is not lost too, that is from its present rows, with a warning.
 
-**Tests.** `moves/vacuumed_copy_is_lost_with_the_disk.py`, `moves/replay_publishes_a_stale_vacuumed_copy.py`, and the kind `publish_a_vacuumed_copy` in `make sweeps`.
+**Tests.** `sqlite/vacuumed_copy_is_lost_with_the_disk.py`, `sqlite/replay_publishes_a_stale_vacuumed_copy.py`, and the kind `publish_a_vacuumed_copy` in `make sweeps`.

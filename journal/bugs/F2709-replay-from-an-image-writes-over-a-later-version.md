@@ -1,6 +1,6 @@
 # F2709: a replay from an image made native writes again, in a later version of the file
 
-**Found by** CI, in `moves/second_descriptors_outlive_a_death.py`, where a slow machine gave one actor a routine image.
+**Found by** CI, in `files/second_descriptors_outlive_a_death.py`, where a slow machine gave one actor a routine image.
 
 **Cause.** Native writes to a file that the actor had begun afresh are left to be made again. A replay from the constructor makes them to a placeholder. An image opens the real file, though a later call may have closed it and written another version.
 

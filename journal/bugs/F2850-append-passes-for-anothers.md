@@ -9,6 +9,6 @@
 **Fix.** An attribute of the file says how far the append has come: waiting for its save, being written, or written (`effects/files/append_marks.py`). One that was waiting is made, whatever the file holds.
 Only a death in the write itself leaves doubt, and a line must then be found as a whole line. To demand that always would repeat a line that had followed another's unfinished one.
 
-**Test.** `files/appended_line_passes_for_anothers.py` kills at each stage. The tester's program loses no line to 254 kills.
+**Test.** `appends/appended_line_passes_for_anothers.py` kills at each stage. The tester's program loses no line to 254 kills.
 
 **Cost.** Four calls on attributes for each append that waits for two saves and a sync, and one for each that is replayed.

@@ -12,4 +12,4 @@
 
 **Cost.** Once it has asked for one, each checkpoint makes an `lstat` of each file that it carries. Only the latest 4,096 are remembered.
 
-**Tests.** `moves/closed_file_has_another_inode.py` and `moves/checkpoint_forgets_a_closed_files_inode.py`.
+**Tests.** `files/closed_file_has_another_inode.py` and `files/checkpoint_forgets_a_closed_files_inode.py`.

@@ -7,4 +7,4 @@
 **The likely cause,** from reading alone. The replay goes through `_spare_files` in `effects/files/maps.py`, and its forks get the real file all the same.
 
 **Fix.** No replay comes to such a fork any more, since [a cut holds it before it can store](../childrens-stores.md). The copies at each turn, which that replay lacked, are gone.
-It has no program of its own: `files/every_child_stores_once.py` kills such actors twice in a row.
+It has no program of its own: `maps/every_child_stores_once.py` kills such actors twice in a row.

@@ -9,7 +9,7 @@
 **Fix.** Every change is saved as begun and as done, in tasks, in overlapping calls and in an actor's own threads. A kill keeps the record ([A2](A2-kills-redraw-inputs.md)).
 A temporary name is saved before it is used. `crash_notes.py` is deleted.
 
-**Tests.** The programs of F3 in `tests/bugs/files`, `tests/recovery/test_outside.py`, and `latest_symlink`, `spilling_buffer` and `claimed_scenes` in `chaos/ordinary`.
+**Tests.** The programs of F3 in `tests/bugs`, `tests/recovery/test_outside.py`, and `latest_symlink`, `spilling_buffer` and `claimed_scenes` in `chaos/ordinary`.
 
 **Cost.** See [F1](F1-changes-made-again.md).
 

@@ -9,6 +9,6 @@ An async actor's loop replays its pipes' events one by one, but reads the pipes 
 
 **Fix.** That fix was undone. To keep it for a command that is read in one piece was not tried, since its stand-in would still end too early.
 
-**Test.** `tests/bugs/extras/async_actor_streams_a_commands_output.py`.
+**Test.** `tests/bugs/processes/async_actor_streams_a_commands_output.py`.
 
 **Cost.** An async actor's replay runs its commands again, as it did before. That is open under F11.

@@ -9,7 +9,7 @@
 **Fix.** It has a tape of its own (`_worker/inputs/processes.py`). If it has changed anything, its parent logs that tape when it sees it end. A replay starts it again with the tape,
 so it reads and answers the same, and leaves out its changes. That goes for `fork`, `spawn` and `forkserver`. A child that a library starts, such as a data loader's, has none.
 
-**Tests.** `tests/bugs/files/joined_process_appends_twice.py`, and `test_a_process_that_had_ended_answers_again_and_changes_nothing_again`.
+**Tests.** `tests/bugs/appends/joined_process_appends_twice.py`, and `test_a_process_that_had_ended_answers_again_and_changes_nothing_again`.
 
 **Cost.** A save for each such process, and up to 64 MB of tape in it. It waits for no save itself, but to read a file of 100 kB takes it 0.2 ms and not 0.016, on a crowded machine.
 

@@ -22,4 +22,4 @@ If it left the last synced append, and the node died, the lines that it had cut 
 
 **Given up** where the mount is another, or Linux is older than 6.8 and gives it no lasting number. A power cut that takes the last lines, and a truncation of those just before a power cut, leave the same disk and the same log. A container's new mount cannot be told from a new mount after a disk was cut off, and to guess wrong there would lose lines.
 
-**Tests.** `durability/deferred_appends_fail_unseen.py`, `trace_cut_short_stays_short.py` and `files/deferred_native_appends_fail_unseen.py` show those. `durability/power_cut_loses_appended_lines.py` and `power_cut_under_a_shared_trace.py` show the bug. `appends_meet_a_full_disk.py`, `truncated_trace_stays_empty.py`, `files/hot_loop_looks_at_its_trace.py` and `moves/hot_loop_loses_its_machine.py` guard against what the fix could break.
+**Tests.** `appends/deferred_appends_fail_unseen.py`, `trace_cut_short_stays_short.py` and `appends/deferred_native_appends_fail_unseen.py` show those. `appends/power_cut_loses_appended_lines.py` and `power_cut_under_a_shared_trace.py` show the bug. `appends_meet_a_full_disk.py`, `truncated_trace_stays_empty.py`, `appends/hot_loop_looks_at_its_trace.py` and `appends/hot_loop_loses_its_machine.py` guard against what the fix could break.

@@ -11,6 +11,6 @@
 The rest of a stream that was open at the death has died with its connection, so the request must be sent again. If replies or calls may rest on what was read, the replay is given that,
 and goes on only if the new answer begins the same. Otherwise it raises `httpx.ReadError`, as a broken connection does. If nothing rests on it, the replay reads the new answer from its beginning.
 
-**Tests.** `tests/bugs/files/actor_reads_a_response_over_two_calls.py`, and `test_a_stream_by_httpx_goes_on_from_the_piece_that_the_last_call_read`.
+**Tests.** `tests/bugs/network/actor_reads_a_response_over_two_calls.py`, and `test_a_stream_by_httpx_goes_on_from_the_piece_that_the_last_call_read`.
 
 **Cost.** No more saves than before. The first 64 MB of a longer body are now kept too.

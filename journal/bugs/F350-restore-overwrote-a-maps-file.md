@@ -10,6 +10,6 @@ since its folder was a local disk on the actor's first machine, which exported i
 **Fix.** It writes only if nothing is at the path. A file that is there is mapped, as before that fix, with a warning if it is on a local disk and differs.
 It is refused if it belongs neither to the worker's user nor to the owner of the first file. At first only the former would do (`maps_file_has_another_owner.py`).
 
-**Test.** `tests/bugs/files/maps_file_is_anothers.py`. The exported folder has no test of its own.
+**Test.** `tests/bugs/maps/maps_file_is_anothers.py`. The exported folder has no test of its own.
 
 **Cost.** An actor that comes back to a machine where it left an older file goes on with that. This is listed under F124.

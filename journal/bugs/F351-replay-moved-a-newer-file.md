@@ -11,7 +11,7 @@ and F95's copies in savepoints and [an attempt at F125](F125-reboot-empties-temp
 **Fix.** A move is made again only if its source is lost, scratch, or put back by the restore (`_worker/inputs/changes.py`). Any other source stays where it is. A scratch target is given a copy of it,
 since native code may have made it again and may read it next.
 
-**Tests.** `replay_rotates_the_newest_away.py` and `reboot_takes_a_new_batch.py` in `tests/bugs/files`.
+**Tests.** `replay_rotates_the_newest_away.py` and `reboot_takes_a_new_batch.py` in `tests/bugs`.
 
 **Cost.** That copy, in a replay only. It was not measured. Onto an empty temporary folder the copy at first failed (`folder_is_renamed_onto_scratch.py`).
 

@@ -8,6 +8,6 @@
 
 **Fix.** The path is cut at its first NUL, as the kernel cuts it (`_worker/inputs/locations.py`).
 
-**Test.** `reruns/bound_path_ends_in_nul.py`.
+**Test.** `network/bound_path_ends_in_nul.py`.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 **Cause.** It has not been traced. Likely the replay opens the real file only when that is next needed, and is no longer root by then. Nor could its image be written after `setuid`,
 so the case of another user in K291's test passes by a replay, and may never restore a user from an image.
 
-**What was left open.** `reruns/actor_gives_up_root.py` shows it. No fix has been tried.
+**What was left open.** `identity/actor_gives_up_root.py` shows it. No fix has been tried.
 
 **Fix.** It was as guessed. A replay opens the real files ahead of any change of user, group or root.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It is given only pipes and sockets (`_worker/inputs/siblings.py`). Over 256 of those still count so.
 
-**Test.** `files/children_of_a_task_with_many_files.py`.
+**Test.** `processes/children_of_a_task_with_many_files.py`.
 
 **Cost.** None.

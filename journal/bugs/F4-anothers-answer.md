@@ -9,6 +9,6 @@
 **Fix.** It has all the arguments: absolute paths, a command with its folder, input and variables, and a request's method, URL and body. An exception is an outcome
 like any other. Headers count only for `GET`, `HEAD` and `OPTIONS`, so that a token which is not recorded cannot have a POST sent twice.
 
-**Tests.** The programs of F4 in `tests/bugs/files`, and `test_requests_need_no_server_and_are_told_apart_by_their_bodies`.
+**Tests.** The programs of F4 in `tests/bugs`, and `test_requests_need_no_server_and_are_told_apart_by_their_bodies`.
 
 **Cost.** A tape has a track for each distinct request. Not measured.

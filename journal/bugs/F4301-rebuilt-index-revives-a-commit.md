@@ -7,6 +7,6 @@ If every user of the file dies first, SQLite rebuilds the index from the WAL, an
 
 **Fix.** Whoever finds that a commit has failed first clears the header of any frame beyond the index that marks a commit, and syncs that (`effects/sqlite/frames.py`). It has the write lock, so no living commit has such a frame.
 
-**Test.** `moves/rebuilt_wal_index_revives_a_commit.py`.
+**Test.** `sqlite/rebuilt_wal_index_revives_a_commit.py`.
 
 **Cost.** None, unless a commit is in doubt.

@@ -6,6 +6,6 @@
 
 **Fix.** The witness is always asked. If the commit was made, the transaction that was run again is rolled back. The work raises if that one had met a conflict, or has temporary tables that cannot be made again.
 
-**Test.** `moves/commit_beside_a_blob_is_made_twice.py`.
+**Test.** `sqlite/commit_beside_a_blob_is_made_twice.py`.
 
 **A second reading** of the fix killed such transactions at each system call, with a WAL and with a journal. None was lost or doubled. One that inserts the row of its blob ends in an error if it had been committed.

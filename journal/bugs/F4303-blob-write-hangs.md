@@ -6,4 +6,4 @@
 
 **Fix.** It only tries the mutex, and takes one that is held for an open blob.
 
-**Test.** `moves/blob_write_hangs.py`.
+**Test.** `sqlite/blob_write_hangs.py`.

@@ -9,4 +9,4 @@
 That left a buffer which threads share, wrong once in three runs: one thread's flush had written another's line, so the other had no entry. A replay that comes to a new write through a file object, where the first attempt had gone on, now turns to its cut. Then 42 runs of 42 were right.
 With no cut in reserve it goes on, and the other thread's write is then found to differ.
 
-**Test.** `files/threads_append_twice.py`.
+**Test.** `appends/threads_append_twice.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It lets go of that descriptor in the very turn in which the last such step ends or syncs the file. A step that closes it after a run of appends syncs it, and waits for the node.
 
-**Test.** `files/appended_script_is_busy.py`.
+**Test.** `appends/appended_script_is_busy.py`.

@@ -6,4 +6,4 @@ A recovered task found that its transaction's rows had changed, and asked for a 
 
 **Fix.** A thread that waits for the gate to settle counts too (`Gate::is_awaited`).
 
-**Test.** `assumptions/file_keeps_a_row_that_was_rolled_back.py` met it now and then. With its three ways repeated, and a limit of 12 s, each of four runs stalled, whether or not workers ran ahead. None of three did afterwards, in 72 rounds.
+**Test.** `sqlite/file_keeps_a_row_that_was_rolled_back.py` met it now and then. With its three ways repeated, and a limit of 12 s, each of four runs stalled, whether or not workers ran ahead. None of three did afterwards, in 72 rounds.

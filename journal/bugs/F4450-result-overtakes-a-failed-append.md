@@ -13,4 +13,4 @@ A second reading found that a failed sync also let go of the mark, for the secon
 
 **Left.** After those 30 s the result is shown, and the lines are late, with a warning. So are later results until a write succeeds, with no new warning. If the worker or the node has died meanwhile, only a result counts as having overtaken.
 
-**Tests.** `durability/result_overtakes_a_failed_append.py`.
+**Tests.** `appends/result_overtakes_a_failed_append.py`.

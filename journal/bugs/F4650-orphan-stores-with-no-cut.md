@@ -7,4 +7,4 @@ No save had the draw, so the recovery drew again, and stored beside it. A send a
 
 **Fix.** A worker that finds its node gone there ends at once (`end_if_orphaned` in `files/cutting.rs`), as it does at every other gate. A store cannot be failed, as a system call is.
 
-**Test.** `files/orphan_stores_with_no_cut.py`. It was wrong in both runs before the fix, and in both at `5b4d25da`.
+**Test.** `maps/orphan_stores_with_no_cut.py`. It was wrong in both runs before the fix, and in both at `5b4d25da`.

@@ -14,6 +14,6 @@ An anchor's name says that its script has such entries, so one of the last relea
 | The file itself for every open call | Where no cut can be restored, all that an actor's own threads had stored would be stored again |
 | The entry ahead of the cut | Another thread's logged change can take it into the log with no cut, which leaves the same hole |
 
-**Test.** `listed/first_store_of_a_threaded_actor_is_lost.py` lost the store in two runs of two, here and in the last release. Twenty kills at random moments had not: the child must be slow to start, and the cut in reserve.
+**Test.** `maps/first_store_of_a_threaded_actor_is_lost.py` lost the store in two runs of two, here and in the last release. Twenty kills at random moments had not: the child must be slow to start, and the cut in reserve.
 
 **Left.** A replay that follows stores, since no cut could be restored, cannot know whether a fork that was under way had stored. It warns, as before.

@@ -65,15 +65,15 @@ An `id` now counts as a draw (`file_named_by_id_is_made_twice.py`).
 
 ## Temporary tables, attached databases and hooks
 
-A connection keeps the statements that wrote to its temporary tables, and those that attached a database. A renewed one runs them again, as a replay does, and is given its hooks and extensions. Connections that share a file are renewed together (`listed/temporary_table_kills_its_actor.py`).
+A connection keeps the statements that wrote to its temporary tables, and those that attached a database. A renewed one runs them again, as a replay does, and is given its hooks and extensions. Connections that share a file are renewed together (`sqlite/temporary_table_kills_its_actor.py`).
 
-A connection that had ever opened a blob, or been backed up, was never renewed. SQLite is now asked whether a blob is open (`listed/blob_kills_its_actor.py`).
+A connection that had ever opened a blob, or been backed up, was never renewed. SQLite is now asked whether a blob is open (`sqlite/blob_kills_its_actor.py`).
 
-A half-read query is closed with its connection, and run again as in a replay (`listed/half_read_query_kills_its_actor.py`). Exclusive locking mode is renewed too, since a replay would lack its lock just the same (`listed/exclusive_database_kills_its_actor.py`). That mode keeps its journal open, under the name that a commit's proof had given it, so no cut could be restored. The journal is now moved back.
+A half-read query is closed with its connection, and run again as in a replay (`sqlite/half_read_query_kills_its_actor.py`). Exclusive locking mode is renewed too, since a replay would lack its lock just the same (`sqlite/exclusive_database_kills_its_actor.py`). That mode keeps its journal open, under the name that a commit's proof had given it, so no cut could be restored. The journal is now moved back.
 
 ## Still open
 
-Python's `Blob` holds a pointer into its connection, so an open one cannot be renewed (`listed/open_blob_kills_its_actor.py`).
+Python's `Blob` holds a pointer into its connection, so an open one cannot be renewed (`sqlite/open_blob_kills_its_actor.py`).
 A connection is not renewed if it has had over 64 MB of statements on temporary tables, or has a transaction of over 64 MB. Nor is it while another thread waits for that file's lock, or on Python 3.10, where only its own thread can close it.
 A replay that differs then warns, or its actor dies.
 
@@ -81,10 +81,10 @@ A replay that differs then warns, or its actor dies.
 
 A task or a call in progress now [raises](../raising-on-divergence.md) where it was warned that rows might be added twice.
 
-That missed a statement which commits by itself, since nothing had been written ahead of it. A task or an answered call added each such row again, with no warning (`listed/answered_call_adds_another_row.py`).
+That missed a statement which commits by itself, since nothing had been written ahead of it. A task or an answered call added each such row again, with no warning (`sqlite/answered_call_adds_another_row.py`).
 Now a task or an open call raises. An actor that had answered dies ahead of a plain `INSERT`, as for any other difference. With a GPU or `on_divergence="warn"` the logged statement stands for it, so the row is there once.
 
-An answered call's `UPDATE` or upsert was still made again, with a warning. One that sets a drawn value brings the table back into line with the actor, and one that adds it counts twice. A second reading tried each rule (`listed/answered_call_adds_to_a_row_again.py`).
+An answered call's `UPDATE` or upsert was still made again, with a warning. One that sets a drawn value brings the table back into line with the actor, and one that adds it counts twice. A second reading tried each rule (`sqlite/answered_call_adds_to_a_row_again.py`).
 
 | Made again | `total = ?` | `total = total + ?`, as an update, an upsert and with a GPU |
 |---|---|---|

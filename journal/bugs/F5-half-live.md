@@ -10,7 +10,7 @@ A task that trained 2 MB of weights trained them twice.
 **Fix.** All are recorded, for packages and the standard library too. `exists` is asked afresh only if the path now leads to another disk. A file is kept up to
 256 MB ([F8](F8-files-in-memory.md)). Each read of a larger one is checked, and an actor's reply then goes with a checkpoint.
 
-**Tests.** The programs of F5 in `tests/bugs/files`, and `test_a_large_file_that_has_changed_is_replayed_as_it_was`.
+**Tests.** The programs of F5 in `tests/bugs`, and `test_a_large_file_that_has_changed_is_replayed_as_it_was`.
 
 **Cost.** A file that is read is hashed and, if an output follows, copied to the store. See [F1](F1-changes-made-again.md).
 

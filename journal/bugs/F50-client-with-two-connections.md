@@ -8,6 +8,6 @@
 
 **Fix.** If a library's object connects while it holds another connection, the new conversation is logged inside the first. A replay has both or neither. If the object listens instead, the first is not logged.
 
-**Test.** `tests/bugs/files/client_with_two_connections.py`.
+**Test.** `tests/bugs/network/client_with_two_connections.py`.
 
-What a client that was open at the death had stored is stored again, whole. That is [F12](F12-other-clients.md)'s open socket, so its program, `tests/bugs/files/robot_on_a_socket_moves_twice.py`, stands for both.
+What a client that was open at the death had stored is stored again, whole. That is [F12](F12-other-clients.md)'s open socket, so its program, `tests/bugs/network/robot_on_a_socket_moves_twice.py`, stands for both.

@@ -8,4 +8,4 @@
 
 **Fix.** The total is worked out before the line is added to it, as it is for every other write.
 
-**Tests.** `files/recovered_actor_leaves_out_an_append.py`.
+**Tests.** `appends/recovered_actor_leaves_out_an_append.py`.

@@ -9,4 +9,4 @@ And `memoryview` takes less than a socket does.
 
 **Fix.** The error is the kernel's. Patience counts the polls. What `memoryview` refuses is copied.
 
-**Test.** `tests/bugs/files/client_polls_its_socket.py`.
+**Test.** `tests/bugs/network/client_polls_its_socket.py`.

@@ -9,7 +9,7 @@
 **Fix.** An adapter (`_worker/inputs/wandb_runs.py`) puts the lost life's file aside as wandb chooses the folder, and the replay logs all of it again. It is renamed rather than removed, in case the replay never gets that far.
 A new folder for each life would have had `wandb sync` send the early steps twice.
 
-**Test.** `tests/bugs/files/wandb_run_is_left_empty.py`, with wandb 0.32.
+**Test.** `tests/bugs/libraries/wandb_run_is_left_empty.py`, with wandb 0.32.
 
 **Cost.** Until [images held children](../process-trees.md), all of such a job's calls were kept and replayed. The adapter stays for a job that has none. Online runs were not tried. A version of wandb without `set_sync_dir_suffix` is not adapted.
 

@@ -9,7 +9,7 @@ Removals, moves, copies and SQL were made again in the same way.
 
 **Fix.** It is made only to [the job's own file](../own-files.md), under a hidden name if the path is taken.
 
-**Tests.** `commands/replay_writes_into_another_machines_file.py` and `commands/actor_moves_beside_its_twin.py`.
+**Tests.** `disks/replay_writes_into_another_machines_file.py` and `disks/actor_moves_beside_its_twin.py`.
 
 **Cost.** The lines that a job had added to another's log on the lost disk are on no machine.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A log is opened again by its path. It is carried only as one of [the job's own files](../own-files.md), which it is while nobody else has appended to it.
 
-**Test.** `commands/checkpoints_grow_with_a_shared_log.py`.
+**Test.** `appends/checkpoints_grow_with_a_shared_log.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The folder that a bind mount shows is a further part of a disk's name. It is compared only where both names have one, since old tapes do not.
 
-**Test.** `commands/own_disks_are_bind_mounts.py`.
+**Test.** `disks/own_disks_are_bind_mounts.py`.
 
 **Cost.** On a machine with such a mount, each question about a file resolves its folder once more. Not measured.

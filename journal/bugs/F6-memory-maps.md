@@ -11,7 +11,7 @@
 
 A private map for every call was not used. With no failure at all, it would hide the actor's writes from other readers of the file, and theirs from it.
 
-**Tests.** The programs of F6 in `tests/bugs/files`, `test_a_call_that_was_cut_short_adds_to_a_map_once_and_keeps_what_others_wrote`, and `mapped_dataset` in `chaos/ordinary`.
+**Tests.** The programs of F6 in `tests/bugs`, `test_a_call_that_was_cut_short_adds_to_a_map_once_and_keeps_what_others_wrote`, and `mapped_dataset` in `chaos/ordinary`.
 
 **A hole in that fix.** A task's map had a view only up to 128 kB, since its copies added up. A task that added scans to a grid of 32 MB added them twice. Now only the first
 copy is whole, and each later one has the pages that have changed.
@@ -59,14 +59,14 @@ since its threads may have made them between its calls (`tests/net/test_uncut_ch
 
 ## A child's stores to a small map
 
-A map whose file was still open had begun no stretch, so a replay's child had no view. A fork now begins one (`record/childs_store_to_a_map_is_made_twice.py`).
-Such a child kept its view after its parent had gone back to the file. It now stands still while the parent publishes, and goes back too (`record/replays_child_keeps_a_private_map.py`). A recovery waits a second for a child that has ended.
-Work with cuts now begins a stretch at every fork, since a restored process has the file itself (`listed/childs_store_after_a_cut_is_made_twice.py`).
+A map whose file was still open had begun no stretch, so a replay's child had no view. A fork now begins one (`maps/childs_store_to_a_map_is_made_twice.py`).
+Such a child kept its view after its parent had gone back to the file. It now stands still while the parent publishes, and goes back too (`maps/replays_child_keeps_a_private_map.py`). A recovery waits a second for a child that has ended.
+Work with cuts now begins a stretch at every fork, since a restored process has the file itself (`maps/childs_store_after_a_cut_is_made_twice.py`).
 A parent could also go back to the file before its new child had stored anything. It now waits, for up to 5 s, while a child lives and bytes are in doubt.
 
 ## Threads that race
 
-Threads that shared out their jobs otherwise after a recovery left the lost attempt's stores in place (`listed/racing_threads_store_twice.py`). Private stores until the next cut would break a counter that processes share under a semaphore.
+Threads that shared out their jobs otherwise after a recovery left the lost attempt's stores in place (`maps/racing_threads_store_twice.py`). Private stores until the next cut would break a counter that processes share under a semaphore.
 
 A thread that takes the GIL from another now closes the blocks, so the next store has a cut. A restored process lets no thread do that until its views have ended, so the one that was storing makes the same stores (`files/protected/preemption.rs`).
 That costs a cut for each such turn, which therefore lasts 50 ms and not 5. Not timed.
@@ -75,7 +75,7 @@ A thread that gives the GIL up by itself closes nothing. Otherwise threads that 
 
 ## Forks of an actor with threads or coroutines
 
-The promise check found 17 stores for 13 calls. Such an actor left its maps to cuts, and no fork's store waits for one (`listed/async_actors_child_stores_twice.py`, `moves/threaded_actors_forks_share_its_map.py`).
+The promise check found 17 stores for 13 calls. Such an actor left its maps to cuts, and no fork's store waits for one (`maps/async_actors_child_stores_twice.py`, `maps/threaded_actors_forks_share_its_map.py`).
 
 From its first fork on it has copies too, at each turn and each fork, as one with no cuts does. That costs a search and a save for each turn. Four more things were needed.
 
@@ -84,12 +84,12 @@ From its first fork on it has copies too, at each turn and each fork, as one wit
 - A view stays for as long as a fork shares it, and exchanges its changes with the file at each turn. To end it left a long-lived reader with stale bytes.
 - For 5 s that exchange leaves out what the file held at the fork. Without this it gave the child its own earlier store, in 10 runs of 16. The limit is a guess, as it is for a plain actor.
 
-**A task's other threads** began no stretch at a fork (`listed/threads_child_stores_twice.py`). Such a fork now counts as a store to all of each small map, so its cut has their twins. Later cuts wait up to 2 s for that fork to end, as they do for the main thread's.
-One that lives longer may silently repeat what it has stored since the last snapshot (`files/long_lived_forks_store_is_repeated.py`, from the tester of this fix).
+**A task's other threads** began no stretch at a fork (`maps/threads_child_stores_twice.py`). Such a fork now counts as a store to all of each small map, so its cut has their twins. Later cuts wait up to 2 s for that fork to end, as they do for the main thread's.
+One that lives longer may silently repeat what it has stored since the last snapshot (`maps/long_lived_forks_store_is_repeated.py`, from the tester of this fix).
 
 ## Switches that closed nothing
 
-**Found by** a whole run of the tests: `listed/racing_threads_store_twice.py` counted 3 jobs twice. On a crowded machine one kill in 17 then did the same to 14. No later fix had caused it.
+**Found by** a whole run of the tests: `maps/racing_threads_store_twice.py` counted 3 jobs twice. On a crowded machine one kill in 17 then did the same to 14. No later fix had caused it.
 
 **Cause.** The blocks were closed by the thread that was *woken* after a request for the GIL. But another may take it first, as its own wait times out. A request could also outlast the opening of the blocks.
 And in a restored process the engine's threads could still ask, after which any of the program's might have it.
@@ -100,10 +100,10 @@ And in a restored process the engine's threads could still ask, after which any 
 
 ## Every child
 
-The promise check found two more children that stored twice: a task's second fork (`listed/second_child_stores_twice.py`), and an async actor's. The patches for forks above, from "Forks of an actor with threads or coroutines", have given way to [one rule](../childrens-stores.md) (`files/every_child_stores_once.py`).
-Work with no cuts keeps the stretch that begins at a fork, and the view that its replay lends. Where it has no copy, the file's date is logged at the fork, and a replay that finds another raises (`files/fork_with_no_snapshots_stores_once.py`).
+The promise check found two more children that stored twice: a task's second fork (`maps/second_child_stores_twice.py`), and an async actor's. The patches for forks above, from "Forks of an actor with threads or coroutines", have given way to [one rule](../childrens-stores.md) (`maps/every_child_stores_once.py`).
+Work with no cuts keeps the stretch that begins at a fork, and the view that its replay lends. Where it has no copy, the file's date is logged at the fork, and a replay that finds another raises (`maps/fork_with_no_snapshots_stores_once.py`).
 
-**Still open.** A map of over 256 MB has no twin, so its recovery raises (`files/child_stores_to_a_map_with_no_twin.py`).
+**Still open.** A map of over 256 MB has no twin, so its recovery raises (`maps/child_stores_to_a_map_with_no_twin.py`).
 
 ## Time limits, and races that stay
 
@@ -113,11 +113,11 @@ The lost attempt's blocks were open for an eighth of that at most. To wait with 
 With no cuts nothing bounds what a lost fork has stored. So if its replay's fork still lives after 5 s of such time, and bytes are in doubt, the step raises.
 
 Threads that race in native code may store elsewhere than the lost attempt's did. If two have stored to a restored view with no cut between, and bytes between their lowest and highest stores are left in doubt, the step raises too (`files/protected/races.rs`).
-`listed/native_threads_race_in_a_map.py` raised in four runs of four. To raise for any byte in doubt would have failed tasks that only fill neighbouring slices.
+`maps/native_threads_race_in_a_map.py` raised in four runs of four. To raise for any byte in doubt would have failed tasks that only fill neighbouring slices.
 
 ## A fork by native code
 
-It ran none of Python's hooks, so no cut held it, and five ways of forking all counted 2 for 1 (`files/native_fork_stores_once.py`). Handlers of `pthread_atfork` now do what those hooks do (`files/protected/native_forks.rs`).
+It ran none of Python's hooks, so no cut held it, and five ways of forking all counted 2 for 1 (`maps/native_fork_stores_once.py`). Handlers of `pthread_atfork` now do what those hooks do (`files/protected/native_forks.rs`).
 Its fence is the supervisor's: one of its own needs a thread, which made the fork's `unshare` fail. A bare system call runs no handlers either. But its child's maps are still closed, so it announces itself at its first fault. With no cuts, a fork by one of Python's threads has its file's date logged, and one by a library's thread counts as an unsaved store. A replay raises for either.
 
 An extension that kept the GIL while it waited for such a child hung: the child's call waited for a cut, and that for the GIL. The thread that answers children now has the GIL lent meanwhile, which takes a second.
@@ -127,7 +127,7 @@ A child that went on running Python with no `PyOS_AfterFork_Child` hung in two r
 
 ## Answered calls with no snapshots
 
-Three causes, in an actor that saves itself. Six cases counted 5, 5, 5, 5, 5 and 4 for 3 (`files/answered_calls_store_once.py`).
+Three causes, in an actor that saves itself. Six cases counted 5, 5, 5, 5, 5 and 4 for 3 (`maps/answered_calls_store_once.py`).
 
 | Cause | Fix |
 |---|---|
@@ -156,7 +156,7 @@ A second reading found the fixes, the attempts and the proof of the last three s
 
 ## A recovery that outlasts its program's 40 s
 
-`files/child_adds_to_a_map_twice.py` timed out in about one run of 15 on a crowded machine once [workers ran ahead](../workers-run-ahead.md), and in none of 22 with waiting. It looked like a hang that running ahead had caused.
+`maps/child_adds_to_a_map_twice.py` timed out in about one run of 15 on a crowded machine once [workers ran ahead](../workers-run-ahead.md), and in none of 22 with waiting. It looked like a hang that running ahead had caused.
 The same timeout and warning were then had in either mode, and came of the engine's own wait, by [rule 5](../childrens-stores.md#the-rule). The program has no race.
 
 **Cause.** The script sets a flag in the map after the kill, and the child polls for it. The view hides that byte for two periods and 5 s, and two things stretch that on a crowded machine.

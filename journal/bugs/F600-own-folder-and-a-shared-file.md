@@ -8,7 +8,7 @@ The first release repeated more: up to seven episodes.
 **What is known.** Two or three of four such tasks were wrong in each of three runs. With no folder all four were right in two runs of two, and a lone task was right when only its worker was killed. A lone task
 was also right when its machine died 0.2 s after an episode, so the death must come during one or just after it. The cause was not traced.
 
-**Still open.** `tests/bugs/commands/task_with_own_folder_adds_an_episode_twice.py` shows it. No fix has been tried.
+**Still open.** `tests/bugs/disks/task_with_own_folder_adds_an_episode_twice.py` shows it. No fix has been tried.
 
 **A likely cause.** A restore that rebuilds any file, even a folder, ends native logging for the whole job (`own_files.go_on`), so the episode after the savepoint is written for real. Only the rebuilt paths need that.
 

@@ -8,4 +8,4 @@
 | A rebuilt SQLite database had other values of `random()` than had been returned | A statement on a file runs unrecorded, and so did the draw of its seed | Each statement's seed is logged with its outcome |
 | A task added a step to its weights twice | A well-known native reader was given the real path of a [displaced](../own-files.md) file | It is given the hidden one |
 
-**Test.** `tests/bugs/commands/rebuilt_files_differ.py`, for the first two.
+**Test.** `tests/bugs/disks/rebuilt_files_differ.py`, for the first two.

@@ -8,4 +8,4 @@
 
 **Fix.** Each file that a job makes on a local disk is marked, but for a log, which others may share. Native code's are marked at the next checkpoint. What is set aside leaves the job's folders, and Python's listings show no hidden name.
 
-**Test.** `tests/bugs/commands/actor_comes_back_to_its_old_disk.py`.
+**Test.** `tests/bugs/disks/actor_comes_back_to_its_old_disk.py`.

@@ -12,7 +12,7 @@
 
 **Cost.** Work by `dir_fd` now waits for the same saves as work by path.
 
-**`io.FileIO` itself** (`tests/bugs/files/raw_file_is_appended_to_twice.py`). To put another class in its place would make `isinstance` false for every file that `open` returns.
+**`io.FileIO` itself** (`tests/bugs/appends/raw_file_is_appended_to_twice.py`). To put another class in its place would make `isinstance` false for every file that `open` returns.
 So the class's own `__init__` is replaced, to give it the same opener as `open` has (`_worker/inputs/raw_files.py`). A first attempt at that was undone, since `io.FileIO(path, "a").write(data)` raised `EBADF`.
 [F71](F71-unbuffered-file-closed-too-soon.md) has since cured that. A subclass's own methods still come first, and reach the recorder by way of the class's.
 

@@ -18,7 +18,7 @@ To wait for a lock or an event, or to `put`, tells a child nothing, so independe
 **Earlier fixes.** The first watched only queues, managers and `Value`, and so missed a `RawValue` and a `Pipe`. The second missed semaphores, `os.pipe`, and a child that had found a queue empty.
 It also counted any shared memory that a child had, so independent children appended twice beside a `Barrier` or a `Value` that they never used.
 
-**Tests.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`, `test_independent_processes_append_once_beside_what_tells_them_nothing`, and `children_share_work_by_raw_memory.py`, `children_share_work_by_native_code.py` and `children_share_work_by_a_semaphore.py` in `tests/bugs/files`.
+**Tests.** `test_processes_that_share_out_a_queue_in_another_way_write_what_they_say`, `test_independent_processes_append_once_beside_what_tells_them_nothing`, and `children_share_work_by_raw_memory.py`, `children_share_work_by_native_code.py` and `children_share_work_by_a_semaphore.py` in `tests/bugs`.
 
 **Cost.** Children that stop when they find an event set, or that give a lock a timeout, now append twice too. A child makes one more call of Python for each raw read and each `acquire`, and one more system call for each native read. Not measured.
 

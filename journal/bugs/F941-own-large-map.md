@@ -4,6 +4,6 @@
 
 **Found by** the workload `LargeMap`, in a plain actor and in a task. The loss of their machines left both exact.
 
-**Test.** `tests/bugs/files/actor_adds_to_its_own_large_map.py`.
+**Test.** `tests/bugs/maps/actor_adds_to_its_own_large_map.py`.
 
 **Fix.** [A map is now protected for as long as it is mapped](../stores-to-maps.md), and a store that no tape covers waits for a cut. That made the program and the workload right, and the old cause was not traced.

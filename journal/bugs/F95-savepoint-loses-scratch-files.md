@@ -21,7 +21,7 @@ And HDF5 opens even a new file as if to update it, so each `File(path, "w")` was
 
 An earlier fix passed over every such savepoint. That takes the history behind it, which is kept only up to 8 MB. And the replay made the file again but left out its logged removal, so the file stayed, and h5py raised in the next round.
 
-**Tests.** `savepoint_loses_scratch_files.py`, `restore_brings_back_a_message.py` and `heavy_task_loses_scratch_file.py`, in `tests/bugs/files`.
+**Tests.** `savepoint_loses_scratch_files.py`, `restore_brings_back_a_message.py` and `heavy_task_loses_scratch_file.py`, in `tests/bugs`.
 
 **Cost.** The noise of a step with temporary files is not made up for. A call that writes a new HDF5 file no longer takes 100 ms for a savepoint. A savepoint is up to 8 MB larger, and to remove a larger native file takes one more. Each native `close` looks for every file that native code wrote before the savepoint: with 100 of those, 20,000 took 1.5 s, and not 0.09.
 

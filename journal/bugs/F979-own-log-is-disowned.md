@@ -11,7 +11,7 @@ So any work item with cuts disowned its logs. No other machine could then restor
 
 **Fix.** An append counts from before it is made. A child's appends are counted after the look at the file, and not only before it.
 
-**Test.** `tests/bugs/commands/actor_disowns_its_own_log.py`.
+**Test.** `tests/bugs/appends/actor_disowns_its_own_log.py`.
 
 **Cost.** After a restore, a log that others do share is disowned only once they have added to it again.
 

@@ -9,4 +9,4 @@ the folder's recorded inode with that of the one which the replay had made again
 
 **Fix.** That name is given the stand-in too.
 
-**Test.** `tests/bugs/files/temporary_folder_on_debian.py`, and the same by hand on Debian's Python.
+**Test.** `tests/bugs/disks/temporary_folder_on_debian.py`, and the same by hand on Debian's Python.

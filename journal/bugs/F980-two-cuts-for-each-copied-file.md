@@ -6,4 +6,4 @@
 
 **Fix.** [One cut does for a copier's batch of files](../child-changes.md#copiers), and a process looks through the cache once.
 
-**Test.** `tests/bugs/files/running_copiers_make_each_file_once.py` shows that the copies are right through deaths. It does not time them.
+**Test.** `tests/bugs/processes/running_copiers_make_each_file_once.py` shows that the copies are right through deaths. It does not time them.

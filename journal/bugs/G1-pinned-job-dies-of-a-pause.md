@@ -11,7 +11,7 @@ its subtasks to its own node failed when it was run again elsewhere.
 `get_node_id()` is placed as with `soft=True`, unless that job is pinned itself. An actor with `recovery="restart"` still fails
 after ten seconds, since it has no state to keep and its library is waiting to hear.
 
-**Tests.** `tests/bugs/extras/pinned_actor_dies_of_a_pause.py`, `task_pins_children_to_its_node.py`, and the simulator's chain
+**Tests.** `tests/bugs/scheduling/pinned_actor_dies_of_a_pause.py`, `task_pins_children_to_its_node.py`, and the simulator's chain
 that is pinned to a dead node, which used to require the failure.
 
 The simulator's random workloads pin some tasks to machines that are then destroyed or cut off. Its operator now forgets those, but only while
@@ -19,7 +19,7 @@ a job is waiting for one and every shard has a primary, so that forgetting hides
 It also does so before the check that all is collected, since pinned work that nobody had waited for was taken for a leak (seed 203).
 
 **A hole in that fix.** The engine pinned a task of its own, which asks a machine whether it could restore an image. If that machine died for good,
-the task waited for ever. It now goes elsewhere, and gives no answer there: `checkpoints/asked_machine_never_returns.py`.
+the task waited for ever. It now goes elsewhere, and gives no answer there: `images/asked_machine_never_returns.py`.
 
 **Cost.** Work that is pinned to a machine that never returns waits for an operator, where Ray fails it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is chosen only if the library's own code also makes the actor.
 
-**Tests.** `tests/bugs/extras/subclass_of_rllib_loses_its_state.py`. A test in `tests/ray_libraries/test_other_libraries.py` used
+**Tests.** `tests/bugs/libraries/subclass_of_rllib_loses_its_state.py`. A test in `tests/ray_libraries/test_other_libraries.py` used
 to require the loss.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Its dicts and arrays are copied at once, as Gymnasium's batching does.
 
-**Test.** `clients/vector_env_reports_info_of_next_episode.py`.
+**Test.** `libraries/vector_env_reports_info_of_next_episode.py`.
 
 **Cost.** None.

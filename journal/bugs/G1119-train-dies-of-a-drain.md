@@ -8,6 +8,6 @@
 
 **Fix.** If the driver has moved, `fit` is called again, and goes on from its checkpoints.
 
-**Test.** `clients/train_run_dies_of_a_drain.py`.
+**Test.** `libraries/train_run_dies_of_a_drain.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Up to eight calls fail, until RLlib probes the actor, which it does only once it has noticed.
 
-**Test.** `clients/restarted_runner_evaluates_untrained_weights.py`.
+**Test.** `code/restarted_runner_evaluates_untrained_weights.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The actor has `get` and `put`. The constant is there. A first guess, that elastic scaling needs Ray's head node, was wrong. One elastic run has ended rightly, with no fault, and took over a minute on a busy machine.
 
-**Test.** `clients/train_under_tune_cannot_report.py`, `clients/elastic_train_run_cannot_start.py`.
+**Test.** `libraries/train_under_tune_cannot_report.py`, `libraries/elastic_train_run_cannot_start.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is stored again whenever its digest has changed.
 
-**Test.** `clients/joblib_keeps_first_value_of_an_array.py`.
+**Test.** `libraries/joblib_keeps_first_value_of_an_array.py`.
 
 **Cost.** A large argument is hashed for each call. Not measured.

@@ -8,7 +8,7 @@ file could not go on elsewhere. Now it is always under `/tmp`.
 The path still differed if the user's ID did, or on a machine where the usual name in `/tmp` was taken and the folder was under `~/.upwell`
 ([X3](X3-temporary-names.md)). So a checkpoint says where the folder was, and a restore unpacks it there too, if no other user controls that place.
 
-Tests: `working_dir_moves_under_an_actor.py` and `working_dir_moves_from_a_taken_name.py` in `tests/bugs/extras`.
+Tests: `working_dir_moves_under_an_actor.py` and `working_dir_moves_from_a_taken_name.py` in `tests/bugs`.
 
 ## What stayed open
 

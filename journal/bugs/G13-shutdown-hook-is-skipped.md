@@ -13,7 +13,7 @@ that call has ended, or has run for 30 s.
 
 At first it was buried as soon as a worker had its state, and the hooks ran afterwards. A node that died during them lost the rows.
 
-**Tests.** `tests/bugs/extras/shutdown_hook_is_skipped.py`, `shutdown_hook_is_skipped_in_a_replay.py`, `shutdown_hook_dies_with_its_node.py`.
+**Tests.** `tests/bugs/steps/shutdown_hook_is_skipped.py`, `shutdown_hook_is_skipped_in_a_replay.py`, `shutdown_hook_dies_with_its_node.py`.
 
 **Cost.** One more record and one more call for each actor that has a hook. Format: `Actor::is_dismissed` and `Record::Farewell`.
 

@@ -14,13 +14,13 @@ A pickle first waits for every device in use, since one may still be filling a t
 An async or threaded actor was at first always replayed. Now a call that ends while no other is running holds its reply, and wakes the worker's own thread to take a pickle.
 That covers later calls too, if they finished first. The node drops it if its worker has yet to replay any.
 
-**Tests.** `test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay` and the tests after it, in `tests/test_gpus.py`, and `tests/bugs/extras/async_gpu_actor_is_replayed.py`. They need no GPU.
+**Tests.** `test_no_call_of_an_actor_with_a_gpu_is_left_to_a_replay` and the tests after it, in `tests/test_gpus.py`, and `tests/bugs/concurrency/async_gpu_actor_is_replayed.py`. They need no GPU.
 
 **Cost.** Each call waits for a copy of the whole state. On a machine that has a GPU, each call of any other actor also lists its process's descriptors.
 
 ## Still open
 
-An actor that cannot be pickled is still replayed (`tests/bugs/extras/unpicklable_gpu_actor_is_replayed.py`). So is a call that ended while another was running, until the next pickle.
+An actor that cannot be pickled is still replayed (`tests/bugs/pickles/unpicklable_gpu_actor_is_replayed.py`). So is a call that ended while another was running, until the next pickle.
 No pickle holds a running call, and to hold the reply until there is none would hang calls that wait for one another's callers.
 
 Nothing has been run on a GPU. PyTorch's deterministic algorithms might make such replays exact, but they are slower, and were not turned on untried.

@@ -8,7 +8,7 @@
 
 **Fix.** One that has made a call in the last three seconds is not idle. What a detached actor has made is never suspended.
 
-**Test.** `commands/busy_actor_is_suspended.py`.
+**Test.** `scheduling/busy_actor_is_suspended.py`.
 
 **Cost.** A dead script's actor whose thread keeps making calls keeps its resources, as one with an open call does, until the hour is up or `upwell stop` ends the program.
 

@@ -8,6 +8,6 @@
 
 **Fix.** In a worker, the caller's own thread waits for the batches, each time that joblib looks for a result (`util/joblib/ray_backend.py`). So their order and joblib's clock are recorded.
 
-**Test.** `tests/bugs/extras/actor_that_used_joblib_dies.py`.
+**Test.** `tests/bugs/libraries/actor_that_used_joblib_dies.py`.
 
 **Cost.** In a worker or a submitted script, a `Parallel` that returns a generator starts new batches only while that is being read. Not measured.

@@ -8,11 +8,11 @@
 
 **Fix.** That content now says which definition it is (`_code.py`). One at the top of an imported module is still the same in every process.
 
-**Test.** `tests/bugs/extras/equal_functions_share_their_captures.py`.
+**Test.** `tests/bugs/code/equal_functions_share_their_captures.py`.
 
 **Cost.** A function that is wrapped by `remote` again and again is unpickled each time, as in Ray. Not measured.
 
-**What stayed open.** Two equal ones that a worker has defined, and handed to another process to submit, count as one there: `tests/bugs/extras/handed_functions_share_their_captures.py`.
+**What stayed open.** Two equal ones that a worker has defined, and handed to another process to submit, count as one there: `tests/bugs/code/handed_functions_share_their_captures.py`.
 A replay must give them the same bytes, though a warm worker may have kept one from an earlier task. No fix has been tried.
 
 **Second fix.** A definition's number travels with its fingerprint, in a form that has the digest of the fingerprint alone (`_Numbered`). So a replay's submissions match whatever numbers it gives, and so do those of the first release.

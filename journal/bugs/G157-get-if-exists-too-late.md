@@ -8,6 +8,6 @@
 
 **Fix.** After the lookup the actor's shard is asked whether it lives, by a new submission that runs no code (`Kind::Ping`). If not, the lookup is made again, for up to half a minute.
 
-**Test.** `tests/bugs/extras/get_if_exists_finds_an_ending_actor.py`.
+**Test.** `tests/bugs/objects/get_if_exists_finds_an_ending_actor.py`.
 
 **Cost.** One more round trip for each `get_if_exists` that finds an actor. Not measured. The simulator does not send the new submission, which travels as a kill does.

@@ -10,7 +10,7 @@ So did one that had cancelled some calls, as `map` does after an error. That las
 **Fix.** Each call is a branch of the step that asked for it, and whether it was made or cancelled is recorded. In an actor that [takes turns](../../docs/replay.md#threads-and-coroutines), the order of those is recorded instead.
 The answers of `ready` are recorded.
 
-**Test.** `tests/bugs/extras/executor_repeats_its_calls.py`.
+**Test.** `tests/bugs/libraries/executor_repeats_its_calls.py`.
 
 **Cost.** A record for each call. Not measured.
 

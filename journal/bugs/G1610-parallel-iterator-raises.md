@@ -6,7 +6,7 @@
 
 **Fix.** `get` raises the signal's own class if that would reach an `except` clause or a `with` line which names it, by way of nothing but plain calls of Python functions. `_core/handlers.py` reads that from the callers' tables of handlers. `map(get, refs)` is no such call, even inside such a `try`. In any doubt the error stays a plain one, which is never silent.
 
-**Tests.** `tests/bugs/clients/parallel_iterator_never_ends_well.py`, `tests/test_errors.py`.
+**Tests.** `tests/bugs/libraries/parallel_iterator_never_ends_well.py`, `tests/test_errors.py`.
 
 **Limits.** Python 3.10 has no such tables. There, and for an `await` or a renamed `get`, the error stays plain.
 

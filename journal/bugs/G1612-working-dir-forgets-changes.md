@@ -10,7 +10,7 @@
 
 A worker raises a flag before a removal, a command or a native change to any folder. After its step it notes what is missing as the program's doing, and lowers the flag (`inventory.py`).
 
-**Tests.** `tests/bugs/clients/reload_empties_working_dir_of_outputs.py`, `tests/test_callers_code.py`.
+**Tests.** `tests/bugs/environments/reload_empties_working_dir_of_outputs.py`, `tests/test_callers_code.py`.
 
 **Cost.** With a `runtime_env` that has files: two more system calls a step, and a look through the folder after a step that has raised its flag. Not measured. A command that older work starts finds the latest modules, as it does with no `working_dir`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A script has one too, and sends what it finds as one more layer (`_core/sources/scripts.py`). In a worker the outline counts kept files, which its machine may lack. A replay may number its editions otherwise, so the IDs of a script's classes leave the edition out.
 
-**Test.** `tests/bugs/clients/submitted_scripts_tasks_run_other_code.py`.
+**Test.** `tests/bugs/jobs/submitted_scripts_tasks_run_other_code.py`.
 
 **Cost.** A script's submissions make the comparison that a driver's do. Not measured.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A generator that may be retried keeps a fingerprint of each item that it has yielded, and its retry goes by those.
 
-**Test.** `tests/bugs/extras/retried_generator_mixes_two_runs.py`.
+**Test.** `tests/bugs/steps/retried_generator_mixes_two_runs.py`.
 
 **Cost.** Eight bytes and one more digest for each item of such a generator. Not measured.

@@ -8,4 +8,4 @@
 
 **Still open.** A fix was tried and undone. In a driver, a thread read any input that has no length. That ended the hang, but the tester of the fix showed that it broke programs which had worked: a SQLite cursor is bound to its thread, and a `tee` cannot be read by two. Nothing tells such an input from one that waits.
 
-**Test.** `tests/bugs/clients/imap_hangs_on_input_that_follows_results.py`. `imap_cannot_read_a_cursor_or_a_tee.py` guards against that fix.
+**Test.** `tests/bugs/libraries/imap_hangs_on_input_that_follows_results.py`. `imap_cannot_read_a_cursor_or_a_tee.py` guards against that fix.

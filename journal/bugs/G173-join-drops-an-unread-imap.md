@@ -6,7 +6,7 @@
 
 **Cause.** A chunk was submitted only when the reader had taken another.
 
-**What stayed open.** `tests/bugs/extras/join_drops_an_unread_imap.py`. To have `join` submit the rest cured that, and was undone: it made [correct programs hang or raise](G175-join-read-on-in-an-imap.md).
+**What stayed open.** `tests/bugs/libraries/join_drops_an_unread_imap.py`. To have `join` submit the rest cured that, and was undone: it made [correct programs hang or raise](G175-join-read-on-in-an-imap.md).
 Python's own pool reads the input on a thread, from the start. That has not been tried.
 
 ## Fix

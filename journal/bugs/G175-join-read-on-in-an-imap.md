@@ -8,6 +8,6 @@
 
 **Fix.** It is undone.
 
-**Tests.** `join_waits_for_an_imaps_input.py`, `join_reads_on_in_a_closed_file.py` and `pool_keeps_an_imaps_input.py`, in `tests/bugs/extras`.
+**Tests.** `join_waits_for_an_imaps_input.py`, `join_reads_on_in_a_closed_file.py` and `pool_keeps_an_imaps_input.py`, in `tests/bugs`.
 
 **Cost.** G173 is open again.

@@ -41,4 +41,4 @@ yield "done"  # Or: yield stamps
 The two endings read and yield the very same until the reader has items of both tries. To go on is right for the first, and wrong for the second. A file's contents can stand for the clock.
 To give the retry its old readings would suit both, but one for `time.time() > deadline`, or for a bad line that has since been mended, would then raise again for ever. `on_divergence="fail"` ends the stream at any difference.
 
-**Tests.** `extras/retried_generator_mixes_two_draws.py`, `test_a_retry_mixes_no_two_draws`, and `test_a_retry_goes_on_if_each_item_has_a_time_of_its_own`.
+**Tests.** `randomness/retried_generator_mixes_two_draws.py`, `test_a_retry_mixes_no_two_draws`, and `test_a_retry_goes_on_if_each_item_has_a_time_of_its_own`.

@@ -10,11 +10,11 @@
 
 They share its limits: an actor with threads of its own needs a pickle.
 
-**Test.** `tests/bugs/extras/actor_that_has_run_tune_dies.py`, which tries neither `tune.run` nor Train.
+**Test.** `tests/bugs/libraries/actor_that_has_run_tune_dies.py`, which tries neither `tune.run` nor Train.
 
 **Cost.** A checkpoint for each such call. Not measured.
 
-**Later.** Libraries that are installed outside `site-packages` count as the user's own code, and so do their threads. Such an actor still died after Tune: `tests/bugs/extras/actor_has_run_tune_from_another_folder.py`.
+**Later.** Libraries that are installed outside `site-packages` count as the user's own code, and so do their threads. Such an actor still died after Tune: `tests/bugs/libraries/actor_has_run_tune_from_another_folder.py`.
 It has come back since actors with threads have had [cuts](../state-with-outputs.md), and the net has been on.
 To count Ray's own folder as a library was tried. That helped only if the packages that it uses were in `site-packages`, and was undone.
 

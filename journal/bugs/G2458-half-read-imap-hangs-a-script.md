@@ -6,4 +6,4 @@
 
 **Fix.** It does nothing then.
 
-**Test.** `operator/job_with_a_half_read_imap_never_ends.py`.
+**Test.** `libraries/job_with_a_half_read_imap_never_ends.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** While its shard is still borrowing the actor, a ping says to try again. After that it goes by way of the owner, and so behind any `End` (`store/src/tables/submissions.rs`).
 
-**Test.** `reruns/shared_name_ends_under_its_holder.py`. It is a race, so the test does not fail each time without the fix.
+**Test.** `objects/shared_name_ends_under_its_holder.py`. It is a race, so the test does not fail each time without the fix.
 
 **Cost.** A millisecond or more, and a second lookup, when the node did not hold the actor already. One more hop if the actor is not on its maker's node. Not measured.

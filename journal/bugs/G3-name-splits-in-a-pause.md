@@ -9,7 +9,7 @@ gave out the same IDs.
 
 **Fix.** It cannot. `get_if_exists` finds the living actor, and a plain claim raises an error that names `upwell stop`.
 
-**Tests.** `tests/bugs/extras/shared_name_splits_in_a_pause.py`. `tests/test_absent_drivers.py` used to require that the name was
+**Tests.** `tests/bugs/objects/shared_name_splits_in_a_pause.py`. `tests/test_absent_drivers.py` used to require that the name was
 taken.
 
 **Cost.** After a driver has died with its machine, its names are in use until its lease ends or it is stopped. Format:

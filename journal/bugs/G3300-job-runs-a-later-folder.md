@@ -15,7 +15,7 @@
 
 A computed `working_dir` was never sent. Now the submitter's directory and the script's are, and computed `excludes` are applied to the copy.
 
-**Tests.** `extras/sweep_runs_the_last_config.py`, `tests/test_submitted_folders.py`.
+**Tests.** `jobs/sweep_runs_the_last_config.py`, `tests/test_submitted_folders.py`.
 
 A second reading found that a SQLite file of the script's was left out, and so was a folder that it had replaced by moving one above it. So were a file that it wrote within `unrecorded`, which an audit hook now sees, and one that it wrote where a link led. Its own ignore file did not count, and now has that folder read from the disk. All were right in 0.2.0.
 

@@ -6,6 +6,6 @@
 
 **Fix.** `_core/ignore_rules.py` translates each line, and the last that matches an entry decides. `pathspec` is gone: its patterns match all that lies below a name, where a walk needs the name alone.
 
-**Tests.** `clients/ignore_file_drops_a_kept_file.py`. `tests/test_ignore_rules.py` compares random rules with `git ls-files`. With `IGNORE_CASES=6000` it found two oddities. An escaped slash after `**` needs a folder, which is now so here too. Git takes `a**/` for any depth, against its manual, which is not copied.
+**Tests.** `environments/ignore_file_drops_a_kept_file.py`. `tests/test_ignore_rules.py` compares random rules with `git ls-files`. With `IGNORE_CASES=6000` it found two oddities. An escaped slash after `**` needs a folder, which is now so here too. Git takes `a**/` for any depth, against its manual, which is not copied.
 
 **As before,** only the files within the folder count, and not a repository's above it, which may well ignore the whole folder.

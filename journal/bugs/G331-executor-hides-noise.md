@@ -8,6 +8,6 @@
 
 **Fix.** That part was undone. An executor no longer makes an actor take turns.
 
-**Test.** `tests/bugs/extras/executor_hides_noise.py`.
+**Test.** `tests/bugs/libraries/executor_hides_noise.py`.
 
 **Cost.** An actor that leaves calls waiting from one method to the next may die in its replay, as it did before. That is open under G159.

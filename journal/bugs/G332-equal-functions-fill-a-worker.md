@@ -9,7 +9,7 @@
 **Fix.** Of definitions that pickle alike, a worker keeps 2 MB of pickles, or the last two if that is more (`_worker/library.py`).
 Functions whose captures differ are still bounded only by their number, as they always were.
 
-**Test.** `tests/bugs/extras/equal_functions_fill_a_worker.py`.
+**Test.** `tests/bugs/code/equal_functions_fill_a_worker.py`.
 
 **Cost.** One more hash of each function that is loaded. If more than two large and equal definitions are used by turns, they are unpickled again and again: 90 calls by turns of three around a dictionary of 150,000 entries took 1.9 s, and not 0.2. The hash was not measured.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It looks up only those that the process has. The whole list is made if one is found (`util/multiprocessing/scopes.py`).
 
-**Test.** `tests/bugs/extras/pool_looks_at_every_captured_row.py` counts calls, and not seconds.
+**Test.** `tests/bugs/libraries/pool_looks_at_every_captured_row.py` counts calls, and not seconds.
 
 **Cost.** G70's two further pickles of each chunk's function remain. Those maps now take 6.6 s for 14.6 s, and 3.0 s with a `functools.partial` of the same table (*measured* once, at a load of about 30).
 A closure that does share an object with a global is pickled once more than before.

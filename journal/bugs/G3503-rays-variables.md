@@ -10,4 +10,4 @@
 | `CUDA_VISIBLE_DEVICES` in `env_vars` | The work's GPUs are picked from it | Passed over |
 | `RAY_ACCEL_ENV_VAR_OVERRIDE_ON_ZERO` | Work with no GPU sees none | Passed over |
 
-**Test.** `commands/rays_variables_are_misread.py`.
+**Test.** `client/rays_variables_are_misread.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** [A job keeps its code](../a-job-keeps-its-code.md).
 
-**Tests.** `tests/bugs/extras/edit_reaches_a_running_job.py`, and `tests/recovery/test_sources.py`.
+**Tests.** `tests/bugs/jobs/edit_reaches_a_running_job.py`, and `tests/recovery/test_sources.py`.

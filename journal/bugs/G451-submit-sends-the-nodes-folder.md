@@ -11,6 +11,6 @@ packs that itself, since it may have built something there first. Modules are th
 
 To send the directory whenever the word `working_dir` appears was rejected: many scripts have a variable of that name, and are run from a home folder.
 
-**Test.** `tests/bugs/extras/submit_sends_the_nodes_folder.py`.
+**Test.** `tests/bugs/jobs/submit_sends_the_nodes_folder.py`.
 
 **Cost.** On a shared disk the folder is stored twice.

@@ -16,7 +16,7 @@ does not compile. Otherwise it warns. A replay takes what its first run took. Th
 
 ## A driver's own writes
 
-Those were still taken for edits: `extras/driver_rewrites_a_module_each_round.py`. It was not settled which should win, since some of our programs stand in for a person by editing in the driver.
+Those were still taken for edits: `environments/driver_rewrites_a_module_each_round.py`. It was not settled which should win, since some of our programs stand in for a person by editing in the driver.
 No person edits a file from inside a running driver, so the program's write wins. Those programs stay right, since they ask only that what has imported a module keeps it.
 
 An audit hook in the driver sees its writes and renames, and the files that its commands name (`_sources/writes.py`). The next submission then begins a new edition, so tasks and new actors are *sent* the new version, on any machine.

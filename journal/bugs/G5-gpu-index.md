@@ -9,7 +9,7 @@
 **Fix.** The indices go into each pickle, and into the constructor's record. Before any user code runs, a recovered worker asks its node for them (`Op::KeepGpus`), and has them if they are free.
 If they are taken, `CUDA_VISIBLE_DEVICES` lists the node's devices in an order that puts the actor's own at the old indices. To place it only where those are free would have left it waiting beside an idle GPU.
 
-**Tests.** `tests/bugs/extras/recovered_actor_shares_a_gpu.py`, and `test_a_recovered_actors_old_index_leads_to_a_device_of_its_own` in `tests/test_gpus.py`. No machine with two real GPUs was tried.
+**Tests.** `tests/bugs/scheduling/recovered_actor_shares_a_gpu.py`, and `test_a_recovered_actors_old_index_leads_to_a_device_of_its_own` in `tests/test_gpus.py`. No machine with two real GPUs was tried.
 
 **Cost.** One more kind of request, and a field in a pickle.
 

@@ -10,7 +10,7 @@
 names that it lacks, and replaces only the module's own functions. A class is filled in once: at first each chunk set its attributes back.
 A function's next copy is given the attributes that were set on the last, as in `work.connection = ...`.
 
-**Tests.** `tests/bugs/extras/pool_initializer_is_not_seen.py` and `pool_initializer_marks_a_function.py`.
+**Tests.** `tests/bugs/libraries/pool_initializer_is_not_seen.py` and `pool_initializer_marks_a_function.py`.
 
 Pools without an initialiser are the subject of [G60](G60-pool-forgets-between-chunks.md).
 

@@ -11,7 +11,7 @@ or a decorator's variable, in any pool. And a result gave the driver's class the
 Ray's pool, unlike Python's, sees what the driver assigns between two maps, and programs rely on that. So a pool without an initialiser takes a name's value again if its digest is not
 the one with which it last came.
 
-**Test.** `tests/bugs/extras/pool_forgets_between_chunks.py`.
+**Test.** `tests/bugs/libraries/pool_forgets_between_chunks.py`.
 
 **Cost.** What a function refers to is pickled and hashed once more for each chunk. Not measured. A process that is saved by pickles, as with a GPU, starts from the driver's values
 again after a failure, as a new process of Python's pool would.

@@ -8,7 +8,7 @@
 
 **Fix.** The engine keeps its report apart, and a field is looked up there only if the cause lacks it. That goes for `cause` too.
 
-**Tests.** `tests/bugs/extras/error_loses_its_own_fields.py`.
+**Tests.** `tests/bugs/code/error_loses_its_own_fields.py`.
 
 **Cost.** None.
 

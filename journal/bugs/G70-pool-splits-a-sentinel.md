@@ -10,7 +10,7 @@ that was read from the store had the globals with which an earlier one had come.
 **Fix.** The pickler's memo shows which objects the values of a chunk share. In a pool without an initialiser, a chunk that would join values from different chunks by such an object starts afresh, as every chunk does in Ray.
 What its own code loads is left as it was pickled. A pool with an initialiser cannot start afresh, so its new globals and defaults are copied to refer to the objects that it has.
 
-**Test.** `tests/bugs/extras/pool_splits_a_sentinel.py`.
+**Test.** `tests/bugs/libraries/pool_splits_a_sentinel.py`.
 
 **Cost.** The mapped function is pickled once more for each chunk. With an initialiser, so are the globals of a chunk that brings a new name. Not measured.
 
@@ -22,7 +22,7 @@ such as `CACHE.get`.
 Only the driver can see that two objects are one. It now gives a label to each object in a global, a named function or a class's attribute, and sends the labels along when a process first gets that name
 (`util/multiprocessing/labels.py`). The copying is by a pickle, and takes in closures. Sixteen functions, mapped in fifteen orders, then gave what the standard library's pool gives. Fourteen of them had not.
 
-**Test.** `tests/bugs/extras/pool_with_initializer_splits_a_sentinel.py`.
+**Test.** `tests/bugs/libraries/pool_with_initializer_splits_a_sentinel.py`.
 
 **Cost.** Only with an initialiser: the driver pickles the function once more for each chunk, and each global twice more in all, and keeps what it has labelled for as long as the pool. With a global of 50,000 rows a first map took 2.2 s
 for 1.6 s, and 3,000 small chunks 3.1 s as before (*measured* once, at a load of 90).

@@ -9,6 +9,6 @@ with `recovery="restart"` died, though its program had met no failure.
 
 **Fix.** That rule passes over a group that has given its room back (`planner.rs`).
 
-**Test.** `tests/bugs/extras/groups_that_give_room_back_lose_their_other_bundles.py`.
+**Test.** `tests/bugs/scheduling/groups_that_give_room_back_lose_their_other_bundles.py`.
 
 **Cost.** Such a group waits for room for the bundles that it lacks, even if all of it would fit elsewhere. Its other bundles are not to be had meanwhile, as they were not before.

@@ -12,7 +12,7 @@ those are suspended in turn until the first have their room. A group that has be
 owner's surveys. The global schedulers pass that on, and every planner leaves it whatever room it could take now before placing a
 new group.
 
-**Tests.** `tests/bugs/extras/waiting_actor_takes_a_suspended_ones_gpu.py`, `waiting_group_takes_a_lost_ones_room.py`.
+**Tests.** `tests/bugs/scheduling/waiting_actor_takes_a_suspended_ones_gpu.py`, `waiting_group_takes_a_lost_ones_room.py`.
 
 **Cost.** A displaced group's owner surveys four times a second for as long as it waits. Format and protocol: `Plan::was_whole`,
 and `displaced` in surveys.

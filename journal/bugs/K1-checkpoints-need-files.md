@@ -12,7 +12,7 @@ later pickles share. A restore uses the file at the path if it is the same file,
 same bytes. Otherwise the copy stands in, from memory, and later checkpoints carry that. A file that is only written goes on in whatever has its path, with no
 hole. A working folder that has gone is made again. Whatever else fails has [the history to fall back on](K2-snapshot-fits-no-machine.md).
 
-**Tests.** The six programs for K1 in `tests/bugs/checkpoints`, and `crates/snapshot/tests/images`.
+**Tests.** The six programs for K1 in `tests/bugs`, and `crates/snapshot/tests/images`.
 
 **Cost.** Each such file once more on every copy. An image's writer reads it again each time. Not measured. Images have a new format, and older ones are refused.
 

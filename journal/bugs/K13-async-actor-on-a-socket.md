@@ -40,7 +40,7 @@ An open conversation whose answers differ the second time raises `ConnectionRese
 These are not recorded, so a replay talks again, and is ended if a reply differs or the input never comes ([K51](K51-replay-reorders-async-calls.md)): a server in the actor that is native, has wrapped its sockets in `ssl` or can have no cut, a connection to the actor's own child, `loop.sock_recv` on a stream, a thread's blocking socket, and what is
 received beyond 64 MB between two checkpoints. The actor is warned. TLS that a library does by itself above the transport, as anyio's, has other keys in a replay.
 
-`tests/bugs/checkpoints/async_actor_talks_to_its_child.py` shows it for a child.
+`tests/bugs/concurrency/async_actor_talks_to_its_child.py` shows it for a child.
 
 A trial had the other thread accept a server's connections, and gave them the same transports. That program was then right. But each answer to a client must wait for its request to be saved, so one client's rate fell from 10,100
 a second to 290. And an actor that asks its own server, which comes back today, died in its replay: one end of that connection was recorded, and the other was not. No image holds a listening socket either, so all that it served would stay in its log.

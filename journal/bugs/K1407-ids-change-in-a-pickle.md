@@ -9,6 +9,6 @@
 **Fix.** An object whose `id` the user's code has asked for keeps that number through a pickle (`crates/recorder/src/inputs/lasting_ids.rs`). A newer object at that address is given another.
 Libraries were still told addresses, which brought [K2002](K2002-deepcopy-ignores-its-memo.md).
 
-**Test.** `listed/ids_given_out_find_nothing.py`.
+**Test.** `identity/ids_given_out_find_nothing.py`.
 
 **Cost.** One entry in the pickle for each such object. After a restore its `id` is not its address, so `ctypes` must not be given it.

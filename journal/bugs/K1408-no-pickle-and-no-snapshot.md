@@ -8,6 +8,6 @@
 
 **Fix.** If a reply cannot be replayed, and no pickle can be made, the actor takes output snapshots from then on (`turn_to_cuts`). One with threads does so only for a draw. One with `__upwell_save__` never does, since that is how a secret is kept off the disks.
 
-**Test.** `record/pickled_actor_with_native_draw_dies.py`.
+**Test.** `pickles/pickled_actor_with_native_draw_dies.py`.
 
 **Cost.** Such an actor's outputs each wait for a snapshot.

@@ -9,6 +9,6 @@
 **Fix.** It holds the changed entries of each public dict, list or set that the actor's code names, or that a library's function which it names does (`checkpoint/pickle/library_tables.py`).
 Private tables are left out, since many describe the process itself, such as its threads. K4 stays open for those.
 
-**Tests.** `listed/chosen_pickle_forgets_a_time_limit.py` and `checkpoints/pickled_actor_loses_a_librarys_setting.py`.
+**Tests.** `pickles/chosen_pickle_forgets_a_time_limit.py` and `pickles/pickled_actor_loses_a_librarys_setting.py`.
 
 **Cost.** Each pickle compares those tables with their fingerprints. Not measured.

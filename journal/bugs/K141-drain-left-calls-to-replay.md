@@ -8,6 +8,6 @@
 
 **Fix.** A leaving actor that has any history is asked once more.
 
-**Test.** `commands/rolling_update_kills_actors.py`.
+**Test.** `deployment/rolling_update_kills_actors.py`.
 
 **Cost.** A drain writes and copies an image of each such actor (not measured). One that can have no checkpoint, or whose image does not fit the next machine, is still replayed by the code that is there.

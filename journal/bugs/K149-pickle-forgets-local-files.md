@@ -9,6 +9,6 @@
 **Tried.** Such a refusal no longer turned it to pickles. It then had no checkpoint at all after 100 s of work, and had not answered when we stopped the run, some 45 s after the death. So any actor that left one
 temporary file would have a history that grows for ever, with no failure. That was taken out.
 
-**What was left open** (`commands/pickle_forgets_local_files.py`). The cure is for a checkpoint to carry such files, as an image does those that are open. That was not tried. Until then, keep an actor's files in a shared folder.
+**What was left open** (`pickles/pickle_forgets_local_files.py`). The cure is for a checkpoint to carry such files, as an image does those that are open. That was not tried. Until then, keep an actor's files in a shared folder.
 
-**The later fix.** A checkpoint carries [its own files](../own-files.md). The test now waits for any checkpoint, since the actor no longer turns to pickles. `commands/own_files_follow_their_actor.py` has pickles too, and `commands/libraries_files_follow_their_actor.py` has h5py, DuckDB and LMDB.
+**The later fix.** A checkpoint carries [its own files](../own-files.md). The test now waits for any checkpoint, since the actor no longer turns to pickles. `disks/own_files_follow_their_actor.py` has pickles too, and `disks/libraries_files_follow_their_actor.py` has h5py, DuckDB and LMDB.

@@ -6,4 +6,4 @@
 
 **Fix.** A capture asks the socket for its source filter in each of the machine's groups, which only a member has. They are kept among its options, so the format is as it was. Joining by a source and IPv6 are untested.
 
-**Test.** `listed/restored_socket_leaves_its_group.py`.
+**Test.** `network/restored_socket_leaves_its_group.py`.

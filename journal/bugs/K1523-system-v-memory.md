@@ -6,4 +6,4 @@
 
 **Fix.** One that has no key and is attached only once is copied, as anonymous shared memory is, up to 4 MB in all. It comes back without its ID. Any other is still left out.
 
-**Test.** `listed/system_v_memory_is_lost.py`.
+**Test.** `shared_memory/system_v_memory_is_lost.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** They use the new names.
 
-**Test.** `tests/bugs/clients/actor_with_working_dir_is_never_pickled.py`.
+**Test.** `tests/bugs/pickles/actor_with_working_dir_is_never_pickled.py`.

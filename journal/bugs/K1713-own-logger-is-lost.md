@@ -8,4 +8,4 @@
 
 **Fix.** A checkpoint holds the attributes of one that its name does not lead to.
 
-**Test.** `tests/bugs/clients/pickled_actor_stops_logging.py`.
+**Test.** `tests/bugs/pickles/pickled_actor_stops_logging.py`.

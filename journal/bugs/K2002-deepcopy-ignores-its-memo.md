@@ -8,6 +8,6 @@
 
 **Fix.** All Python code but the engine's is told the same number.
 
-**Test.** `listed/deepcopy_ignores_its_memo_after_a_pickle.py`.
+**Test.** `pickles/deepcopy_ignores_its_memo_after_a_pickle.py`.
 
 **Cost.** One lookup for each `id` in an actor with pickles. Not measured.

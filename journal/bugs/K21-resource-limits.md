@@ -8,6 +8,6 @@
 
 **Fix.** Those that the process has changed are set again (`_worker/snapshots/limits.py`). The others are the new machine's, as are its niceness and its cores.
 
-**Test.** `tests/bugs/checkpoints/resource_limit_lost.py`.
+**Test.** `tests/bugs/pickles/resource_limit_lost.py`.
 
 **Cost.** None that was measured.

@@ -6,4 +6,4 @@
 
 **Fix.** It lists them first.
 
-**Test.** `moves/restore_with_a_child_hangs_beside_a_twin.py`.
+**Test.** `maps/restore_with_a_child_hangs_beside_a_twin.py`.

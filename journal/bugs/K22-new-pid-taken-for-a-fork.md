@@ -8,4 +8,4 @@
 
 **Fix.** At first its threads were ended for the moment of an image. Now native code [keeps its PID](L7-stored-process.md).
 
-**Test.** `tests/bugs/checkpoints/new_pid_is_taken_for_a_fork.py`, with a stand-in.
+**Test.** `tests/bugs/identity/new_pid_is_taken_for_a_fork.py`, with a stand-in.

@@ -8,6 +8,6 @@
 
 **Fix.** It counts as a means of waiting, as a `Timer` does, so its thread is a strand of whoever starts it (`_worker/overlap/origins.py`).
 
-**Test.** `tests/bugs/checkpoints/listener_thread_logs_twice.py`.
+**Test.** `tests/bugs/appends/listener_thread_logs_twice.py`.
 
 **Cost.** Such an actor takes turns, as any with a thread of its own does. Not measured. The writes of [other libraries' threads](../../docs/replay.md#threads-and-coroutines) can still be made again.

@@ -6,4 +6,4 @@
 
 **Fix.** A cut names the write-only files that earlier tasks have left open. If one is gone from its own disk, the restored process gets a file with no name in its place, as it would have had with no failure.
 
-**Test.** `listed/strangers_recovery_brings_a_removed_folder_back.py`.
+**Test.** `files/strangers_recovery_brings_a_removed_folder_back.py`.

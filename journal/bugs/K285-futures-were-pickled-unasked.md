@@ -8,6 +8,6 @@
 
 **Fix.** Only those that the saved state holds are waited for again.
 
-**Tests.** `tests/bugs/extras/futures_callback_is_left_out_by_the_hooks.py`, `futures_are_asked_for_again.py` and `future_is_left_by_a_timed_out_wait.py`.
+**Tests.** `tests/bugs/concurrency/futures_callback_is_left_out_by_the_hooks.py`, `futures_are_asked_for_again.py` and `future_is_left_by_a_timed_out_wait.py`.
 
 **Cost.** A part of K270 is open.

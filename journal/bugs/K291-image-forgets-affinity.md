@@ -8,7 +8,7 @@
 
 **Fix.** Those that have changed are set again, as are the user and the other groups (`snapshots/limits.py`). The node leaves a worker that has made itself nicer as it is.
 
-**Test.** `reruns/drain_forgets_affinity_and_group.py`.
+**Test.** `identity/drain_forgets_affinity_and_group.py`.
 
 **Cost.** Seven system calls for each image. Not measured.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It gives only those that it has had to make again (`_worker/checkpoints/segments.py`).
 
-**Test.** `commands/second_death_removes_shared_memory.py`.
+**Test.** `shared_memory/second_death_removes_shared_memory.py`.
 
 **Cost.** A segment that survived only because its tracker was killed too stays until the code unlinks it. The tracker then prints that it did not know the name.

@@ -8,6 +8,6 @@
 
 **Fix.** The number of a pipe, a socket or a native library's file counts only if the cleanup is not a Python function, or names `os`, `fcntl` or `close` (`_worker/checkpoints/cleanups.py`).
 
-**Test.** `checkpoints/small_number_stops_pickles.py`.
+**Test.** `pickles/small_number_stops_pickles.py`.
 
 **Cost.** A cleanup that closes a pipe only through another function is not seen, which is among K4's limits. One that names `os`, and has such a number by chance, still stops the pickles.

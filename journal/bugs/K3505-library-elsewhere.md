@@ -10,4 +10,4 @@
 
 **Cost.** A folder of the search path is listed once in each worker. Native reads of such a library's data files still count as inputs, which costs a snapshot and no answer. Unfinished work of 0.2.0 that uses such a library is replayed by the new rule.
 
-**Test.** `checkpoints/library_elsewhere_passes_for_the_users.py`.
+**Test.** `pickles/library_elsewhere_passes_for_the_users.py`.

@@ -11,4 +11,4 @@ If an outer `while` leads from there back to the function's first instruction, a
 **Fix.** On 3.10, a function that begins with a loop, and has a `for` that can be left by a jump, is not resumed. Its actor has images or replays instead.
 Of 1,473 functions with a `for` in part of the standard library, that rules out two, and the look no longer crashes on any.
 
-**Test.** `checkpoints/pickle_of_a_thread_crashes_python.py`, on 3.10. `make test-pythons` runs it there.
+**Test.** `pickles/pickle_of_a_thread_crashes_python.py`, on 3.10. `make test-pythons` runs it there.

@@ -6,6 +6,6 @@
 
 **Cause.** It has not been traced. Python's resource tracker removes a segment when its maker dies, and does so if the worker alone is killed. Likely the engine ends the tracker with the worker's other children.
 
-**What was left open.** `commands/shared_memory_outlives_its_killed_actor.py` shows it. No fix has been tried. Call `unlink` before the actor ends.
+**What was left open.** `shared_memory/shared_memory_outlives_its_killed_actor.py` shows it. No fix has been tried. Call `unlink` before the actor ends.
 
 **Fix.** It was as guessed. The node now spares the tracker, which removes the segment and ends.

@@ -8,10 +8,10 @@
 
 **Fix.** A pickle names the tracker, and a restore first waits for that to end, for up to five seconds.
 
-**Test.** `commands/slow_tracker_removes_shared_memory.py`.
+**Test.** `shared_memory/slow_tracker_removes_shared_memory.py`.
 
 **Cost.** That wait, which is taken in full beside a frozen worker on the same machine. Not measured otherwise.
 
-**What was left open.** A tracker may be later still, as when a child of the dead worker keeps it alive: `commands/late_tracker_removes_shared_memory.py`. To wait without limit would hang the actor. A segment that the code has taken from the tracker is safe, until a restore has had to make it again.
+**What was left open.** A tracker may be later still, as when a child of the dead worker keeps it alive: `shared_memory/late_tracker_removes_shared_memory.py`. To wait without limit would hang the actor. A segment that the code has taken from the tracker is safe, until a restore has had to make it again.
 
 **The later fix.** A restore waits a second for the tracker, and then kills it.

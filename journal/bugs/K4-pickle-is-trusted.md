@@ -15,7 +15,7 @@
 
 A call that cannot be replayed ends with a savepoint, and its reply waits until that is kept.
 
-**Tests.** The twelve programs for K4 in `tests/bugs/checkpoints`. The tests of resting threads and coroutines in `tests/recovery` run with each kind of checkpoint.
+**Tests.** The twelve programs for K4 in `tests/bugs`. The tests of resting threads and coroutines in `tests/recovery` run with each kind of checkpoint.
 
 **Cost.** The main job on four machines with links of 100 Mbit/s ends right, declared or not, with or without a death. But a death stalled a simulator for 11.9 s declared and 13.6 s
 undeclared, where with pickles it had been 5 to 6 s. Each figure is of one run, on a machine whose load was 70 to 200, so utilisation was not worth comparing. An image takes about 9 MB on each copy, where a pickle took

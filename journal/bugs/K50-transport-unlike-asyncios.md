@@ -10,7 +10,7 @@ what finds no room sent 1,000 bytes of 5,000, and a `BufferedProtocol` that paus
 **Fix.** A wire carries out a command at once, unless an earlier one is waiting. When the count passes the limit, or the code asks, the real buffer is measured, and that is recorded as the loop's time is.
 A buffer is filled once for each look at whether reading is paused. A reset waits for a paused reader, unless that writes.
 
-**Test.** `tests/bugs/checkpoints/async_actors_transport_loses_data.py`.
+**Test.** `tests/bugs/network/async_actors_transport_loses_data.py`.
 
 **Cost.** The loop waits for a hop to the other thread and back for each 64 kB that it writes. It had a pause and a round of the loop there before.
 

@@ -15,7 +15,7 @@
 | Whether such a replay went on or ended the actor depended on which difference it met first. So a second death ended it, and often the first | Any difference in a loop's rounds is let pass once it has watched a file. Replies and calls are still compared, and input that never comes still ends the actor |
 | The mail at which a replay had left its script stayed in the record, though it had not been delivered | Mail is taken off the script only when all of it has come |
 
-**Test.** `tests/bugs/checkpoints/async_replays_go_other_ways.py`.
+**Test.** `tests/bugs/concurrency/async_replays_go_other_ways.py`.
 
 **Cost.** A call's ID is in the record twice. A replay that has left its script sleeps as long as the first run did.
 

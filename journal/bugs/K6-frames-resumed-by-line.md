@@ -8,7 +8,7 @@
 
 **Fix.** [Images](K4-pickle-is-trusted.md) hold threads and tasks as they are, and `savepoint()` asks for an image.
 
-**Tests.** The five programs for K6 in `tests/bugs/checkpoints`.
+**Tests.** The five programs for K6 in `tests/bugs`.
 
 **Cost.** As for K4.
 
@@ -16,7 +16,7 @@
 or to one that goes on alike, as a `while`'s does (`_worker/overlap/frames.py`). Otherwise there is no pickle just then. Of some 3,000 resumable calls in the standard library's functions with a `while` or a `finally`,
 that refuses 97 on Python 3.11, all in a `finally`. The test is `pickled_thread_is_resumed_elsewhere.py`.
 
-**What stayed open.** Such an actor's line is still begun anew, so it may wait for another object (`checkpoints/pickled_task_waits_on_another_object.py`), and a task loses its context.
+**What stayed open.** Such an actor's line is still begun anew, so it may wait for another object (`pickles/pickled_task_waits_on_another_object.py`), and a task loses its context.
 Nothing has been tried for the context.
 
 **A failed attempt.** No frame was saved if its line read an attribute or an item. That made the program right. But it refuses the usual `self.queue.get()` too, so few actors with a thread would have a pickle,

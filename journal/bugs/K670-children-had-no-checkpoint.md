@@ -9,4 +9,4 @@
 **A hole in that fix.** A child that was running at a savepoint, and was then seen to end, came back from that savepoint and appended again. Before, the log had said that it had ended. Reading what the log does for ended children showed it.
 Its parent now takes another savepoint at once. A pool's results arrive on a thread that can take none, so there is no snapshot while a pool is at work, unless its pieces have so far changed nothing.
 
-**Tests.** `commands/children_move_with_their_actor.py`, `files/child_in_a_savepoint_ends.py`, and `tests/recovery/test_trees.py`.
+**Tests.** `processes/children_move_with_their_actor.py`, `processes/child_in_a_savepoint_ends.py`, and `tests/recovery/test_trees.py`.

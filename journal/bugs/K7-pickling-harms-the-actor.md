@@ -16,7 +16,7 @@
 measured only if it turns to pickles, which then copy its large globals, and that look cannot fail an import. The tests are `birth_runs_hooks_of_globals.py` and `import_fails_in_an_actor.py`.
 
 **What stayed open.** An actor that [has pickles](K4-pickle-is-trusted.md#still-open) can still meet this in the hooks that are run and in the trial's fork.
-`checkpoints/pickle_harms_live_object.py` shows it.
+`pickles/pickle_harms_live_object.py` shows it.
 
 **A failed attempt.** An object of pure Python was saved as its attributes without its hooks being asked at all. That made the program right. But only the hooks say that an object is to be looked up and not copied:
 a library's single `Unit` came back as a second one, and `is` gave a wrong answer with nothing said. One test in `tests/recovery/test_trust.py` failed too. To ask the hooks in a fork has not been tried.
@@ -24,24 +24,24 @@ a library's single `Unit` came back as a second one, and `is` gave a wrong answe
 **Second fix.** The hooks of a class of pure Python were asked once, only to learn that they make a new instance. That is now asked in a fork whose descriptors all lead nowhere, and which ends if it tries to change a file (`are_hooks_needless`).
 It has two seconds. With any other answer, or none, they are asked in the actor as before.
 
-**What stayed open.** Hooks whose answer is needed are run on the living object: those that name a function to make it, those of a native class, and the actor's own. `checkpoints/reducer_harms_live_object.py` shows it.
+**What stayed open.** Hooks whose answer is needed are run on the living object: those that name a function to make it, those of a native class, and the actor's own. `pickles/reducer_harms_live_object.py` shows it.
 To put the attributes back afterwards was rejected: a hook that flushes a buffer, or closes a file, would then be undone by half.
 
 **Third fix.** The fork also calls the function that a `__reduce__` names. If that makes a new instance which nothing else refers to, the attributes do as well, and the hook is never run in the actor.
 
-**Still open.** The actor's own hooks, a native class's, and those that look their object up: `checkpoints/actors_own_hook_harms_it.py`.
+**Still open.** The actor's own hooks, a native class's, and those that look their object up: `pickles/actors_own_hook_harms_it.py`.
 
 **Fourth fix.** An actor's own `__getstate__` is passed over unless it has a hook that loads too, and that program is right. [Only a GPU](K4-pickle-is-trusted.md#no-pickle-that-was-not-asked-for) now brings a pickle that nobody asked for.
 
 **Still open** beside a GPU. To run the remaining hooks in a fork was weighed. A fork cannot use the GPU, and a hook that flushes a buffer there would have it written twice.
 
-**Fifth fix.** At each pickle, the own hooks of an actor with a GPU are first asked in a fork that can write nothing. If they change the instance there, its attributes are saved instead (`checkpoints/actors_own_pair_of_hooks_harms_it.py`).
+**Fifth fix.** At each pickle, the own hooks of an actor with a GPU are first asked in a fork that can write nothing. If they change the instance there, its attributes are saved instead (`pickles/actors_own_pair_of_hooks_harms_it.py`).
 That costs such an actor a fork for each reply (not measured). Hooks that fail in the fork, as those that use the GPU will, are run as before.
 
-**Sixth fix.** Those are now passed over too, unless the attributes cannot be pickled (`checkpoints/hook_that_writes_a_file_harms_its_actor.py`). So a GPU's pickle may hold what such a hook had left out, and be larger.
+**Sixth fix.** Those are now passed over too, unless the attributes cannot be pickled (`pickles/hook_that_writes_a_file_harms_its_actor.py`). So a GPU's pickle may hold what such a hook had left out, and be larger.
 
-**Seventh fix.** Where the attributes cannot be pickled, and the fork sees the actor's own hooks change it or try to change a file, the pickle is refused, with a warning (`checkpoints/hook_beside_a_socket_harms_its_actor.py`).
+**Seventh fix.** Where the attributes cannot be pickled, and the fork sees the actor's own hooks change it or try to change a file, the pickle is refused, with a warning (`pickles/hook_beside_a_socket_harms_its_actor.py`).
 Hooks that only fail there are still run: to refuse those would take the checkpoints from every actor whose `__getstate__` copies weights off its GPU.
 Simply to pass over an actor's own hooks whenever its attributes can be pickled does not help here, since they cannot.
 
-**Still open.** The needed hooks of other classes: `checkpoints/hook_of_a_part_harms_its_actor.py`. No fix has been tried. One fork at each reply could ask them all, and its cost is not known.
+**Still open.** The needed hooks of other classes: `pickles/hook_of_a_part_harms_its_actor.py`. No fix has been tried. One fork at each reply could ask them all, and its cost is not known.

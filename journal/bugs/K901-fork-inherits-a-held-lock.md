@@ -15,6 +15,6 @@ But of forks beside a command that kept making files, 3 of 125 waited for the fi
 **A wrong guess.** A child syncs its files as it ends, on a thread with descriptors of its own, which a restore did not know of. Some 40 kills of a child that did nothing else caused no hang.
 But that thread would close one of its process's descriptors, so a child is now not held while it has one.
 
-**Test.** `tests/bugs/files/fork_inherits_a_held_lock.py`.
+**Test.** `tests/bugs/processes/fork_inherits_a_held_lock.py`.
 
 **Cost.** Such a fork may know of none of its parent's own files, as one that was spawned does not.

@@ -8,4 +8,4 @@
 
 **Fix.** It no longer does, so the task is replayed and connects again. It was then right in ten runs of ten. A job that must go on from a cut for another reason would still lose such a connection.
 
-**Test.** `tests/bugs/files/task_calls_its_own_grpc_server.py`.
+**Test.** `tests/bugs/network/task_calls_its_own_grpc_server.py`.

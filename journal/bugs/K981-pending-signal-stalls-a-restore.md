@@ -8,4 +8,4 @@
 
 **Fix.** The restoring process sends them.
 
-**Test.** `tests/bugs/files/child_with_a_pending_signal_is_never_restored.py`.
+**Test.** `tests/bugs/processes/child_with_a_pending_signal_is_never_restored.py`.

@@ -10,4 +10,4 @@ the callee can tell two such classes apart. So the driver is warned, though the 
 
 **Second fix.** [That guess is gone](../raising-on-divergence.md), and the program then raised. A cached result that is a class made at run time, or an instance of one, now counts as inherited, so its task takes output snapshots.
 
-**Test.** `tests/bugs/admitted/cached_class_applies_calls_twice.py`. **Cost.** A snapshot for each call of such a task on a used worker.
+**Test.** `tests/bugs/run/cached_class_applies_calls_twice.py`. **Cost.** A snapshot for each call of such a task on a used worker.

@@ -9,4 +9,4 @@ An actor stamped events with `np.datetime64(when)`, and was passed `"now"`. Afte
 **Fix.** `_worker/inputs/numpy_clock.py` puts a stand-in in the place of `time` among NumPy's imports, so the reading is recorded, in tasks too. The search is gone.
 Other libraries' clocks in C are still unrecorded: most are read for timeouts, which must go by the present.
 
-**Test.** `tests/bugs/admitted/numpy_now_in_a_variable.py`. **Cost.** Such a reading calls into Python. Not measured.
+**Test.** `tests/bugs/clocks/numpy_now_in_a_variable.py`. **Cost.** Such a reading calls into Python. Not measured.

@@ -15,6 +15,6 @@ It now waits up to 0.1 s while such a loop is running (`Strand.wait`), and none 
 On a busy machine 3 of 40 still did: the loop starts a thread under that lock, which outlasted the wait. With 5 s for that one lock, 1 of 90 died.
 A loop was not counted as running until after its first `to_thread`, so now any strand that runs with no turn counts. With that start slowed on purpose, 3 of 18 died without this and none of 18 with it.
 
-**Test.** `tests/bugs/reruns/executors_jobs_run_their_own_loops.py`.
+**Test.** `tests/bugs/concurrency/executors_jobs_run_their_own_loops.py`.
 
 **Cost.** That wait, in a replay.

@@ -10,8 +10,8 @@ refuses only for disk. A copy that takes the shard over needs as much, and dies 
 
 **Fix.** The heap has [a budget, and a swap file beyond it](../memory-budget.md).
 
-**Test.** `tests/bugs/limits/small_values_kill_the_cluster.py`. With 1,100 MB put, each node had under 200 MB of its own.
+**Test.** `tests/bugs/storage/small_values_kill_the_cluster.py`. With 1,100 MB put, each node had under 200 MB of its own.
 
 **A folder in `tmpfs`** can have no swap file, and its files take the same memory as the heap. Its room was still taken to be what the mount allowed.
 It is now no more than the free memory, less one and a half times the heap for the next snapshot. So the disk's quota refuses values before the kernel kills anything.
-The test is `tests/bugs/limits/small_values_kill_a_node_in_tmpfs.py`. The cost: such a node reads its cgroup's files with each measurement, and counts as full while workers have taken the memory.
+The test is `tests/bugs/storage/small_values_kill_a_node_in_tmpfs.py`. The cost: such a node reads its cgroup's files with each measurement, and counts as full while workers have taken the memory.

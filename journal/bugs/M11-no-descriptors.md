@@ -9,4 +9,4 @@
 **Fix.** A node asks for no worker that would take the last eighth of its descriptors, which its logs and peers need. It first ends its idle workers, and then warns each program
 that has a job waiting. It does the same if `fork` fails, if its template keeps dying, or if no worker has come for most of a minute.
 
-**Tests.** `tests/bugs/limits/node_without_descriptors_says_nothing.py`, `node_without_processes_says_nothing.py`.
+**Tests.** `tests/bugs/memory/node_without_descriptors_says_nothing.py`, `node_without_processes_says_nothing.py`.

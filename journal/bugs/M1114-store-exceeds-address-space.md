@@ -8,6 +8,6 @@
 
 **Fix.** By default it takes at most 15% of the address space.
 
-**Test.** `public/address_space_limit_stops_init.py`.
+**Test.** `memory/address_space_limit_stops_init.py`.
 
 **Cost.** None.

@@ -12,4 +12,4 @@ A process now serves jobs of one number of cores, since PyTorch and Numba count 
 
 The net already lets the threads of OpenBLAS and OpenMP pass, so such an actor is still replayed. A program that the first release began keeps one thread, or its replay would give other sums.
 
-**Tests.** `tests/bugs/limits/reserved_cores_get_one_thread.py`, `threaded_sums_survive_a_death.py`, and one for PyTorch in `tests/test_environments.py`.
+**Tests.** `tests/bugs/scheduling/reserved_cores_get_one_thread.py`, `threaded_sums_survive_a_death.py`, and one for PyTorch in `tests/test_environments.py`.

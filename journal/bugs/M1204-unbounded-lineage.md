@@ -14,6 +14,6 @@ Once it is no longer in use, and those that are still held come to under a third
 
 To copy a result only once its inputs have no other holder would spare more copies. It was not built, since a shard cannot tell that of an object that it has borrowed.
 
-**Tests.** `core/lineage_keeps_dropped_inputs.py`, `boxed_refs_make_lineage_endless.py`, `shared_weights_make_rollouts_fill_disks.py` and `best_result_keeps_a_shared_input.py`.
+**Tests.** `objects/lineage_keeps_dropped_inputs.py`, `boxed_refs_make_lineage_endless.py`, `shared_weights_make_rollouts_fill_disks.py` and `best_result_keeps_a_shared_input.py`.
 
 **Cost.** A result of over 32 kB is now copied if its inputs are much larger. So are the first few that each node makes from a shared one.

@@ -8,12 +8,12 @@
 
 **Fix.** Such an actor starts at home if it needs anything but cores, and a node grants no bundle until it has placed all that it inherited.
 
-**Test.** `moves/waiting_group_takes_a_lost_actors_room.py`.
+**Test.** `scheduling/waiting_group_takes_a_lost_actors_room.py`.
 
 **On other nodes** displaced actors still raced with waiting ones. A global scheduler now remembers for three seconds what displaced actors have asked for. It offers no new actor or group those resources, on a node where one of them would fit
-(`moves/waiting_actor_goes_before_a_displaced_one.py`).
+(`scheduling/waiting_actor_goes_before_a_displaced_one.py`).
 
-**A displaced task** only waited its turn. If it has begun and needs more than cores, it now has a priority above any option's (`moves/waiting_task_goes_before_a_displaced_one.py`).
+**A displaced task** only waited its turn. If it has begun and needs more than cores, it now has a priority above any option's (`scheduling/waiting_task_goes_before_a_displaced_one.py`).
 
 **Left.** That holds on the one node where it is queued. An actor with a label selector still races, as does any just after the global schedulers have changed, or with a group that the freed node itself owns.
 

@@ -11,6 +11,6 @@ ever.
 
 The killer need not be the kernel, and this program's is not. So a `SIGKILL` also counts if the worker had 256 MB or more, and within an eighth of what it had at the first. The error then says "probably".
 
-**Test.** `tests/bugs/limits/leaking_actor_crashes_for_ever.py`.
+**Test.** `tests/bugs/memory/leaking_actor_crashes_for_ever.py`.
 
 **Cost.** Whoever kills a large actor eight times before one call can end fails that call. Each later call is killed eight times too, until one frees memory.

@@ -8,4 +8,4 @@
 
 **Fix.** Every warning about work that waits is now saved in the driver's shard, and shown when the driver is back.
 
-**Tests.** `tests/bugs/limits/pinned_actor_waits_without_a_word.py`.
+**Tests.** `tests/bugs/scheduling/pinned_actor_waits_without_a_word.py`.

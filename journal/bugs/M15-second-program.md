@@ -8,4 +8,4 @@
 
 **Fix.** Each program has its own queues, and the one that holds least goes first. A global scheduler grants it room whatever others have queued: see [who runs next](../who-runs-next.md).
 
-**Tests.** `tests/bugs/limits/second_program_waits_for_the_first.py`, and `crates/scheduler/src/local/tests/turns.rs`.
+**Tests.** `tests/bugs/scheduling/second_program_waits_for_the_first.py`, and `crates/scheduler/src/local/tests/turns.rs`.

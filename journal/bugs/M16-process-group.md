@@ -11,7 +11,7 @@
 
 **Weighed.** To end the survivors too, so that all are replayed, would break a program that catches the error and builds a new group. A short timeout would end members that were all lost, and are only waiting for machines.
 
-**Tests.** `limits/process_group_hangs_after_a_death.py` and `limits/process_group_is_replayed_together.py`.
+**Tests.** `libraries/process_group_hangs_after_a_death.py` and `libraries/process_group_is_replayed_together.py`.
 
 ## Recovered as a whole
 
@@ -20,13 +20,13 @@ A member whose collective fails for the loss does so by itself, in place of repl
 
 If any member has ended, left or could not be replayed, the lost one goes on from its cut in reserve, with its state and without its connections. With no cut it raises, as before.
 
-**Tests.** `lost_rank_is_dead_for_good.py`, `last_rank_waits_for_an_ended_peer.py` and `rank_that_has_left_is_not_replayed.py` in `tests/bugs/listed`.
+**Tests.** `lost_rank_is_dead_for_good.py`, `last_rank_waits_for_an_ended_peer.py` and `rank_that_has_left_is_not_replayed.py` in `tests/bugs`.
 
 **Cost.** Every member's whole history is replayed. Each has one more thread. In a group with a driver, or with an actor that has `recovery="restart"`, the others wait 10 s as they join.
 
 **Still open** for members with pickles, and so with GPUs, for tasks and drivers, and where rank 0 has moved from the address in the others' arguments. A driver and an actor that restarts show no sign, so a replay still waits for those until the group's timeout.
 
-The tester of the core found six more shapes in which every later collective raises. None has had an attempt. Three have programs in `tests/bugs/listed`: a group that met by a file, one with its own store, and a second group.
+The tester of the core found six more shapes in which every later collective raises. None has had an attempt. Three have programs in `tests/bugs`: a group that met by a file, one with its own store, and a second group.
 The others are a `DataLoader` with workers, TensorBoard (now and then), and `recv` from any rank. Most of them probably force cuts, from which the lost rank goes on without its connections.
 
 **A member that is lost as it joins** has no record of the group yet, so its replay joins alone, and waits. The others raise after 60 s. A whole run met this when a starved node was taken for dead, in the setup of `rank_that_catches_errors_parts_from_its_peer.py`. Killing a rank just ahead of its record shows the same. Its neighbour could save a note of the group for it, which would leave a death within `init_process_group` itself. That has not been tried.

@@ -8,6 +8,6 @@
 
 **Fix.** A checkpoint that holds calls up is copied as urgently as a value. Each further 64 MB of calls, or as much as the checkpoint has, waits 5 s for it at most.
 
-**Test.** `core/stalled_checkpoint_holds_calls_for_ever.py`.
+**Test.** `storage/stalled_checkpoint_holds_calls_for_ever.py`.
 
 **Cost.** Behind a stalled checkpoint a history grows by 13 MB a second, until the disks refuse its calls.

@@ -8,6 +8,6 @@
 
 **Fix.** It keeps only the description of one that it has removed.
 
-**Test.** `core/removed_groups_are_kept.py`.
+**Test.** `scheduling/removed_groups_are_kept.py`.
 
 **Left as it is.** A group that a task or an actor has made keeps its few hundred bytes until its program ends.

@@ -12,6 +12,6 @@
 - Room that a displaced group is asking for is offered to no new one.
 - No new group is placed on a node for two seconds after it has come back, or anywhere for two seconds after its owner has.
 
-**Tests.** `operator/restart_gives_actors_cores_to_waiting_ones.py` and `rolling_restart_gives_cores_to_waiting_actors.py`.
+**Tests.** `scheduling/restart_gives_actors_cores_to_waiting_ones.py` and `rolling_restart_gives_cores_to_waiting_actors.py`.
 
 **Cost.** Those two seconds, and two shard messages for each such shard. A group whose owner takes longer than that to return may still lose its room to another owner's.

@@ -13,7 +13,7 @@ So the arguments now count: from 64 MB of them, a checkpoint is due as soon as i
 
 Such a checkpoint skips the pacer's rest. And an actor that has gathered 64 MB more while one is under way [is slowed](M1803-stalled-checkpoint-holds-calls.md) until that ends.
 
-**Still open.** No node dies in `tests/bugs/limits/small_calls_kill_the_cluster.py`, but on a busy machine it often does not end within its two minutes. Without the bound one run got through 59,400 calls of 60,000, at a load of 30.
+**Still open.** No node dies in `tests/bugs/memory/small_calls_kill_the_cluster.py`, but on a busy machine it often does not end within its two minutes. Without the bound one run got through 59,400 calls of 60,000, at a load of 30.
 With it one got through 54,200 at an even pace, at a load of up to 100. That run's primary wrote 16 GB for 1.5 GB of calls, and each backup 7 GB: the log, its snapshots, the actor's images and the swap file.
 
 Keeping such arguments out of the log was tried, by sending frames just over the limit. That writes far less, but a file for each call is no quicker. These are *measured* once each, at a load of about 100:

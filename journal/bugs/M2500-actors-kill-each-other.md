@@ -8,7 +8,7 @@
 
 **Fix.** A kill beside other large actors is free while the victim has machines left to try, or one is down. It pauses, and moves to the next. Its pause doubles from a second to five minutes, so that the others get their calls done. A node that joins ends it, and gets the actor.
 
-**Test.** `limits/lost_machine_ends_an_actor_by_memory.py`. The tester's program with calls then had ten kills, and every answer right (*measured* once).
+**Test.** `memory/lost_machine_ends_an_actor_by_memory.py`. The tester's program with calls then had ten kills, and every answer right (*measured* once).
 
 **Cost.** A call that would fit no machine is retried, with a warning, for as long as it has large neighbours and a dead machine is not forgotten.
 Kills still count if the kernel does not confirm them, and for actors with `max_restarts=0` or `recovery="restart"`.

@@ -10,4 +10,4 @@
 
 At first the width was a sum, in which any `memory` outweighed all GPUs, as the same tester found. GPUs now count first, and memory last.
 
-**Tests.** `cluster/memory_option_hides_the_widest_actor.py`, `cluster/narrow_actors_shut_the_wide_one_out.py` and `displaced_actor_takes_the_wider_bundle.py`.
+**Tests.** `scheduling/memory_option_hides_the_widest_actor.py`, `scheduling/narrow_actors_shut_the_wide_one_out.py` and `displaced_actor_takes_the_wider_bundle.py`.

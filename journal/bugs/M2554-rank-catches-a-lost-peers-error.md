@@ -8,6 +8,6 @@
 
 **Fix.** It looks where a collective's error first comes to Python. A member that goes on all the same shows that it is cut off, so it is not replayed later.
 
-**Tests.** `rank_that_catches_errors_parts_from_its_peer.py` and `group_destroyed_in_finally_fails.py` in `tests/bugs/listed`.
+**Tests.** `rank_that_catches_errors_parts_from_its_peer.py` and `group_destroyed_in_finally_fails.py` in `tests/bugs`.
 
 At first any error with such words cut a member off, though its group was whole. Review of this fix found that (`unrelated_error_cuts_a_rank_off.py`).

@@ -8,4 +8,4 @@
 
 **Still open.** The warning now names the machine and `upwell forget`, which ends the wait. A limit of time was weighed, and so was the share of memory that the neighbours have. Either would fail work that fits.
 
-**Test.** `limits/dead_machine_wedges_an_actor_with_a_huge_call.py`.
+**Test.** `memory/dead_machine_wedges_an_actor_with_a_huge_call.py`.

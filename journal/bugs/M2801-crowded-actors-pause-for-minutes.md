@@ -8,6 +8,6 @@
 
 **Fix.** It doubles for each work item by itself.
 
-**Test.** `limits/crowded_actors_pause_beside_an_empty_machine.py`.
+**Test.** `scheduling/crowded_actors_pause_beside_an_empty_machine.py`.
 
 **Cost.** Actors that really fit nowhere kill each other more often before their pauses grow long.

@@ -8,6 +8,6 @@
 
 **Fix.** It goes last while a deeper task of its program is queued on that node for any of its resources.
 
-**Tests.** `cluster/displaced_parent_shuts_its_children_out.py`, and `a_task_that_has_begun_goes_first…` in the scheduler.
+**Tests.** `scheduling/displaced_parent_shuts_its_children_out.py`, and `a_task_that_has_begun_goes_first…` in the scheduler.
 
 **Left.** A child that is submitted or queued there only later finds the GPU taken, as it would on a cluster that had only one.

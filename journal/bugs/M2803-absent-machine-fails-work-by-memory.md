@@ -8,6 +8,6 @@
 
 **Fix.** Tasks pause and move on too, and any machine counts that is neither alive nor forgotten. Work that has waited for one goes round again when it is back: at first it had used up its moves by then, and failed beside it.
 
-**Test.** `limits/lost_machine_fails_tasks_by_memory.py`.
+**Test.** `memory/lost_machine_fails_tasks_by_memory.py`.
 
 **Cost.** A paused task keeps its cores. [M2800](M2800-huge-call-waits-for-a-dead-machine.md) now holds for tasks, and after a drain.

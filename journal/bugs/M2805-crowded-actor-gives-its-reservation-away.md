@@ -8,6 +8,6 @@
 
 **Fix.** Work that holds more than cores stays after its first such kill on a node.
 
-**Test.** `limits/crowded_actor_gives_its_reservation_away.py`.
+**Test.** `scheduling/crowded_actor_gives_its_reservation_away.py`.
 
 **Left.** After a second kill within minutes it moves, and races with waiting work as in [M1218](M1218-displaced-work-loses-its-resources.md).

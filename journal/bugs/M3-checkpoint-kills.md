@@ -22,6 +22,6 @@ An actor no longer turns to pickles unless there is room for one, or a reply wai
 
 **Not taken.** To leave out the trial would be quicker, but the history is cut on its word. To let the actor run, and give the image up once memory ran short, is a race with the kernel.
 
-**Tests.** `tests/bugs/limits/checkpoint_kills_large_actor.py`, and `large_actor_comes_back_from_its_image.py`, whose actor has 70% of its machine and changes all of it in each call.
+**Tests.** `tests/bugs/memory/checkpoint_kills_large_actor.py`, and `large_actor_comes_back_from_its_image.py`, whose actor has 70% of its machine and changes all of it in each call.
 
 **Cost.** Such an actor stops for as long as its image takes to write. The base of a chain of cuts still needs three times the memory, so an actor with threads then has routine images alone. So does the trial of a process with children.

@@ -8,6 +8,6 @@
 
 **Fix.** Private memory is now part of the heap, so it counts against [its budget](../memory-budget.md), and such a blob arrives in the swap file. It is let go once it has been persisted.
 
-**Test.** `tests/bugs/limits/large_value_kills_small_machines.py`.
+**Test.** `tests/bugs/memory/large_value_kills_small_machines.py`.
 
 **Cost.** A blob that is larger than the free memory is written twice.

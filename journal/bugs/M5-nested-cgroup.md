@@ -9,4 +9,4 @@
 **Fix.** There were three readers of cgroups, which disagreed. `link/src/memory.rs` is now the only one. It reads the process's own group and each above it, in both versions, and goes by whichever has the least
 left, the machine included. Images ask it too, and so now see a limit of version 1.
 
-**Tests.** `tests/bugs/limits/backlog_ignores_its_cgroup.py` under version 1. Version 2 is tested only on made-up files.
+**Tests.** `tests/bugs/memory/backlog_ignores_its_cgroup.py` under version 1. Version 2 is tested only on made-up files.

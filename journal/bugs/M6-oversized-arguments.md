@@ -9,4 +9,4 @@
 **Fix.** [A kill for lack of memory](M8-fit-alone.md) counts whether or not the task has begun. After its retries it raises `OutOfMemoryError`, which says how much it had. That is a `WorkerCrashedError`, as before.
 It is stored as one too, with the reason in its text, since an actor that came back from an old image could not read a new kind of failure.
 
-**Test.** `tests/bugs/limits/oversized_arguments_retry_for_ever.py`.
+**Test.** `tests/bugs/memory/oversized_arguments_retry_for_ever.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only what could be evicted is sorted. If that was little, the next search is put off by a microsecond for each value that was looked at in vain, and reads settle for private memory meanwhile.
 
-**Test.** `tests/bugs/limits/get_beyond_the_store_is_quadratic.py`. The node worked for 1.7 s, against 4.5 s for the same values in parts (*measured* once, on a busy machine).
+**Test.** `tests/bugs/memory/get_beyond_the_store_is_quadratic.py`. The node worked for 1.7 s, against 4.5 s for the same values in parts (*measured* once, on a busy machine).

@@ -13,4 +13,4 @@ Such groups end once their program has no work left. But the tasks in the pendin
 
 **The script's own tasks** in a pending group are saved work, and waited for as long as retained values held its other groups. A script that has ended now counts as out of touch, so that its idle actors and groups are suspended,
 but only once all the work that its shard knows of waits for such groups or for arguments. A program that runs well without its script is left alone. What it gives up is no loan, so tasks with no retries may have it.
-The tests are `listed/ended_scripts_groups_hold_every_core.py` and `ended_scripts_actors_wait_for_its_groups.py`. The cost: the room comes free after about ten seconds, and a group that is needed again must find new room.
+The tests are `jobs/ended_scripts_groups_hold_every_core.py` and `ended_scripts_actors_wait_for_its_groups.py`. The cost: the room comes free after about ten seconds, and a group that is needed again must find new room.

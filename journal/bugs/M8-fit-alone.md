@@ -13,6 +13,6 @@ One more is let in after sixteen have finished for each place. See `crates/node/
 **Not taken.** To have the retry reserve more `memory` needs no new rule in the scheduler, but a blocked parent would keep what its child needs, for ever.
 Under this limit a task never waits for one that is less deep, or that has been blocked for five seconds.
 
-**Test.** `tests/bugs/limits/tasks_that_fit_alone_die_together.py`.
+**Test.** `tests/bugs/memory/tasks_that_fit_alone_die_together.py`.
 
 **Cost.** A task that is held back keeps its core, and does not move to another node. Each node learns for itself, by kills. A task that reserves `memory` is spared both.

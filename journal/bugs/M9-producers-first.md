@@ -8,4 +8,4 @@
 
 **Fix.** Under a backlog, functions that take refs go first, and the others take turns: see [who runs next](../who-runs-next.md).
 
-**Tests.** `tests/bugs/limits/producers_fill_the_disk_first.py`, and `crates/scheduler/src/local/tests/turns.rs`.
+**Tests.** `tests/bugs/storage/producers_fill_the_disk_first.py`, and `crates/scheduler/src/local/tests/turns.rs`.

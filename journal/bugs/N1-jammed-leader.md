@@ -16,7 +16,7 @@ queue was 2 s long, it spent all of its time on callers that had gone.
 - After a dial that timed out, the pause doubles up to 2 s, and is drawn at random. A refusal costs the other side nothing, so it
   is still repeated within 100 ms.
 
-**Tests.** `scale/fifty_deaths_jam_the_leader.py`: all fifty were back 16 s after the thaw, and 4 s after it once they could also
+**Tests.** `membership/fifty_deaths_jam_the_leader.py`: all fifty were back 16 s after the thaw, and 4 s after it once they could also
 [join through the voters](A7-link-to-the-leader.md) (one run each). Those in `door.rs` take the door's turns by hand, and there is one in `peers.rs`.
 
 **Cost.** A peek and a `poll` for each caller (not measured). After a long partition a node may wait 2 s before it dials again.

@@ -8,4 +8,4 @@
 
 **Fix.** If the owner is lost the shard asks again, and the question bounces as the group's end.
 
-**Test.** `tests/bugs/operator/group_of_a_lost_shard_hangs_its_users.py`.
+**Test.** `tests/bugs/scheduling/group_of_a_lost_shard_hangs_its_users.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A shard cancels such a task by force, when it records the loss or when the task arrives. That is where it already ended actors.
 
-**Test.** `tests/bugs/operator/lost_shards_tasks_cannot_be_stopped.py`.
+**Test.** `tests/bugs/jobs/lost_shards_tasks_cannot_be_stopped.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a ping is sent, and bounces. The borrow itself stays open, since it keeps the lenders' holds in place.
 
-**Test.** `tests/bugs/operator/lock_of_a_lost_shard_is_never_freed.py`.
+**Test.** `tests/bugs/membership/lock_of_a_lost_shard_is_never_freed.py`.

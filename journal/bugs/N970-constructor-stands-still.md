@@ -37,7 +37,7 @@ Its shard had not saved from 12 to 17.7 s, since one of its backups had frozen.
 That may explain the eight simulators above just as well. 153 shards paused so, for 4.4 s at the median, and a pile on a node that lived left no trace in the logs.
 
 **Fix.** A node whose save has taken 400 ms reports no cores until that ends. Nor is a free core granted while 32 such tasks for each core are queued beside it.
-In `tests/bugs/core/node_that_cannot_save_looks_idle.py` such a node kept 203 tasks of 300, and now keeps ten at most (*measured* once). The cost: where every save is that slow, work spreads later. The main job has not been run again at that size.
+In `tests/bugs/storage/node_that_cannot_save_looks_idle.py` such a node kept 203 tasks of 300, and now keeps ten at most (*measured* once). The cost: where every save is that slow, work spreads later. The main job has not been run again at that size.
 
 ## Steps waited for images
 

@@ -4,6 +4,6 @@
 
 **Cause.** The node described an actor by its running step, and none is sent until the restore is over.
 
-**Fix.** It is now listed as replaying. The test is `tests/bugs/checkpoints/restoring_actor_is_called_idle.py`.
+**Fix.** It is now listed as replaying. The test is `tests/bugs/scheduling/restoring_actor_is_called_idle.py`.
 
 **Still open.** Why that actor stood still is not known, and no program shows it.

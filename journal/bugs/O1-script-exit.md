@@ -12,7 +12,7 @@ recovered as before. Its `sys.excepthook` is called, and `shutdown()` makes `is_
 Running the script in a child process was considered. It would have lost the session, and with it replays and savepoints. A first
 version aborted when Python ended a daemon thread under a frame of Rust, so such a thread now stays where it is.
 
-Tests: `submit_loses_unflushed_file.py` and `submit_skips_threads_and_atexit.py` in `tests/bugs/commands`. `tests/test_jobs.py`
+Tests: `submit_loses_unflushed_file.py` and `submit_skips_threads_and_atexit.py` in `tests/bugs`. `tests/test_jobs.py`
 compares fifteen kinds of ending with those under `python`, and closes a gzip file.
 
 Cost: no savepoint is taken while the interpreter ends. Speed was not measured.

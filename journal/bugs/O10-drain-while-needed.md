@@ -13,6 +13,6 @@ once on four nodes left two gone and two hanging.
 - After a signal it stays likewise if a death has made it needed, but for at most 300 s, and only while there is a leader. Otherwise a
   signal ends it as before, or a cluster could not be stopped.
 
-**Tests.** `commands/drain_exits_while_needed.py`; `a_draining_node_stays_while…` and `of_nodes_that_are_all_asked_to_drain…` in the simulator.
+**Tests.** `storage/drain_exits_while_needed.py`; `a_draining_node_stays_while…` and `of_nodes_that_are_all_asked_to_drain…` in the simulator.
 
 **Cost.** A new request to the leader. A node that stays takes no new work.

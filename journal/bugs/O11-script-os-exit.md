@@ -5,7 +5,7 @@ thread, and flushes nothing. `os.exec*` runs the program as a child, and finishe
 
 **Found by** the audit of `d39d859`.
 
-Tests: `tests/bugs/commands/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
+Tests: `tests/bugs/jobs/submit_reruns_script_that_exits.py`, and `tests/test_jobs.py`.
 One test of `tests/recovery/test_divergence.py` crashed its script by `os._exit`, and now does so by a signal.
 
 `exit()` in C code finishes the step too. So does `_exit()`, which runs no handler: the script's process makes its own copy of that

@@ -8,6 +8,6 @@
 
 **Fix.** Its number is appended to its fingerprint, by way of a function that every release has.
 
-**Test.** `operator/old_actor_cannot_read_a_jobs_function.py`.
+**Test.** `upgrades/old_actor_cannot_read_a_jobs_function.py`.
 
 **Cost.** None.

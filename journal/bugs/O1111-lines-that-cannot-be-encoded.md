@@ -8,6 +8,6 @@
 
 **Fix.** Such characters are escaped.
 
-**Test.** `public/latin1_terminal_loses_lines.py`.
+**Test.** `client/latin1_terminal_loses_lines.py`.
 
 **Cost.** None.

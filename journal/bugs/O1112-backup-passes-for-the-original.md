@@ -8,6 +8,6 @@
 
 **Fix.** A command refuses a folder if something answers for a node whose own folder nobody has locked. `cluster.json` now has mode 0600 too.
 
-**Test.** `operator/up_on_backup_passes_off_the_original.py`.
+**Test.** `membership/up_on_backup_passes_off_the_original.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `submit` saves a note of that. A job of an earlier release is known by its result.
 
-**Test.** `operator/stop_misses_work_after_restart.py`.
+**Test.** `jobs/stop_misses_work_after_restart.py`.
 
 **Cost.** One more save for each `submit`.

@@ -9,6 +9,6 @@
 **Fix.** The result of a search is logged, and the script is saved as it ends. A search that is resumed draws from new seeds.
 The log alone left a callback's list empty. So did the snapshot at first: on another node every cut of a script was refused, since it counted the files of the script's output among those that it must find unchanged.
 
-**Test.** `clients/finished_search_forgets_its_callbacks.py`, `clients/finished_search_comes_back_in_another_order.py`, `clients/resumed_search_draws_the_same_configs.py`.
+**Test.** `libraries/finished_search_forgets_its_callbacks.py`, `libraries/finished_search_comes_back_in_another_order.py`, `libraries/resumed_search_draws_the_same_configs.py`.
 
 **Cost.** A snapshot at the end of each run.

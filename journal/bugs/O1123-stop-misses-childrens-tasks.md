@@ -8,6 +8,6 @@
 
 **Fix.** It leaves a note with its job, and `stop` follows those notes.
 
-**Test.** `operator/stop_misses_tasks_of_child_processes.py`.
+**Test.** `jobs/stop_misses_tasks_of_child_processes.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Groups are kept for as long as the program has an open orphan set, from format 37 on. A submitter is not absent while its script runs.
 
-**Test.** `operator/ended_jobs_group_keeps_every_core.py`, `operator/jobs_named_group_vanishes.py`, `operator/interrupted_submit_gives_jobs_gpus_away.py`.
+**Test.** `jobs/ended_jobs_group_keeps_every_core.py`, `jobs/jobs_named_group_vanishes.py`, `jobs/interrupted_submit_gives_jobs_gpus_away.py`.
 
 **Cost.** None.

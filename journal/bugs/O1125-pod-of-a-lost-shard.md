@@ -8,6 +8,6 @@
 
 **Fix.** With an empty volume, a pod passes over the IDs that are lost.
 
-**Test.** `operator/pod_of_a_lost_shard_is_never_ready.py`.
+**Test.** `membership/pod_of_a_lost_shard_is_never_ready.py`.
 
 **Cost.** None.

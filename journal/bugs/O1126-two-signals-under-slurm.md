@@ -8,6 +8,6 @@
 
 **Fix.** An idle child shows whether the signal went to all.
 
-**Test.** `operator/preempted_script_gets_two_signals.py`.
+**Test.** `jobs/preempted_script_gets_two_signals.py`.
 
 **Cost.** A signal to the launcher alone reaches the script a second later.

@@ -8,6 +8,6 @@
 
 **Fix.** They are always checked.
 
-**Test.** `operator/half_kept_first_release_is_trusted.py`.
+**Test.** `upgrades/half_kept_first_release_is_trusted.py`.
 
 **Cost.** None.

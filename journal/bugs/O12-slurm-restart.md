@@ -5,5 +5,5 @@ node again on the same folder and port, with `--join`. A node that has drained s
 
 **Found by** the audit of `d39d859`.
 
-Test: `tests/bugs/commands/slurm_never_restarts_node.py`, with Slurm's variables and no real Slurm.
+Test: `tests/bugs/deployment/slurm_never_restarts_node.py`, with Slurm's variables and no real Slurm.
 `tests/deployment/test_slurm.py` required that the node stay dead, and now requires it back. It cost nothing.

@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator gives no shard up while a living node may have a usable copy, and the command points to `upwell forget`. A node that has a last copy of a waiting shard cannot be spared.
 
-**Tests.** `operator/declare_lost_destroys_two_good_copies.py` and `drain_takes_away_the_last_copy.py`.
+**Tests.** `storage/declare_lost_destroys_two_good_copies.py` and `drain_takes_away_the_last_copy.py`.
 
 **Cost.** `declare-lost` takes 15 s to refuse.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that must end hands over its copies if others can take those, and then exits with its vote.
 
-**Test.** `operator/lent_machine_leaves_without_handing_over.py`.
+**Test.** `membership/lent_machine_leaves_without_handing_over.py`.
 
-**Left.** The one node that remains runs all the work, but can admit no other until `upwell forget` names the one that has gone (`operator/last_of_two_admits_nobody.py`). No fix has been tried: the vote is kept because one old disk could bring back a Raft group of one. Nodes that all share a machine still hand nothing to each other.
+**Left.** The one node that remains runs all the work, but can admit no other until `upwell forget` names the one that has gone (`membership/last_of_two_admits_nobody.py`). No fix has been tried: the vote is kept because one old disk could bring back a Raft group of one. Nodes that all share a machine still hand nothing to each other.

@@ -8,6 +8,6 @@
 
 **Fix.** A node that must end, and has had no new view for 5 s, [asks the voters](N1203-stale-view-denies-a-node.md). After 10 s without an answer from most, it exits.
 
-**Test.** `operator/stopping_every_node_takes_five_minutes.py`.
+**Test.** `membership/stopping_every_node_takes_five_minutes.py`.
 
 **Cost.** A partition of over 10 s ends a drain that a signal began, as a crash would.

@@ -8,4 +8,4 @@
 
 **Fix.** `--all` covers the voters that are awaited.
 
-**Test.** `operator/forget_all_fails_when_it_is_needed.py`.
+**Test.** `membership/forget_all_fails_when_it_is_needed.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It goes on answering doubts until most voters have a leader.
 
-**Test.** `operator/resume_succeeds_and_the_cluster_still_waits.py`.
+**Test.** `membership/resume_succeeds_and_the_cluster_still_waits.py`.

@@ -6,6 +6,6 @@ and `--dir` uses the folder's own key.
 
 **Found by** the audit of `d39d859`.
 
-Test: `tests/bugs/commands/down_on_backup_hits_original.py`.
+Test: `tests/bugs/membership/down_on_backup_hits_original.py`.
 
 Format: one more field in `run/node-K.json`. A note without it is trusted as before.

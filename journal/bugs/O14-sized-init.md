@@ -7,7 +7,7 @@ A size was taken for a wish to have a private node. Now one rule finds the clust
 A program that a submitted script started did the same, and could not import `ray`. The script now has `UPWELL_ADDRESS=auto`, which in
 a worker's child means that worker's node. A worker whose program can import `ray` passes that on by `PYTHONPATH`.
 
-Tests: `sized_init_ignores_cluster.py` and `subprocess_of_a_job_leaves_cluster.py` in `tests/bugs/commands`. One line of `tests/test_operating.py` required the old rule, and now
+Tests: `sized_init_ignores_cluster.py` and `subprocess_of_a_job_leaves_cluster.py` in `tests/bugs`. One line of `tests/test_operating.py` required the old rule, and now
 requires this one.
 
 Cost: the size has no effect while a cluster is running.

@@ -9,7 +9,7 @@
 **Fix.** A worker that hears it kills itself if it has a child that does not ignore it (`recorder/src/preemption.rs`). Its work is then recovered as after a crash. The handler is native, since Python's would
 run only after the main thread had seen the child's end. A worker with no such child goes on, as before.
 
-**Test.** `commands/slurm_preemption_kills_children.py`. Slurm's variables and a signal to each process stand in for `srun`.
+**Test.** `deployment/slurm_preemption_kills_children.py`. Slurm's variables and a signal to each process stand in for `srun`.
 
 **Cost.** Such a task uses a retry, and such an actor a restart, even if its child would have handled the signal and lived.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That one does not count.
 
-**Test.** `commands/slurm_actor_survives_its_exit.py`.
+**Test.** `deployment/slurm_actor_survives_its_exit.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The recording begins at that step, as a recovery does.
 
-**Test.** `commands/replay_fails_after_a_savepoint.py`.
+**Test.** `debugging/replay_fails_after_a_savepoint.py`.
 
 **Cost.** None.

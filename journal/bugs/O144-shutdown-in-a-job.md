@@ -8,7 +8,7 @@
 
 **Fix.** It keeps a list of the groups and the named actors that it makes. An `init()` that follows a `shutdown()` ends them, newest first, and each such actor has 30 s to answer its calls before that. A last `shutdown()` ends nothing, so saved work goes on.
 
-**Test.** `commands/shutdown_in_a_job_frees_nothing.py`.
+**Test.** `jobs/shutdown_in_a_job_frees_nothing.py`.
 
 **Cost.** That `init()` waits for those calls. Other work that is still in such a group fails, as on Ray.
 

@@ -8,6 +8,6 @@ the service. The fix of [O7](O7-stop-job.md) ended all that had the job's driver
 A job now knows whether it is a detached actor or descends from one, and `stop` is not shown those. The special case for a
 detached actor that submits tasks for ever is gone.
 
-Test: `tests/bugs/commands/stop_kills_workers_of_a_service.py`.
+Test: `tests/bugs/jobs/stop_kills_workers_of_a_service.py`.
 
 Cost: a byte in each job (`Job::is_detached`). A task that a service has started for the job goes on, unless the job's call is still open.

@@ -7,7 +7,7 @@ written. A script that crashed at once showed nothing.
 
 A handler for fatal signals, whose turn comes after that of `faulthandler`, now sends the end of both streams to the follower.
 
-Test: `tests/bugs/commands/submit_drops_output_of_a_crash.py`.
+Test: `tests/bugs/jobs/submit_drops_output_of_a_crash.py`.
 
 Cost: a process whose memory is damaged may take five seconds more to die.
 

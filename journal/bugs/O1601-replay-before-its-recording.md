@@ -6,4 +6,4 @@
 
 **Fix.** A node answers that it has no such recording only after the writes that were under way (`runtime/src/debugging/mod.rs`).
 
-**Test.** `tests/bugs/commands/replay_comes_before_its_recording.py`.
+**Test.** `tests/bugs/debugging/replay_comes_before_its_recording.py`.

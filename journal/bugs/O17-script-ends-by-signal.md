@@ -17,7 +17,7 @@ session. Signals that would end the script now have a native handler, of which P
 that comes of its own timer, limit or pipe, or from a process of its job ([O7](O7-stop-job.md)). Any other has its default action, and the script is
 recovered. `os.close` passes over the engine's descriptors too.
 
-Tests: `tests/bugs/commands/submit_reruns_script_that_alarm_ends.py`, and four more cases of the same test.
+Tests: `tests/bugs/jobs/submit_reruns_script_that_alarm_ends.py`, and four more cases of the same test.
 
 Cost: the script's other threads go on for some 20 ms, and until its result is saved. That is as if the signal had come a little later, which
 no program can rule out. The thread that spools its output wakes that often.

@@ -8,6 +8,6 @@
 
 **Beside it,** from reading: `stop` signalled the script's PID seconds after it had learnt it, when a restarted node might have given that to another worker. It now looks for the job's mark first.
 
-**Tests.** `tests/bugs/clients/stop_leaves_work_of_child_with_address.py`, `tests/test_jobs.py`.
+**Tests.** `tests/bugs/jobs/stop_leaves_work_of_child_with_address.py`, `tests/test_jobs.py`.
 
 **Cost.** One short session more for such a child.

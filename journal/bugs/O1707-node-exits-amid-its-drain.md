@@ -8,4 +8,4 @@
 
 **Fix.** It starts again, unless it was sent a signal, had finished, or had only copies left that others have too. The command already said that the drain was cut short.
 
-**Test.** `tests/bugs/operator/paused_node_exits_amid_its_drain.py`.
+**Test.** `tests/bugs/membership/paused_node_exits_amid_its_drain.py`.

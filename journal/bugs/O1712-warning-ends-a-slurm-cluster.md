@@ -6,4 +6,4 @@
 
 **Fix.** They treat SIGUSR1 and SIGUSR2 as they do SIGTERM. Their nodes and workers ignore both.
 
-**Test.** `tests/bugs/operator/slurm_warning_signal_destroys_cluster.py`.
+**Test.** `tests/bugs/deployment/slurm_warning_signal_destroys_cluster.py`.

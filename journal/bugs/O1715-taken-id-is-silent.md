@@ -6,4 +6,4 @@
 
 **Fix.** A node with an empty folder names the other's address as it starts.
 
-**Test.** `tests/bugs/operator/node_with_a_taken_id_says_nothing.py`.
+**Test.** `tests/bugs/membership/node_with_a_taken_id_says_nothing.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The waiting copy only keeps an operator's drain from starting. After a signal the node hands over its work, its in-sync copies and its vote, and its last words say that its folder is still needed.
 
-**Test.** `operator/sigterm_beside_a_waiting_shard.py`.
+**Test.** `membership/sigterm_beside_a_waiting_shard.py`.

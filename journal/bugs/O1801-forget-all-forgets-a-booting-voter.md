@@ -8,6 +8,6 @@
 
 **Fix.** It names them, and forgets them only once none has come back for 20 s.
 
-**Test.** `operator/forget_all_forgets_a_booting_voter.py`.
+**Test.** `membership/forget_all_forgets_a_booting_voter.py`.
 
 **Cost.** Those 20 s. A voter that is named is still forgotten at once. Nothing can tell a slower machine from one that is gone, so beyond that the command is the operator's word.

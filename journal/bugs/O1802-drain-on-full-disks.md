@@ -11,7 +11,7 @@ After 300 s it exited all the same, even in an operator's drain, and even with a
 
 The tester of the operator's tools found that the command also took a node's death for the end of its handover. It no longer does while any shard misses that node.
 
-**Tests.** `core/drain_waits_for_room_that_never_comes.py` and `operator/drain_with_copies_that_fit_nowhere.py`.
+**Tests.** `storage/drain_waits_for_room_that_never_comes.py` and `storage/drain_with_copies_that_fit_nowhere.py`.
 
 **Cost.** `upwell drain` waits for as long as a needed copy fits nowhere, and says so after 30 s.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Their states are saved with the search's own. Another process of the same job that resumes it, by whatever way, takes them over.
 
-**Tests.** `clients/resumed_search_reseeds_the_script.py` and `clients/resumed_search_draws_the_same_configs.py`.
+**Tests.** `libraries/resumed_search_reseeds_the_script.py` and `libraries/resumed_search_draws_the_same_configs.py`.
 
 **Cost.** 13 kB more in a search's state file.

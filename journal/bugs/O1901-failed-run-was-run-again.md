@@ -8,4 +8,4 @@
 
 **Fix.** So is one that raises.
 
-**Test.** `clients/failed_train_run_is_run_again.py`.
+**Test.** `libraries/failed_train_run_is_run_again.py`.

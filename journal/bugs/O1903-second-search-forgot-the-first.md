@@ -8,6 +8,6 @@
 
 **Fix.** The cut ahead of a run stays in reserve while that lasts, since the run's calls are no part of the history. A process that goes on from there resumes the run. A run's end is logged by itself.
 
-**Test.** `clients/death_in_second_search_forgets_the_first.py`.
+**Test.** `libraries/death_in_second_search_forgets_the_first.py`.
 
 **What is left.** A call by another of the script's threads during the run outdates that cut. The replay then warns. That is part of [R540](R540-no-cut-can-be-had.md).

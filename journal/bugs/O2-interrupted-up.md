@@ -9,7 +9,7 @@ starts the rest, so the next `up` can always go on. It clears up after itself on
 exits, and every node that has a log answers that it has had no work. A first version asked nobody, so an `up` that had been
 suspended erased what was stored meanwhile.
 
-Tests: `up_after_ctrl_c_erases_cluster.py` and the two `resumed_up_*.py` in `tests/bugs/commands`.
+Tests: `up_after_ctrl_c_erases_cluster.py` and the two `resumed_up_*.py` in `tests/bugs`.
 
 Cost: the first `up` waits for one node's start more. It was not measured.
 

@@ -9,7 +9,7 @@ The record itself does not show this, but a program that dies just there has the
 
 **Fix.** An ending script has a last cut, and opens the gate without that notice. The notice is sent only ahead of a request that adds to the history after all.
 
-**Test.** `commands/script_dies_as_it_ends.py`.
+**Test.** `jobs/script_dies_as_it_ends.py`.
 
 **Cost.** One more cut at most.
 

@@ -1,6 +1,6 @@
 # O2750: `upwell stop` took minutes for a long queue
 
-**Found by** CI, in which `commands/stop_misses_long_queue.py` ran past its 120 s. The command had stopped only a part of 20,000 tasks by then.
+**Found by** CI, in which `jobs/stop_misses_long_queue.py` ran past its 120 s. The command had stopped only a part of 20,000 tasks by then.
 
 **Cause.** Each cancel asked whether its task was a call, and then waited for a save of its own. So it took as long as 20,000 syncs in a row.
 

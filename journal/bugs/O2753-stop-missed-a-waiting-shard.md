@@ -10,6 +10,6 @@
 
 **Weighed.** To have the coordinator remember a stop, and tell the shard when it returns, would change its stored state.
 
-**Test.** `operator/stop_misses_a_waiting_shard.py`.
+**Test.** `jobs/stop_misses_a_waiting_shard.py`.
 
 **Cost.** While any shard waits, stopping a job exits with 1, even if that shard has none of its work.

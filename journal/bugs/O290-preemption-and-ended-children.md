@@ -8,9 +8,9 @@
 
 **Fix.** Such a child counts only if SIGTERM may have ended it: it died by that signal, exited with 143, or had a handler for it (`recorder/src/preemption.rs`).
 
-**Test.** `commands/slurm_preemption_after_a_child_ended.py`.
+**Test.** `deployment/slurm_preemption_after_a_child_ended.py`.
 
 **Cost.** None.
 
-**One of those three kinds** still cost a retry, however long ago it had ended, since the kernel does not say when that was (`commands/slurm_preemption_after_a_child_was_ended.py`). Under Slurm a worker now notes
+**One of those three kinds** still cost a retry, however long ago it had ended, since the kernel does not say when that was (`deployment/slurm_preemption_after_a_child_was_ended.py`). Under Slurm a worker now notes
 each SIGCHLD, and spares a child that had ended half a second before the warning. One whose end was not noted counts as before. The cost: there, a native `sleep` may be cut short when a child ends.

@@ -8,7 +8,7 @@
 
 **Fix.** One that SIGKILL has ended is started again (`_slurm/node.py`).
 
-**Test.** `commands/slurm_node_is_killed_as_it_starts.py`.
+**Test.** `deployment/slurm_node_is_killed_as_it_starts.py`.
 
 **Cost.** None.
 

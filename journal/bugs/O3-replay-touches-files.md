@@ -10,6 +10,6 @@
 covers each folder with an overlay in memory. That holds for declared tasks, edited code, native code and children. Where no namespace is allowed, an audit hook
 refuses Python's own changes, and a replay from a snapshot is refused. `--real-files` turns both off.
 
-**Tests.** The programs of O3 in `tests/bugs/commands`, and `tests/test_replay_command.py`.
+**Tests.** The programs of O3 in `tests/bugs`, and `tests/test_replay_command.py`.
 
 **Cost.** What a replay writes is in memory, and is gone when it ends. A folder that has another mount within it is read-only.

@@ -10,7 +10,7 @@
 | Import the class in place of the recorded one | It loses the globals that the driver had set, and does nothing for a snapshot |
 | **Give each function its new code** | Chosen. The recording has the old source, so only the statements that differ are run, in the module or the class |
 
-**Tests.** `extras/replay_ignores_a_fix.py`, `tests/test_replay_edits.py`.
+**Tests.** `debugging/replay_ignores_a_fix.py`, `tests/test_replay_edits.py`.
 
 **Limits.** The replay says so for each of these: a function that was running in its snapshot, has been renamed, or has other closure variables; and a script's variables, since no source of a script is kept. It does not say that a snapshot keeps a value that another module took by `from ... import`, that an older release's snapshot runs as it was, or that `py_modules` do.
 

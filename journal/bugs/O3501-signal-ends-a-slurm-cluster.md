@@ -12,4 +12,4 @@ To have the node heed an INT only from its launcher: that would merge with Slurm
 
 **Cost.** The signals of faults, and eight that the engine uses, are not covered. ABRT crashes workers, which are recovered.
 
-**Test.** `commands/slurm_signal_ends_the_cluster.py` sends 15 signals in both ways.
+**Test.** `deployment/slurm_signal_ends_the_cluster.py` sends 15 signals in both ways.

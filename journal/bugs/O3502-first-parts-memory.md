@@ -8,4 +8,4 @@
 
 **Rejected.** To count ranks through the parts' sizes. Under `srun --het-group=1` they begin at 0 again.
 
-**Test.** `commands/slurm_part_gets_anothers_memory.py`, with the variables that a real Slurm gave.
+**Test.** `deployment/slurm_part_gets_anothers_memory.py`, with the variables that a real Slurm gave.

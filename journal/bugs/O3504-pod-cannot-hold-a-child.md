@@ -10,4 +10,4 @@
 
 **Cost.** The *baseline* Pod Security level forbids that capability. To have the stopped child send its descriptors over a socket would need none, and has not been tried.
 
-**Test.** `commands/pod_cannot_hold_a_child.py`. A seccomp filter stands in for the pod.
+**Test.** `deployment/pod_cannot_hold_a_child.py`. A seccomp filter stands in for the pod.

@@ -21,6 +21,6 @@ The hard part was what must *not* be killed. A replay starts again only what the
 
 **Not taken.** A cgroup for each worker needs delegation, which most users lack. A worker as a subreaper would have had children that it never made, and so no image. A process group for each worker misses `setsid`.
 
-**Tests.** `tests/bugs/children`.
+**Tests.** The programs of O420 in `tests/bugs/processes`.
 
 **Cost.** One pass over `/proc` when a worker or a command ends, and none for a task that starts nothing. A pass took 1.4 ms with 631 processes, on a busy machine. A program that sets its own `RLIMIT_RTTIME`, or becomes another user, loses the mark.

@@ -11,4 +11,4 @@ counted, so a driver that has had output is told that some may be missing.
 
 **Not taken.** To make `print` wait would let one pager stop a cluster's work. To save output would cost a log record for each line. So the last lines of a machine that dies can still be lost without a word.
 
-**Test.** `commands/paused_reader_loses_prints.py`.
+**Test.** `jobs/paused_reader_loses_prints.py`.

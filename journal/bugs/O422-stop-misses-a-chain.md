@@ -7,6 +7,6 @@
 **Fix.** Each round also has every shard log that the program is stopped (`store/src/tables/stops.rs`). A task or an actor of it then fails where it would have been placed, unless it is detached.
 A driver that has gone leaves no job to name, so the command takes a driver's ID too.
 
-**Test.** `commands/stop_misses_chain_of_brief_tasks.py`.
+**Test.** `jobs/stop_misses_chain_of_brief_tasks.py`.
 
 **Cost.** A look through at most 256 IDs for each placement, and none on a shard that has stopped nothing.

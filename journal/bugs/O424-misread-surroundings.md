@@ -12,4 +12,4 @@
 
 **Not taken.** The launcher could start a second step with `--overlap --whole`. But Slurm's warning of a preemption would reach that `srun` too, which answers by killing its step. That was reasoned, and not run.
 
-**Tests.** `commands/slurm_ignores_memory_per_gpu.py`, `ray_address_gives_a_private_node.py`, and `test_it_works_inside_a_batch_job`.
+**Tests.** `deployment/slurm_ignores_memory_per_gpu.py`, `ray_address_gives_a_private_node.py`, and `test_it_works_inside_a_batch_job`.

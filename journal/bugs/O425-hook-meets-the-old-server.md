@@ -10,4 +10,4 @@
 
 **What failed.** To name the daemons of commands that had ended, too. A constructor that was replayed then ended a daemon whose later requests no replay sends again: 1, 2, 3 for 4, 5, 6 in `simulator_outlives_its_worker.py`.
 
-**Test.** `children/restoring_hook_meets_the_old_server.py`.
+**Test.** `processes/restoring_hook_meets_the_old_server.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** The replay names each such statement, and each variable that a removed statement had set. To run them again was rejected: `model = Model(RATE)` would replace the very state that is being debugged.
 
-**Test.** `operator/replay_leaves_an_edit_out_in_silence.py`.
+**Test.** `debugging/replay_leaves_an_edit_out_in_silence.py`.

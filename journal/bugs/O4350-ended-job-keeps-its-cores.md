@@ -8,4 +8,4 @@
 
 **Limits.** Its tasks run on, as P1 has it. So do the actors of a driver that was not submitted, which may have started a run in order to leave it.
 
-**Test.** `commands/finished_job_keeps_its_cores.py`, and `tests/test_projects.py` through a death and a restart.
+**Test.** `jobs/finished_job_keeps_its_cores.py`, and `tests/test_projects.py` through a death and a restart.

@@ -6,4 +6,4 @@
 
 **Fix.** Its driver's shard [keeps an entry](../jobs.md) for each job. Every command takes its name, its ID or its driver's.
 
-**Test.** `commands/ended_jobs_id_is_refused.py`.
+**Test.** `jobs/ended_jobs_id_is_refused.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It refuses to start, and says what it needs. Plain PIDs would bring back the races that pidfds were chosen to avoid.
 
-**Test.** `commands/old_kernel_runs_no_task.py`, where a seccomp filter stands in for the kernel.
+**Test.** `deployment/old_kernel_runs_no_task.py`, where a seccomp filter stands in for the kernel.

@@ -10,7 +10,7 @@ Before it changes anything, or makes a key, it now refuses a folder that is not 
 The sweeps of old recordings and of unpacked `working_dir`s likewise removed all that was old in their folders. Those can be
 `failures` and `packages` in `UPWELL_HOME`, if another user takes their usual names. They now remove only what has a name that they give.
 
-Tests: `tests/bugs/commands/node_dir_deletes_users_files.py` and `tests/bugs/security/stranger_turns_sweep_on_users_files.py`. It cost nothing.
+Tests: `tests/bugs/membership/node_dir_deletes_users_files.py` and `tests/bugs/security/stranger_turns_sweep_on_users_files.py`. It cost nothing.
 
 The spare copies of libraries had the same fault, with `libraries` in `UPWELL_HOME`: `only_spares_are_removed_to_make_room` in `crates/snapshot`.
 `upwell profile` checked its output's path and then opened it, so another user could put a link there in between. It now goes by what it has opened, as

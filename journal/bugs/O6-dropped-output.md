@@ -9,7 +9,7 @@ All output is now saved as values of 4 MB, which the result names. Offsets are a
 skips a re-run's bytes only while they are the same, and goes through the saved output once more at the end. The descriptors are
 pipes, so `> /dev/stdout` no longer empties what was printed.
 
-Tests: the three `submit_wait_*.py` in `tests/bugs/commands`, and `tests/test_jobs.py`.
+Tests: the three `submit_wait_*.py` in `tests/bugs`, and `tests/test_jobs.py`.
 
 Cost: a job's output takes room in the store until its result expires. A follower that misses more than 256 kB sees the rest only
 when the job ends. Format: the result of a script has another shape.

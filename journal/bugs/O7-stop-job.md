@@ -11,7 +11,7 @@ group.
 At first it did not see the far end of a long queue, which is kept encoded. It did nothing once the script had ended, and it
 ended too much ([O15](O15-stop-ends-service.md)).
 
-Tests: `stop_leaves_work_running.py`, `stop_misses_long_queue.py` and `stop_ignores_job_whose_script_ended.py` in `tests/bugs/commands`.
+Tests: `stop_leaves_work_running.py`, `stop_misses_long_queue.py` and `stop_ignores_job_whose_script_ended.py` in `tests/bugs`.
 
 Protocol: `Query::driver`. An actor's subprocesses now end with it, unless they have a group of their own. A round ends at most
 2,000 tasks in each shard, and after 300 rounds the command says that work may be left.

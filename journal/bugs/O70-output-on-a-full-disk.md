@@ -8,6 +8,6 @@
 
 **Fix.** What does not fit stays in the pipe, and the script's own ending reads it there, as the node does. A script that prints more than the pipe holds still waits for room, as does a savepoint.
 
-**Test.** `tests/bugs/commands/submit_loses_output_on_a_full_disk.py`.
+**Test.** `tests/bugs/jobs/submit_loses_output_on_a_full_disk.py`.
 
 **Cost.** None.

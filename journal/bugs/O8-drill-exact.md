@@ -5,7 +5,7 @@ match. They are now listed as `not compared`.
 
 **Found by** the audit of `d39d859`.
 
-Test: `tests/bugs/commands/drill_calls_uncompared_exact.py`. `tests/recovery/test_drill.py` required "exact" of an undeclared
+Test: `tests/bugs/debugging/drill_calls_uncompared_exact.py`. `tests/recovery/test_drill.py` required "exact" of an undeclared
 task, and now requires "not compared".
 
 A drill also turned snapshots off, so it never tried the recovery that most actors get. It now asks for the kind of checkpoint that the
@@ -13,4 +13,4 @@ actor would have anyway: `test_an_actor_comes_back_from_images_as_it_would_on_a_
 
 It still said "exact" of an actor that differed only in what it did not look into: dates, paths, counters, slots, and tuples in sets or as keys.
 Those are now compared. What an extension's object holds is not, since that may be a timer. A drill also failed if `UPWELL_KEY_FILE` was set.
-Test: `tests/bugs/commands/drill_overlooks_dates_and_slots.py`.
+Test: `tests/bugs/debugging/drill_overlooks_dates_and_slots.py`.

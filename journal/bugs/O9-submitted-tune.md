@@ -24,7 +24,7 @@ recorded clock, and its result is logged so that a run that had ended is not mad
 That showed another bug. Train puts two of its actors on the head node, which here was the cluster's first. Once that had died, every run of Train hung.
 What Ray's libraries ask to have on the head node now goes anywhere.
 
-Tests: the `submitted_*tune*.py` and `submitted_train_script_repeats_calls.py` in `tests/bugs/commands`, and two in `tests/ray_libraries/test_other_libraries.py`.
+Tests: the `submitted_*tune*.py` and `submitted_train_script_repeats_calls.py` in `tests/bugs`, and two in `tests/ray_libraries/test_other_libraries.py`.
 
 Cost: a search that had ended is loaded again by each replay, and its callbacks do not hear of its trials again. So a file that is
 cut back lacks what they wrote of those. `tune.run` starts from the beginning if it is given an `Experiment`.

@@ -10,6 +10,6 @@ else could reach them, which is false of a name, and of a handle that was passed
 **Fix.** A history only grows, as [R2](R2-calls-applied-twice.md) tells. `Record::Fork` and `Kill::Abandoned` are gone. A re-run is given the
 actor that it made before, even if the constructor's arguments differ. One with a name is found by that name, from any line.
 
-**Tests.** `tests/bugs/reruns/rerun_kills_detached_actor.py`, and in `tests/recovery/test_divergence.py` the re-run that is given its actors and its group.
+**Tests.** `tests/bugs/objects/rerun_kills_detached_actor.py`, and in `tests/recovery/test_divergence.py` the re-run that is given its actors and its group.
 
 **Cost.** An actor that the re-run does not ask for again keeps its resources until the task ends. The log's format changed.

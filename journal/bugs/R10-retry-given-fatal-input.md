@@ -8,15 +8,15 @@
 
 **Fix.** Exact re-runs of code that ended itself cost no retry, so each retry that is paid for has fresh inputs. See [A2](A2-kills-redraw-inputs.md).
 
-**Tests.** `tests/bugs/reruns/retry_is_given_fatal_input.py`, and the marker's test in `tests/test_crashes.py`.
+**Tests.** `tests/bugs/steps/retry_is_given_fatal_input.py`, and the marker's test in `tests/test_crashes.py`.
 
 Four kinds of retry were still given the fatal input, and with no limit on retries they went on for ever.
 
 | Whose | Fix | Test |
 |---|---|---|
 | An actor's call that had read it before a call of its own | It forgets as a task does. If it then asks for other calls in place of the logged ones, it fails alone | `test_so_does_a_call_whose_marker_is_older…` in `tests/test_crashes.py` |
-| One that had drawn it from its actor's global generators, which were seeded before the call | They are seeded afresh when it forgets | `tests/bugs/retries/call_draws_the_fatal_number_again.py` |
-| A step whose savepoint held it | It falls back behind its savepoints. Doing that work again is no progress, so one that always crashes still ends | `tests/bugs/retries/savepoint_holds_a_fatal_input.py` |
+| One that had drawn it from its actor's global generators, which were seeded before the call | They are seeded afresh when it forgets | `tests/bugs/randomness/call_draws_the_fatal_number_again.py` |
+| A step whose savepoint held it | It falls back behind its savepoints. Doing that work again is no progress, so one that always crashes still ends | `tests/bugs/steps/savepoint_holds_a_fatal_input.py` |
 | A task with no last retry, which changed a file after its last call | It forgets the rest after ten | `test_a_task_with_endless_retries…` |
 
 **Markers.** A step forgot all or nothing. So one whose logged call held a time failed once it had forgotten (`retry_has_another_timestamp.py`), and an async call, which may forget
@@ -30,7 +30,7 @@ file as it is, and all else as it was. That is free until it changes anything, a
 
 What stayed open: a step that has no such marker forgets all or nothing, as in [F3](F3-own-changes.md). So does one that changes another file and then makes a call after its marker. And an overlapping call forgets only what it read after its last call.
 A savepoint whose history was too large to keep cannot be gone back from.
-`tests/bugs/retries/task_counts_its_attempts_and_logs.py` shows the second. To show such a step its marker, and keep what it had logged since, was tried.
+`tests/bugs/steps/task_counts_its_attempts_and_logs.py` shows the second. To show such a step its marker, and keep what it had logged since, was tried.
 That program then got past its crash, but one that appended a row for each attempt lost its second row, with no warning: writes are matched by their place.
 
 **Cost.** Up to four more attempts for each retry. `Op::Inputs`, `Reply::Replay` and a step have new flags.

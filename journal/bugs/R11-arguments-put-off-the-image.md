@@ -9,4 +9,4 @@ At over 60 MB a second the wait grew faster than time passed.
 
 **Fix.** Only the pages that are the process's own count.
 
-**Test.** `tests/bugs/reruns/large_arguments_put_off_the_image.py`. **Cost.** A process with large libraries has its first image somewhat sooner.
+**Test.** `tests/bugs/images/large_arguments_put_off_the_image.py`. **Cost.** A process with large libraries has its first image somewhat sooner.

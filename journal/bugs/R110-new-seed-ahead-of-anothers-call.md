@@ -9,6 +9,6 @@ If that was a call, its reply and the second actor disagreed, with a warning. If
 
 **Fix.** A call on an actor's loop records that it drew without a new seed, and its replay does the same (`_worker/randomness/streams.py`). That is logged ahead of any output of the actor.
 
-**Test.** `tests/bugs/checkpoints/unanswered_call_draws_ahead_of_anothers_call.py`.
+**Test.** `tests/bugs/randomness/unanswered_call_draws_ahead_of_anothers_call.py`.
 
 **Cost.** An empty entry for each such call that draws. Not measured.

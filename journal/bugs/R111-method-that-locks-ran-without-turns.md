@@ -8,6 +8,6 @@
 
 **Fix.** The guess is gone, and such a method takes turns like any other.
 
-**Test.** `tests/bugs/reruns/threaded_calls_wait_and_then_lock.py`.
+**Test.** `tests/bugs/concurrency/threaded_calls_wait_and_then_lock.py`.
 
 **Cost.** None that showed on a crowded machine, in one run each with four threads. Calls that sorted arrays and then locked went from 3.3 a second to 2.9, and those that ran five commands from 23 to 30.

@@ -8,7 +8,7 @@
 
 **Fix.** `sites.replace` fills the sets for every shim, and a worker's `sqlite3.Connection` is the recording class.
 
-**Test.** `outside/replaced_functions_differ.py`.
+**Test.** `replay/replaced_functions_differ.py`.
 
 **Cost.** None.
 

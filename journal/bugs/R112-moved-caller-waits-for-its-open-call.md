@@ -10,6 +10,6 @@ And the first call behind a barrier held up the later ones while it lacked an ar
 **Fix.** The old shard sends a *fence* after that call. The actor's shard answers once the call is in the actor's log, and that lifts the barrier (`store/src/tables/errands.rs`).
 A call to a concurrent actor that lacks an argument waits alone, behind the same barrier.
 
-**Test.** `tests/bugs/reruns/moved_caller_cannot_stop_its_open_call.py`.
+**Test.** `tests/bugs/replay/moved_caller_cannot_stop_its_open_call.py`.
 
 **Cost.** Two letters for each actor at which a job that moves has an unfinished call, and a look-up for each call. Not measured. The formats changed.

@@ -8,6 +8,6 @@
 
 **Fix.** They also note whose error it was, and a replay asks for that ref alone (`_worker/overlap/requests.py`).
 
-**Test.** `tests/bugs/reruns/thread_is_given_another_of_two_errors.py`.
+**Test.** `tests/bugs/concurrency/thread_is_given_another_of_two_errors.py`.
 
 **Cost.** Such a `get` that fails early reads the ready refs up to the first error. Not measured.

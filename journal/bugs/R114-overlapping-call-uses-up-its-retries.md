@@ -9,11 +9,11 @@ Its error said that the actor went on as if it had not been called. The replay l
 
 **Fix.** While a replay lacks such a call, a difference does not end the actor. It goes on with a warning, unless it has `on_divergence="fail"` (`Job::lacks_a_call`).
 
-**Test.** `tests/bugs/retries/overlapping_call_uses_up_its_retries.py`.
+**Test.** `tests/bugs/concurrency/overlapping_call_uses_up_its_retries.py`.
 
 **Cost.** None for a call. Until its next checkpoint such an actor also goes on if it differs for another reason. The formats changed.
 
-**What stayed open.** Its state then disagrees with the replies that had shown that call: `tests/bugs/retries/replies_have_shown_a_call_that_is_left_out.py` for threads, and `killed_call_is_replayed_as_far_as_it_was_seen.py` for coroutines.
+**What stayed open.** Its state then disagrees with the replies that had shown that call: `tests/bugs/steps/replies_have_shown_a_call_that_is_left_out.py` for threads, and `killed_call_is_replayed_as_far_as_it_was_seen.py` for coroutines.
 
 **Tried.** If an async actor's worker was killed and a later call had been answered, the call was replayed as far as its turns went, and cancelled there. Twenty kills amid calls that slept, held a lock, awaited a ref or yielded then gave no number twice.
 But it caused [R284](R284-killed-call-was-cancelled-in-its-replay.md), and was undone. The call would have to end without cancelling what it awaits, and before its last turn. Nothing was tried for threads, which cannot be cancelled.

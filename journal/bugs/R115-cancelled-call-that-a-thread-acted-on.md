@@ -8,6 +8,6 @@
 
 **Fix.** The first open call of any actor with threads is sent to its worker, which withdraws it only if it had taken no turn (`execution/interruptions.rs`, `_worker/serving.py`).
 
-**Test.** `tests/bugs/reruns/thread_has_acted_on_a_cancelled_call.py`.
+**Test.** `tests/bugs/concurrency/thread_has_acted_on_a_cancelled_call.py`.
 
 **Cost.** Such a call's cancellation waits until its actor is back. Each call of a plain actor asks once whether it is cancelled: not measured.

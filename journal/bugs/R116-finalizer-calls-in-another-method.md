@@ -8,11 +8,11 @@
 
 **Fix.** Once a call or a kill has been made during a collection, that reply and every later one goes with a checkpoint, as for [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed). That [is slow](R278-finalizer-slowed-every-call.md).
 
-**Test.** `tests/bugs/reruns/finalizer_calls_in_another_method.py`.
+**Test.** `tests/bugs/concurrency/finalizer_calls_in_another_method.py`.
 
 **Cost.** A checkpoint with each later reply, of about 80 ms. Every collection calls a native function twice, which was not measured.
 
-**What stayed open.** A replay may collect before the first run ever had: `tests/bugs/reruns/finalizer_calls_first_in_a_replay.py`. Nor does every reply of an actor with threads or coroutines get a checkpoint.
+**What stayed open.** A replay may collect before the first run ever had: `tests/bugs/concurrency/finalizer_calls_first_in_a_replay.py`. Nor does every reply of an actor with threads or coroutines get a checkpoint.
 To record the collections has not been tried. Close such objects explicitly.
 
 **Second fix.** While a plain actor repeats answered calls, what a finalizer submits during a collection is held, and is made as the next new call begins (`_worker/finalizers.py`). A finalizer that waits for it is given `None`.

@@ -10,12 +10,12 @@
 
 To compare the replay's reply instead is not safe: a first run that had the value, changed its state and then raised has the same digest.
 
-**Test.** `operator/lost_shard_dooms_healthy_actors.py`.
+**Test.** `membership/lost_shard_dooms_healthy_actors.py`.
 
 **Cost.** Every actor takes a checkpoint after a loss.
 
 **With no checkpoint** the actor still died. So a step's history now has each loss that it was told of, in the form of a `wait`'s answer, and its replay may be told the same (`execution/losses.rs`).
-The test is `operator/actor_that_met_a_loss_is_replayed.py`. No format changes.
+The test is `replay/actor_that_met_a_loss_is_replayed.py`. No format changes.
 
-**Still open.** An actor that did have a large value cannot be replayed without it, once its own node's cached copy has gone too (`operator/actor_that_had_a_lost_value_dies.py`). Only a checkpoint saves that one. No fix has been tried: every reader's shard would have to keep copies of its own of all that it reads.
+**Still open.** An actor that did have a large value cannot be replayed without it, once its own node's cached copy has gone too (`objects/actor_that_had_a_lost_value_dies.py`). Only a checkpoint saves that one. No fix has been tried: every reader's shard would have to keep copies of its own of all that it reads.
 Its calls raise `ObjectLostError`, and its driver is told which value it lacks.

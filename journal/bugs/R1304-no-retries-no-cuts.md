@@ -8,6 +8,6 @@
 
 **Fix.** The exemption is gone.
 
-**Tests.** The two `no_retries_*.py` in `tests/bugs/record`.
+**Tests.** The two `no_retries_*.py` in `tests/bugs`.
 
 **Cost.** `max_retries=0` no longer makes native writes quicker.

@@ -9,6 +9,6 @@
 **Fix.** The list of results is one input, since joblib sizes its batches by the clock (`_worker/inputs/parallel.py`). A replay does the work again and is given that list. The pieces are drawn on one branch.
 Results that come by a generator, have over 32 MB or cannot be pickled are [noise](R8-actor-dies-of-its-replay.md#what-cannot-be-recorded-is-noticed) instead, and share its limits.
 
-**Test.** `tests/bugs/extras/actor_that_used_loky_dies.py`.
+**Test.** `tests/bugs/libraries/actor_that_used_loky_dies.py`.
 
 **Cost.** The results are pickled once more, and kept. Not measured. What the pieces write to files is written again.

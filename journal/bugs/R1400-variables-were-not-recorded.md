@@ -12,7 +12,7 @@ The entries lie aside from the others, so a replay whose library has cached the 
 **Rejected.** To log the whole environment with each work item would cost kilobytes a task, and put every secret on the disks. For that reason the standard library's search for proxies, which reads every variable, is not recorded.
 To set the old values in the replaying process would leave later tasks with another machine's.
 
-**Tests.** `operator/restart_from_another_shell_changes_actors.py`, and `tests/recovery/test_surroundings.py`.
+**Tests.** `environments/restart_from_another_shell_changes_actors.py`, and `tests/recovery/test_surroundings.py`.
 
 **Cost.** A read takes about 9 µs and not 0.7, on a busy machine, and some 30 bytes for each variable in each step. It brought [X2000](X2000-variables-reach-the-disks.md) and [R2001](R2001-dead-machines-variables.md).
 

@@ -14,6 +14,6 @@ The worker then tells its node to expect a difference, and the actor goes on, wi
 
 **Rejected.** To build the old frames again in the replay would have to be done in every shim that logs errors, and would not survive an upgrade.
 
-**Tests.** `operator/restart_kills_actor_that_reported_an_error.py`, `operator/upgrade_kills_actor_that_reported_an_error.py`, and `tests/recovery/test_surroundings.py`.
+**Tests.** `replay/restart_kills_actor_that_reported_an_error.py`, `upgrades/upgrade_kills_actor_that_reported_an_error.py`, and `tests/recovery/test_surroundings.py`.
 
 **Cost.** About twice the text's size in the log, for each such traceback that is formatted. Not measured.

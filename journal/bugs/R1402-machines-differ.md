@@ -11,8 +11,8 @@ So are a library's calls of `sched_getaffinity`, `get_nprocs`, `sysconf` and `sy
 
 At first a file of `/sys` was copied as it was opened, like any small file. It changes with no change of its age, so a test failed now and then. Each read is now recorded.
 
-The tester of this fix found that a replay was then refused the first machine's limit of open files (`listed/raised_file_limit_kills_a_moved_actor.py`). A `setrlimit` that first succeeded now gets as much as there is.
+The tester of this fix found that a replay was then refused the first machine's limit of open files (`files/raised_file_limit_kills_a_moved_actor.py`). A `setrlimit` that first succeeded now gets as much as there is.
 
-**Tests.** `assumptions/core_count_applies_calls_twice.py`, `assumptions/actor_reporting_sysfs_dies.py`, and `tests/recovery/test_surroundings.py`.
+**Tests.** `identity/core_count_applies_calls_twice.py`, `identity/actor_reporting_sysfs_dies.py`, and `tests/recovery/test_surroundings.py`.
 
 **Cost.** One entry for each question. Not measured.

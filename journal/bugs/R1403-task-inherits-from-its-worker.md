@@ -13,7 +13,7 @@ A replay that finds any such change gives its worker up, at no cost in retries. 
 **Rejected.** To record the variables, and set them in the replay, takes no snapshot. But a flag that says "set up already" would come back without what it stands for.
 To count any filled `functools.cache`, or a list of idle threads, as a change would give the main job snapshots.
 
-**Tests.** `listed/warm_counter_applies_a_call_twice.py`, and `tests/recovery/test_inheritance.py`.
+**Tests.** `run/warm_counter_applies_a_call_twice.py`, and `tests/recovery/test_inheritance.py`.
 
 **Cost.** A task that keeps a cache in a global, and makes calls or changes, waits for a snapshot at each. A task with no output pays nothing. Not measured.
 
@@ -34,7 +34,7 @@ To wrap each cached function was rejected, since that would use up Python's limi
 
 **Cost.** Every task on a used worker pays for the quick comparison, even with no output. On a busy machine a worker's time for an empty task went from 30 to 34 µs, with an array and a list as arguments from 64 to 100, and for the main job's undeclared draw from 26 to 300. One that uses an unknown package also compares all of its globals, ahead of its first output. One that makes a call, and uses a cached result that was read from a file, takes 35 ms and not 7 (one run, on a busy machine).
 
-**What is left.** What native code, the standard library or a known library keeps, such as a setting (`listed/librarys_setting_is_not_seen_as_inherited.py`). They fill caches all the time, so to compare them would give every task cuts.
+**What is left.** What native code, the standard library or a known library keeps, such as a setting (`run/librarys_setting_is_not_seen_as_inherited.py`). They fill caches all the time, so to compare them would give every task cuts.
 Also a change deep in a large value ([R2009](R2009-fingerprints-crash-and-miss.md)), a cached result of PyTorch's generator, or of a function that opens a raw descriptor, and code that comes by `get`.
 The matcher's guesses stay for those, for GPUs, and for the first release's tasks.
 
@@ -56,8 +56,8 @@ Tasks that used logging, Gymnasium, pandas, Matplotlib, scikit-learn or PyTorch 
 
 **Two suspicions.** The main job's rollouts are deterministic, and its other tasks make no call, so none is compared thoroughly. A trace of it had no cut. The chaos load's `witness` writes to a raw descriptor, which is the only reason that its trace gives.
 
-**The tester of the core found two faults in this fix.** To read the context of `decimal` made it, so a later change to `DefaultContext` was ignored (`listed/default_decimal_context_is_ignored.py`). It is now read in a copy.
-And a replay need not import what an earlier task did (`listed/setting_from_anothers_import_is_inherited.py`). What a user's module sets as it is imported now counts for each function that does not lead to that module.
+**The tester of the core found two faults in this fix.** To read the context of `decimal` made it, so a later change to `DefaultContext` was ignored (`replay/default_decimal_context_is_ignored.py`). It is now read in a copy.
+And a replay need not import what an earlier task did (`run/setting_from_anothers_import_is_inherited.py`). What a user's module sets as it is imported now counts for each function that does not lead to that module.
 
 ## Given up
 
@@ -65,10 +65,10 @@ Nothing shows whether a call rests on a library's memory, and to compare all of 
 
 ## Files
 
-A second reading found that such a task raised only if a call differed. One that just wrote the value down was silent. Now the log has a checksum of what a task has written to each file, and a replay that differs raises (`replay/checksums.py`, `listed/inherited_state_is_written_to_a_file.py`).
+A second reading found that such a task raised only if a call differed. One that just wrote the value down was silent. Now the log has a checksum of what a task has written to each file, and a replay that differs raises (`replay/checksums.py`, `files/inherited_state_is_written_to_a_file.py`).
 Of sixteen tasks that logged a PID, an address, a time, a set or the like through a kill, fifteen stayed right. The other read the machine's own clock behind the stand-in's back, and raises.
 
-The main job does just that, so appends by `os.write` are not compared. Nor is a task that has used `unrecorded(saves=False)`, which is meant for timings (`listed/task_that_logs_timings_goes_on.py`). A replay cannot tell such a line from one that matters.
+The main job does just that, so appends by `os.write` are not compared. Nor is a task that has used `unrecorded(saves=False)`, which is meant for timings (`replay/task_that_logs_timings_goes_on.py`). A replay cannot tell such a line from one that matters.
 Names are not compared either, unless a draw was noticed.
 
 **Wrong turn.** To compare only writes that end at the same size missed every value of another length.

@@ -9,7 +9,7 @@
 **Fix.** Every new object that Python would hash by its address is numbered. Built-in classes and functions cannot be, since tables in C hold them already.
 If the user's code walks or pops a set of those, that is an unrecorded operation (`crates/recorder/src/nondeterminism/set_walks.rs`). An actor is saved for it only once, since an image has the same addresses.
 
-**Tests.** `listed/set_order_splits_a_task_from_its_actor.py`, `listed/generator_mixes_two_runs.py`, and `tests/recovery/test_inheritance.py`.
+**Tests.** `identity/set_order_splits_a_task_from_its_actor.py`, `steps/generator_mixes_two_runs.py`, and `tests/recovery/test_inheritance.py`.
 
 **Cost.** The first hash of such an object draws a number, and each walk of a set looks at up to 16 members. On a busy machine the first adds about 1.2 µs, and the second 0.04 µs for three integers.
 

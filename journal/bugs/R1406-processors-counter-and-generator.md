@@ -11,17 +11,17 @@ The first fix had no breakpoints, and so slowed a library that only contains the
 **Rejected, without a trial.** The kernel's trap for `rdtsc` catches every reading of a clock too, of which MuJoCo makes thousands in a step, and children inherit it. To hide `rdrand` needs a processor that can trap `cpuid`.
 To put a jump in an instruction's place is unsafe once a library has started its threads.
 
-**Tests.** `listed/rdtsc_kills_its_actor.py` and `listed/rdrand_kills_its_actor.py`.
+**Tests.** `clocks/rdtsc_kills_its_actor.py` and `randomness/rdrand_kills_its_actor.py`.
 
 **Cost.** A snapshot for each output, even if the library only times itself. So it is for later tasks of that worker.
 
-**Second fix.** Installed packages are searched too, unless they are known (`listed/installed_rdtsc_kills_its_actor.py`). OpenBLAS and its like have `rdtsc` only for their idle threads.
+**Second fix.** Installed packages are searched too, unless they are known (`clocks/installed_rdtsc_kills_its_actor.py`). OpenBLAS and its like have `rdtsc` only for their idle threads.
 
 **The first fix brought a slowdown,** which CI found. Arrow had been installed by `pip --target`, and so counted as the user's own code. A search of Tune took twice as long. A package beside its own `dist-info` now counts as installed.
 
 ## Every library
 
-The second fix left out the system's libraries, those that a wheel brings along, known packages and any with over 16 MB of code. All are searched now (`listed/rdtsc_of_any_library_kills_its_actor.py`). That took these changes:
+The second fix left out the system's libraries, those that a wheel brings along, known packages and any with over 16 MB of code. All are searched now (`clocks/rdtsc_of_any_library_kills_its_actor.py`). That took these changes:
 
 | Problem | What was done | Measured, on a crowded machine |
 |---|---|---|
@@ -37,14 +37,14 @@ The C library, the loader and the allocator are left out, since the net's hooks 
 
 ## `every_call`
 
-The manual offered `checkpoint="every_call"` as the cure, and that turned on pickles, which may [miss state](K4-pickle-is-trusted.md) or be refused (`listed/every_call_loses_what_a_pickle_misses.py`). It takes a savepoint with each reply now.
+The manual offered `checkpoint="every_call"` as the cure, and that turned on pickles, which may [miss state](K4-pickle-is-trusted.md) or be refused (`pickles/every_call_loses_what_a_pickle_misses.py`). It takes a savepoint with each reply now.
 `"pickle_every_call"` is what it used to be. A class with `__upwell_save__`, a GPU or `deterministic=True` still has pickles.
 
 Where a savepoint could not be had, a cut was tried next at first. Three programs that were right with pickles then failed: on a full disk the reply waited, and a database on a machine's own disk left the actor with no checkpoint.
-So it is pickled then, with a warning, and has cuts only if that fails too. One difference remains: a snapshot waits for a machine that can restore it, where a pickle would have loaded (`extras/image_imports_from_a_taken_name.py`).
+So it is pickled then, with a warning, and has cuts only if that fails too. One difference remains: a snapshot waits for a machine that can restore it, where a pickle would have loaded (`environments/image_imports_from_a_taken_name.py`).
 
 ## What is left
 
 A package's assembly that has no table for unwinding cannot be decoded. OpenSSL, NumPy and PyTorch all have suspect bytes in such places, so to count those would give every worker a snapshot for each output.
 
-`listed/compiled_rdtsc_kills_its_actor.py` shows generated code. To count all anonymous executable memory as such an instruction was weighed, and not tried: `ctypes`, Numba and JAX would then have a snapshot for each output.
+`clocks/compiled_rdtsc_kills_its_actor.py` shows generated code. To count all anonymous executable memory as such an instruction was weighed, and not tried: `ctypes`, Numba and JAX would then have a snapshot for each output.

@@ -8,6 +8,6 @@
 
 **Fix.** Every clock is recorded, and so is the wall clock wherever the standard library reads it. Only that library's timeouts, which use monotonic time, go by the present.
 
-**Test.** `moves/other_clocks_kill_their_actors.py`.
+**Test.** `clocks/other_clocks_kill_their_actors.py`.
 
 **Cost.** About twenty bytes for each reading of an uncommon clock, which is never estimated.

@@ -8,6 +8,6 @@
 
 **Fix.** The answer is recorded (`_worker/performance.py`).
 
-**Test.** `tests/bugs/extras/cancelled_call_is_retried_in_its_replay.py`.
+**Test.** `tests/bugs/steps/cancelled_call_is_retried_in_its_replay.py`.
 
 **Cost.** A bit in the log for each retry.

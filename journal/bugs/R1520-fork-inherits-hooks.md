@@ -8,4 +8,4 @@
 
 **Fix.** No such listener is called in a fork. A thread is pinned while it forks, so its locks are plain ones until the child has left the turns.
 
-**Tests.** `record/child_beside_a_thread_cannot_write.py` and `outside/actors_thread_forks_and_hangs.py`.
+**Tests.** `processes/child_beside_a_thread_cannot_write.py` and `processes/actors_thread_forks_and_hangs.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** The decision is.
 
-**Test.** `tests/bugs/extras/wait_for_a_group_reads_the_clock.py`.
+**Test.** `tests/bugs/clocks/wait_for_a_group_reads_the_clock.py`.
 
 **Cost.** A bit in the log.

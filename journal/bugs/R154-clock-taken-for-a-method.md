@@ -8,6 +8,6 @@
 
 **Fix.** The field has another name.
 
-**Test.** `tests/bugs/extras/clock_is_taken_for_a_method.py`. SQLAlchemy itself was run once, by hand.
+**Test.** `tests/bugs/clocks/clock_is_taken_for_a_method.py`. SQLAlchemy itself was run once, by hand.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It no longer is, for `py_modules` either. A call that is in the log keeps the files that it had, and a new one has them as they are now. For a folder that is gone, see [R271](R271-childs-working-dir-is-gone.md).
 
-**Test.** `tests/bugs/extras/childs_working_dir_has_changed.py`.
+**Test.** `tests/bugs/environments/childs_working_dir_has_changed.py`.
 
 **Cost.** A replay is not reported if it differs only in which folder it gives a child.

@@ -8,6 +8,6 @@
 
 **Fix.** The instance's `get_state`, which every copy calls, seeds it first, as the module's did.
 
-**Test.** `tests/bugs/extras/copy_of_numpys_generator_is_not_seeded.py`.
+**Test.** `tests/bugs/randomness/copy_of_numpys_generator_is_not_seeded.py`.
 
 **Cost.** A seeding for each step that makes such a copy. Not measured.

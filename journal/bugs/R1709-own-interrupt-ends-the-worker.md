@@ -6,4 +6,4 @@
 
 **Fix.** `pthread_kill` and `pidfd_send_signal` do too.
 
-**Test.** `tests/bugs/outside/own_interrupt_ends_the_worker.py`.
+**Test.** `tests/bugs/steps/own_interrupt_ends_the_worker.py`.

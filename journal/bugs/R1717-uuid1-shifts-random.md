@@ -8,4 +8,4 @@
 
 `uuid1` also moves its time past the last that it has given, so a replay on a used worker gave another ID. Each task now begins without that.
 
-**Test.** `tests/bugs/clients/uuid1_shifts_a_seeded_generator.py`, and `listed/uuid1_is_replayed_after_a_later_one.py`.
+**Test.** `tests/bugs/randomness/uuid1_shifts_a_seeded_generator.py`, and `randomness/uuid1_is_replayed_after_a_later_one.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** After ten seconds the image is tried all the same. The output still waits for it. If the kernel kills the worker, that is [a kill for memory](M1215-killed-work-never-moves.md) like any other.
 
-**Test.** `limits/reply_waits_for_its_own_memory.py`.
+**Test.** `memory/reply_waits_for_its_own_memory.py`.
 
 **Cost.** The kernel may choose another worker to kill.

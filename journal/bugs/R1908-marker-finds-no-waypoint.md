@@ -15,7 +15,7 @@
 
 **Rejected.** To store each waypoint's holds. The history holds the same objects until the next checkpoint, so to keep them in the chain costs nothing, and needs no new format.
 
-**Tests.** `second_marker_mixes_two_runs.py`, `marker_kills_a_threaded_actor.py` and `crash_at_a_marker_leaves_a_lost_runs_row.py`, in `tests/bugs/retries`.
+**Tests.** `second_marker_mixes_two_runs.py`, `marker_kills_a_threaded_actor.py` and `crash_at_a_marker_leaves_a_lost_runs_row.py`, in `tests/bugs`.
 
 **Cost.** Such work may die once more before it sees its marker. A chain may hold its previous base for longer.
 

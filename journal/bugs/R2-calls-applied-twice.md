@@ -65,7 +65,7 @@ A clock that is read in `unrecorded` is now covered by [cuts in reserve](../rese
 - Noise with so few values that it hits on a logged one by chance, where none was logged twice. It is taken for another order, and its calls are new.
 - Small noise in the call of an actor that has threads, which cannot be begun again alone.
 
-**Tests.** `tests/bugs/reruns/*_applies_calls_twice.py` and `cold_cache_gets_other_reply.py`; the matcher's own; `tests/recovery/test_divergence.py`.
+**Tests.** `tests/bugs/*/*_applies_calls_twice.py` and `cold_cache_gets_other_reply.py`; the matcher's own; `tests/recovery/test_divergence.py`.
 The simulator's oracle and the chaos checker now reject any step that is applied twice, with a warning or without.
 
 **Cost.** A worker hashes its stack at each actor call, and each `free` of a Python object looks at one counter: not measured. An event has its branch and its site, and so has a

@@ -13,7 +13,7 @@ What names something cannot be, since code goes on to use it, and an old port or
 That search at first asked each attribute of the class for `__func__`, so one whose `__getattr__` raised `KeyError` kept the actor from being made
 (`test_making_an_actor_asks_nothing_of_the_attributes_of_its_class`).
 
-**Test.** `tests/bugs/reruns/actor_reports_on_its_process.py`.
+**Test.** `tests/bugs/identity/actor_reports_on_its_process.py`.
 
 **Cost.** Such an actor also goes on, with a warning, if it differs for another reason. A replay's log lines have their first times. The names are looked for in the class and in the functions
 of its module that it uses, so one that asks by way of a library is still a case of [R8](R8-actor-dies-of-its-replay.md).

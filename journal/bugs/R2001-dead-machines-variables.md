@@ -10,8 +10,8 @@
 
 The tester of R1400's fix found two more. A replay that put the environment back left the dead node's for later tasks, so its worker now ends with it. And a replayed `setdefault` set nothing, so a variable that the new node lacks is now really given its old value.
 
-**Tried, and undone.** To make the old folder itself a link broke `rmtree`. To give an actor every old value for good left its new calls with a dead machine's data folder. A tester found both: `moves/scratch_folder_becomes_a_link.py` and `moves/moved_actor_keeps_a_dead_machines_data_folder.py`.
+**Tried, and undone.** To make the old folder itself a link broke `rmtree`. To give an actor every old value for good left its new calls with a dead machine's data folder. A tester found both: `files/scratch_folder_becomes_a_link.py` and `disks/moved_actor_keeps_a_dead_machines_data_folder.py`.
 
-**Tests.** `replay_is_given_a_dead_machines_variables.py`, `replay_leaves_a_dead_nodes_variables_behind.py` and `setdefault_sets_nothing_in_a_replay.py` in `tests/bugs/listed`.
+**Tests.** `replay_is_given_a_dead_machines_variables.py`, `replay_leaves_a_dead_nodes_variables_behind.py` and `setdefault_sets_nothing_in_a_replay.py` in `tests/bugs`.
 
 **Cost.** The folder stays. A replay whose outputs show a credential or a path that has changed diverges, as in the release.

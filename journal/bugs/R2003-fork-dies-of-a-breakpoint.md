@@ -8,4 +8,4 @@
 
 **Fix.** A fork removes them.
 
-**Test.** `listed/forked_child_dies_of_a_breakpoint.py`.
+**Test.** `processes/forked_child_dies_of_a_breakpoint.py`.

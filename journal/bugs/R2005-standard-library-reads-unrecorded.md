@@ -11,6 +11,6 @@
 | The times of `cProfile` | To fetch them is an unrecorded operation |
 | `dict(os.environ)`, which has the node's socket | An output that names that variable is one too |
 
-**Test.** `listed/reply_with_a_pid_or_profile_kills_its_actor.py`.
+**Test.** `identity/reply_with_a_pid_or_profile_kills_its_actor.py`.
 
 **Cost.** Four more calls for each log record, and one more search of each output's pickle. Not measured.

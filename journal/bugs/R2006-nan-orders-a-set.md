@@ -8,4 +8,4 @@
 
 **Fix.** A native number whose hash is its address counts as any such object does, and `fromkeys` as a walk.
 
-**Tests.** `listed/set_with_a_nan_kills_its_actor.py`, and `tests/recovery/test_inheritance.py`.
+**Tests.** `identity/set_with_a_nan_kills_its_actor.py`, and `tests/recovery/test_inheritance.py`.

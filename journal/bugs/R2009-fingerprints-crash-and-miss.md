@@ -10,4 +10,4 @@
 | So were `globals()[name]`, a cached closure, a cache in a dict, a second cache of the PID, and -1 that became -2 | Gaps in the reach and in the fingerprints | Each is covered |
 | So was `EOS_TOKEN`, set by an earlier task | It passed for a credential | One that the program has set is recorded, sealed |
 
-**Tests.** `listed/fingerprint_of_closed_memory_kills_worker.py`, `moves/inherited_state_is_no_longer_noticed.py` and `moves/cached_state_goes_unnoticed.py`.
+**Tests.** `pickles/fingerprint_of_closed_memory_kills_worker.py`, `run/inherited_state_is_no_longer_noticed.py` and `run/cached_state_goes_unnoticed.py`.

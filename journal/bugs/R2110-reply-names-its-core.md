@@ -8,4 +8,4 @@
 
 **Cost.** A snapshot for each output that follows the question, also where only an allocator has asked. Not measured.
 
-**Test.** `assumptions/reply_names_its_core.py`.
+**Test.** `identity/reply_names_its_core.py`.

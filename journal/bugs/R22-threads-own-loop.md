@@ -26,7 +26,7 @@ A first version recorded only the wake-ups that had a rival. The last of a group
 
 A replay's `wait_for` that had succeeded was given no timeout at all. Before Python 3.12 its coroutine was then no task of its own, and so another branch, with other random numbers and times. It is now given an endless one.
 
-**Test.** `tests/bugs/reruns/own_coroutines_wake_in_another_order.py`.
+**Test.** `tests/bugs/concurrency/own_coroutines_wake_in_another_order.py`.
 
 **Cost.** About 60 bytes of the step's inputs for each wake-up. A replay of `asyncio.wait` or `as_completed` waits as long as the first run did.
 
@@ -35,7 +35,7 @@ A replay's `wait_for` that had succeeded was given no timeout at all. Before Pyt
 It took no turn for a line, so a call that counted the lines so far counted others in a replay. It now takes one for each read (`_worker/overlap/following.py`). A replay is given the old lines at once, since the new child may take hours to
 print as many. They are read behind its back, and it waits for that only when it does something else than read on.
 
-**Test.** `tests/bugs/reruns/thread_follows_a_childs_output.py`.
+**Test.** `tests/bugs/processes/thread_follows_a_childs_output.py`.
 
 **Cost.** A turn for each read. A replay of 100,000 lines took under 3 s.
 
@@ -46,13 +46,13 @@ A reply that showed the order of `call_soon_threadsafe`'s callbacks ended the ac
 Now each is a wake-up, named by its thread's branch, and all that a thread hands over keeps its order behind one that is held back. A library's own threads give theirs no name, since they share out work as they come:
 when they did, a replay of five calls that used anyio took 5 to 8 s and not 0.2. A replay does not wait for a thread or a piece of work that has ended, nor for any once another has handed over more than it first did.
 
-**Test.** `tests/bugs/reruns/own_loop_is_called_by_threads.py`.
+**Test.** `tests/bugs/concurrency/own_loop_is_called_by_threads.py`.
 
 **Cost.** In two runs on a crowded machine, 100,000 callbacks took about 5 s and not 1.4, and their replay 12 s and not 1.6. A branch's callbacks beyond that many are not recorded.
 
 ## Orders that are not recorded
 
-The order of a loop's coroutines is not recorded if they are woken by a server in the loop, by a library's socket or thread, or by `add_reader`. [The net](../the-net.md) notes such a socket, so the actor is saved with its reply, and `tests/bugs/reruns/own_loop_is_woken_by_sockets.py` is right. One that cannot be saved still dies of a reply that shows the order.
+The order of a loop's coroutines is not recorded if they are woken by a server in the loop, by a library's socket or thread, or by `add_reader`. [The net](../the-net.md) notes such a socket, so the actor is saved with its reply, and `tests/bugs/network/own_loop_is_woken_by_sockets.py` is right. One that cannot be saved still dies of a reply that shows the order.
 To make a wake-up of each call of a reader was tried. That program's replay then hung, in two runs of two: one read took what two had, and the loop waited for the second. The bytes would have to be recorded too, and they are read by any means.
 
 Nor is it recorded under `uvloop` or `nest_asyncio`, which run their rounds themselves. Nothing has been tried for those. For a loop that an actor's thread runs outside any call, see [R65](R65-calls-hand-work-to-a-threads-loop.md).

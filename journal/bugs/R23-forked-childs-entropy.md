@@ -8,6 +8,6 @@
 
 **Fix.** A forked child's entropy is derived, by SHAKE-256, from the seed that is recorded for its fork. A checkpoint refuses a pipe's end, so the actor is replayed, and its child is started again and sent the same.
 
-**Test.** `tests/bugs/reruns/forked_child_draws_other_numbers.py`.
+**Test.** `tests/bugs/processes/forked_child_draws_other_numbers.py`.
 
 **Cost.** Whoever can read the log can work out a key that such a child drew. A child's clocks are still not recorded, nor the entropy of one that is spawned.

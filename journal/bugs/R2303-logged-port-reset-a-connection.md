@@ -9,6 +9,6 @@
 **Fix.** At first an actor that had asked for its port went on whatever it wrote, with a warning. Now [only the address itself](R540-no-cut-can-be-had.md#the-last-three-that-went-on) may differ.
 Other files, commands, rows and requests still turn to the reserve.
 
-**Test.** `listed/logged_port_breaks_an_actors_connection.py`.
+**Test.** `network/logged_port_breaks_an_actors_connection.py`.
 
-**What is left** of R2300 is listed under [R540](R540-no-cut-can-be-had.md). A task with a connection at first went on too, with a warning (`listed/raced_task_with_a_connection_leaves_its_log.py`). It [now turns to the reserve](../no-wait-gives-up.md), and finds that reset. To close the rest, a restored process would have to make its connections again.
+**What is left** of R2300 is listed under [R540](R540-no-cut-can-be-had.md). A task with a connection at first went on too, with a warning (`appends/raced_task_with_a_connection_leaves_its_log.py`). It [now turns to the reserve](../no-wait-gives-up.md), and finds that reset. To close the rest, a restored process would have to make its connections again.

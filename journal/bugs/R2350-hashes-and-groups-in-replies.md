@@ -6,6 +6,6 @@
 
 **Fix.** The user's `hash` is noticed as such a walk is, and both look through four levels of tuples and frozen sets. To ask for a process group or a session is an unrecorded operation. To record it was rejected, since a replay would then signal a group that may be a stranger's.
 
-**Test.** `listed/replies_rest_on_hashes_and_groups.py`.
+**Test.** `identity/replies_rest_on_hashes_and_groups.py`.
 
 **Cost.** A look at the object's type for each `hash`, and a snapshot after each question about a group. Not measured.

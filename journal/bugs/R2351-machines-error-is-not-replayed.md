@@ -8,6 +8,6 @@
 
 **Fix.** An error is recorded and exchanged as an answer is.
 
-**Test.** `listed/machines_error_is_not_replayed.py`.
+**Test.** `replay/machines_error_is_not_replayed.py`.
 
-**The fix brought a loss,** which the tester of the core found. The error stayed in a variable of the frame that raised it. That cycle kept its callers' variables, so a file that was left to close on return stayed empty (`listed/caught_error_keeps_its_callers_files_open.py`). The variable is now deleted.
+**The fix brought a loss,** which the tester of the core found. The error stayed in a variable of the frame that raised it. That cycle kept its callers' variables, so a file that was left to close on return stayed empty (`files/caught_error_keeps_its_callers_files_open.py`). The variable is now deleted.

@@ -6,4 +6,4 @@
 
 **Fix.** The process's own PID in a record equals every one that the program has been told, as a library's does ([L7](L7-stored-process.md)).
 
-**Test.** `listed/log_filter_drops_its_own_lines.py`.
+**Test.** `appends/log_filter_drops_its_own_lines.py`.

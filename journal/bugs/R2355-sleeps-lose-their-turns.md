@@ -8,4 +8,4 @@
 
 **Fix.** The watcher has a hook of its own, and wraps nothing.
 
-**Test.** `listed/replayed_map_takes_sleeps_turns_away.py`.
+**Test.** `replay/replayed_map_takes_sleeps_turns_away.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** Every worker has it for SIGINT. One from a child, or from a descendant whose calls are intercepted, raises `KeyboardInterrupt`.
 
-**Test.** `clients/childs_interrupt_ends_the_worker.py`.
+**Test.** `processes/childs_interrupt_ends_the_worker.py`.

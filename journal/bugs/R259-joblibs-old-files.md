@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the new results if they name a file that the first do not, and the first name one that has gone (`_worker/inputs/parallel.py`). It is then as it was before R131: the rest of that list may differ too.
 
-**Test.** `tests/bugs/extras/replay_is_given_joblibs_old_files.py`.
+**Test.** `tests/bugs/libraries/replay_is_given_joblibs_old_files.py`.
 
 **Cost.** A replay pickles both lists, and looks up each text in which they differ. Not measured.

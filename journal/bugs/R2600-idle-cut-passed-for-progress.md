@@ -8,4 +8,4 @@
 
 **Fix.** Neither takes a cut now (`session/src/gate.rs`).
 
-**Test.** `retries/warm_task_crashes_at_its_marker_for_ever.py`. Before the fixes it gave a wrong key, which was not traced to this bug or to the next.
+**Test.** `steps/warm_task_crashes_at_its_marker_for_ever.py`. Before the fixes it gave a wrong key, which was not traced to this bug or to the next.

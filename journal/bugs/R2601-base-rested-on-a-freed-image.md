@@ -9,4 +9,4 @@ So the node freed the image just ahead of the cut that named it. Every later tas
 
 **Fix.** A hold for the sake of a snapshot cancels any release of the same object that is still held back.
 
-**Test.** `retries/warm_task_crashes_at_its_marker_for_ever.py` meets it now and then.
+**Test.** `steps/warm_task_crashes_at_its_marker_for_ever.py` meets it now and then.

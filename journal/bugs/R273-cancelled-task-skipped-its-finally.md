@@ -6,7 +6,7 @@
 
 **Cause.** A cancelled task is not run again. Or it is interrupted at the start of its replay, before its `try`.
 
-**What stayed open.** `tests/bugs/extras/cancelled_task_is_lost_before_its_finally.py` shows it.
+**What stayed open.** `tests/bugs/steps/cancelled_task_is_lost_before_its_finally.py` shows it.
 
 **Tried.** A task that had made calls was run again, and interrupted when it first waited for a value, or a second after it had repeated them. That program was then right, eight times of eight.
 But a task that had been interrupted already could go on past that place ([R283](R283-cancelled-task-committed-after-its-rollback.md)), so it was undone. The log would have to say where it had been interrupted.

@@ -6,6 +6,6 @@
 
 **Fix.** A fork drops it. The parent still looks at its own first output.
 
-**Test.** `clients/fork_of_a_warm_worker_cannot_write.py`.
+**Test.** `processes/fork_of_a_warm_worker_cannot_write.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It waits over two seconds only while other threads are computing. Each wait in vain halves the next in that process, down to 0.1 s beyond twice the time that it first took.
 
-**Test.** `tests/bugs/reruns/threads_callback_never_comes.py`.
+**Test.** `tests/bugs/concurrency/threads_callback_never_comes.py`.
 
 **Cost.** That replay still takes 4 to 7 s. A callback that comes later than those limits loses its place in the order.

@@ -8,6 +8,6 @@
 
 **Fix.** It was undone.
 
-**Test.** `tests/bugs/extras/cancelled_task_commits_after_its_rollback.py`.
+**Test.** `tests/bugs/sqlite/cancelled_task_commits_after_its_rollback.py`.
 
 **Cost.** R273 is open.

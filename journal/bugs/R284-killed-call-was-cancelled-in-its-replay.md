@@ -8,6 +8,6 @@
 
 **Fix.** That fix was undone.
 
-**Tests.** `tests/bugs/extras/killed_call_awaited_a_shared_task.py` and `killed_call_had_hung_its_loop.py`.
+**Tests.** `tests/bugs/steps/killed_call_awaited_a_shared_task.py` and `killed_call_had_hung_its_loop.py`.
 
 **Cost.** R114 is as open as it was. The formats changed.

@@ -8,6 +8,6 @@
 
 **Fix.** A cancelled call is skipped if its actor is restarted by `kill`, or its worker dies.
 
-**Test.** `tests/bugs/extras/stuck_call_is_cancelled_and_its_actor_restarted.py`.
+**Test.** `tests/bugs/steps/stuck_call_is_cancelled_and_its_actor_restarted.py`.
 
 **Cost.** Such a call is rolled back, as it was before.

@@ -8,6 +8,6 @@
 
 **Fix.** Fences are sent after the job (`store/src/tables/progress.rs`).
 
-**Test.** `reruns/moved_actor_cannot_call_itself.py`.
+**Test.** `replay/moved_actor_cannot_call_itself.py`.
 
 **Cost.** None.

@@ -13,10 +13,10 @@ an old node in an affinity, if that is given the very string that `get_node_id()
 
 Resources and placement are still no part of a digest. They say where a child runs, and to run it anew for them would repeat its calls.
 
-**Tests.** `tests/bugs/reruns/*_gets_other_result.py`, `recovery_rewrites_pid_attribute.py`, and `test_where_an_actor_ran_is_kept_and_stands_for_where_it_runs`.
+**Tests.** `tests/bugs/*/*_gets_other_result.py`, `recovery_rewrites_pid_attribute.py`, and `test_where_an_actor_ran_is_kept_and_stands_for_where_it_runs`.
 
 At first too few functions knew that. A replay that began with `os.setpriority`, `resource.prlimit` or `psutil.Process` on its own PID raised, and so did one that bound
-`gethostbyname(gethostname())` on another machine. The tests are `old_pid_names_no_process.py` and `tests/bugs/durability/old_address_cannot_be_bound.py`.
+`gethostbyname(gethostname())` on another machine. The tests are `old_pid_names_no_process.py` and `tests/bugs/membership/old_address_cannot_be_bound.py`.
 
 A command that a re-run started was given the old PID, and did not find it (`kept_pid_is_given_to_a_command.py`). It is now translated where it can be nothing else: in a path that begins `/proc/PID`, and after
 the `-p` or `--pid` of `ps` and its kin. Any other number in a command stays, since `head -n 64` must not change for a worker whose PID was 64.

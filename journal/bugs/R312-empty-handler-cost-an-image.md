@@ -8,6 +8,6 @@
 
 **Fix.** A handler whose code only returns a constant changes nothing, and is not watched.
 
-**Test.** `checkpoints/empty_handler_costs_an_image.py`.
+**Test.** `images/empty_handler_costs_an_image.py`.
 
 **Cost.** It [broke `signal.pause()`](R354-pause-with-an-empty-handler.md), which has been mended. Any other handler costs what it did, since no replay could run it at the same point.

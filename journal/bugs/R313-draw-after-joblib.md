@@ -8,6 +8,6 @@
 
 **Fix.** If a generator has come to be shared during joblib's work, its state at the end is recorded, and a replay is given that (`_worker/inputs/parallel.py`).
 
-**Test.** `extras/draw_after_joblib_differs.py`.
+**Test.** `libraries/draw_after_joblib_differs.py`.
 
 **Cost.** A few kB on the tape, once for each such task.

@@ -6,6 +6,6 @@ A task drew a run's name and printed it. After its node's death it printed and r
 
 **Fix.** The inputs go ahead of the print, and the node holds that until they are saved: see [the output gate](../output-gate.md#prints).
 
-**Tests.** `promises/print_shows_a_lost_draw.py`, `promises/private_node_shows_a_lost_draw.py`, `promises/print_overtakes_its_save.py` and `promises/every_channel_shows_a_lost_draw.py`.
+**Tests.** `randomness/print_shows_a_lost_draw.py`, `randomness/private_node_shows_a_lost_draw.py`, `replay/print_overtakes_its_save.py` and `network/every_channel_shows_a_lost_draw.py`.
 
 **Cost.** A print on a busy node appears up to 16 ms later. A task that only computes and prints now has its inputs in the log.

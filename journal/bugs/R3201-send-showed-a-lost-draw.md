@@ -6,7 +6,7 @@ A task connected, drew a key and sent it. After its node's death it sent another
 
 **Fix.** [The gate](../output-gate.md#calls-that-others-account-for) holds excused calls too. Where there is no net, the stand-in asks it.
 
-**Tests.** `promises/kept_connection_shows_a_lost_draw.py`, the same with no net, and `promises/every_channel_shows_a_lost_draw.py`. Eleven of that one's thirteen channels showed a lost key in 0.2.0.
+**Tests.** `network/kept_connection_shows_a_lost_draw.py`, the same with no net, and `network/every_channel_shows_a_lost_draw.py`. Eleven of that one's thirteen channels showed a lost key in 0.2.0.
 
 **Cost.** A send waits for one save if anything has been read since the last.
 
@@ -15,7 +15,7 @@ One value was seen early: a forked child's own UUID, on a connection that it kee
 
 ## A native draw on a Python socket
 
-`effects/network/drawn_sends.py` has the fix. Its tests are `promises/kept_connection_shows_a_lost_native_draw.py`, which was wrong three times of three, and `promises/conversations_after_native_draws.py`.
+`effects/network/drawn_sends.py` has the fix. Its tests are `network/kept_connection_shows_a_lost_native_draw.py`, which was wrong three times of three, and `network/conversations_after_native_draws.py`.
 
 - **Drawn before connecting:** a savepoint is taken, with the socket still unconnected. The recovery has the same key, whatever the server answers. That is left out while another connection is open.
 - **Drawn before the server's first answer,** on plain TCP: up to 16 sends log their checksums, and each waits for a cut, which is in reserve. A replay that comes to say something else turns to that cut, if it has one.
@@ -35,7 +35,7 @@ A socket that has been bound gets neither: a second reading saw its recovery sta
 
 ## Memory shared with a child
 
-A task stored a new UUID in a `RawArray`, and its child sent that to a server. The UUID was in no saved log, so the recovery sent another (`promises/childs_send_shows_a_lost_store.py`).
+A task stored a new UUID in a `RawArray`, and its child sent that to a server. The UUID was in no saved log, so the recovery sent another (`maps/childs_send_shows_a_lost_store.py`).
 
 A first attempt had every child's send wait for its parent's inputs, and beside a parent that polls each took 1.1 ms for 0.055. Now one waits only if both of these hold:
 
@@ -58,10 +58,10 @@ The first two rows pay for the supervisor's look at each send, as each `write` a
 
 | Clause | Attempt | What broke |
 |---|---|---|
-| A native draw on a Python socket after an answer (`promises/answered_connection_shows_a_lost_native_draw.py`), over TLS, after 16 sends, or on one that is bound | The last option above | As it says. A nonce and a key make the same calls, but one needs a new connection and the other the old draw |
+| A native draw on a Python socket after an answer (`network/answered_connection_shows_a_lost_native_draw.py`), over TLS, after 16 sends, or on one that is bound | The last option above | As it says. A nonce and a key make the same calls, but one needs a new connection and the other the old draw |
 | One on a socket that is not followed: native code's, an async actor's, or one that threads share | Go on from the cut ahead of the send | A task that logs in by a nonce raised `ConnectionResetError`, where it logs in again. Native TLS always has such a nonce |
 | A native draw on standard error, or in a print that precedes a crash | A cut ahead of the write | The key was right. But each process that goes on from that cut crashes again. Of 30 tasks that abort on half of their draws, 14 failed for 5 with one retry, and 4 for 1 with three. A line after a draw took 14 ms for 0.15 |
-| A child's own clock or native draw (`promises/childs_send_shows_a_lost_time.py`) | A cut ahead of each of its sends | A child that only asks a server was restored with its connection reset, and ended with status 1. Today it starts again, and is right |
+| A child's own clock or native draw (`network/childs_send_shows_a_lost_time.py`) | A cut ahead of each of its sends | A child that only asks a server was restored with its connection reset, and ended with status 1. Today it starts again, and is right |
 | A native draw in memory shared with a child, which sends what it finds | A cut ahead of the child's first send after the draw, only if they share memory | The key was right, but the child was restored with its connection reset, and ended with status 1. So did one that only downloads, beside a `Value` and a draw that it never reads. That one is right today |
 | A write under `unrecorded` | It waits for the step's inputs | 1.4 ms for 0.046. To spare that is why users ask for it, and the manual says that it costs nothing |
 | A print whose cut is obstructed for 20 s | Treat it as an output | `test_a_print_waits_for_an_obstacle_but_fails_no_task` fails: a task that only logs is ended |

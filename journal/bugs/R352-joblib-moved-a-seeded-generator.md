@@ -8,6 +8,6 @@
 
 **Fix.** Only one whose state has been read, and never set, is treated so (`_worker/randomness`).
 
-**Test.** `reruns/joblib_moves_a_seeded_generator.py`.
+**Test.** `libraries/joblib_moves_a_seeded_generator.py`.
 
 **Cost.** None. A side thread that first reads the state during that work, and sets none, is not told from joblib's. That has not been tried.

@@ -8,6 +8,6 @@
 
 **Fix.** A return from `signal.pause()` is noise, so the process is saved after it (`_worker/inputs/handlers.py`).
 
-**Test.** `reruns/actor_paused_for_a_signal.py`.
+**Test.** `replay/actor_paused_for_a_signal.py`.
 
 **Cost.** An image after each such pause.

@@ -17,7 +17,7 @@ pickled by its name in the module.
 (`test_calls_that_race_within_a_task_take_effect_once`). So while a task has set no seed, each of its branches still has a state of its own. The swap
 now holds the lock that NumPy's draws hold, and a branch whose state was dropped gets a new seed, so no number repeats.
 
-**Tests.** In `tests/bugs/reruns`: `tasks_share_numpy_stream.py`, `tasks_share_torch_stream.py`, `snapshot_replaces_torch_seed.py`,
+**Tests.** In `tests/bugs`: `tasks_share_numpy_stream.py`, `tasks_share_torch_stream.py`, `snapshot_replaces_torch_seed.py`,
 `coroutines_draw_same_numbers.py`, `imported_seed_is_ignored.py` and `seed_is_ignored_under_unrecorded.py`.
 
 **Cost.** A re-run of a task in which more than 4,096 branches draw by turns may draw other numbers. Speed was not measured.

@@ -6,8 +6,8 @@
 
 **Fix.** Such a task counts as having read something unrecorded from its start.
 
-**Test.** `listed/every_output_misses_files.py`.
+**Test.** `files/every_output_misses_files.py`.
 
 **That reading** killed such a task three times in each of 17 runs. Calls, tasks, `put`, SQLite, commands, threads and a generator's items were right before the fix too.
 
-The first fix still made a new file ahead of its cut, and so did a task that took the name from `unrecorded` (`listed/unrecorded_name_leaves_a_stray.py`). Such an opening is now logged first.
+The first fix still made a new file ahead of its cut, and so did a task that took the name from `unrecorded` (`files/unrecorded_name_leaves_a_stray.py`). Such an opening is now logged first.

@@ -11,7 +11,7 @@ to the present in the middle of the replay. And a child's seed was not recorded.
 **Fix.** Sleeps are not skipped, and count as work when checkpoints are timed. Until a replay has caught up, a read that has no record gives the last replayed
 time plus the time since. A child's seed is drawn from the record before the fork.
 
-**Tests.** In `tests/bugs/reruns`: `time_limit_fires_at_once.py`, `sleep_for_helper_is_skipped.py`, `deadline_is_past_in_replay.py` and `forked_child_half_replayed.py`.
+**Tests.** In `tests/bugs`: `time_limit_fires_at_once.py`, `sleep_for_helper_is_skipped.py`, `deadline_is_past_in_replay.py` and `forked_child_half_replayed.py`.
 
 At first sleeps counted only for pickles. For an image they counted a twentieth, so a loop that slept and made calls for 30 s stalled for 28 s after a kill.
 `time.sleep` in a step with a history now counts in full: `sleeper_is_slow_to_recover.py`. Other timed waits, such as `Event.wait`, still count a twentieth.

@@ -12,6 +12,6 @@ The wrapper was then that first frame, so the stack was empty in that process, a
 **Fix.** The worker's frames above the caller's are passed over (`users_stack` in `crates/recorder/src/host.rs`). So the calls of an actor that has
 threads now have their own sites too, where all of them had one.
 
-**Test.** `tests/bugs/reruns/worker_that_mapped_a_file_applies_calls_twice.py`.
+**Test.** `tests/bugs/run/worker_that_mapped_a_file_applies_calls_twice.py`.
 
 **Cost.** Such workers now hash their stacks, as the others do: not measured.

@@ -10,7 +10,7 @@
 
 **Found by** the audit of `d39d859`.
 
-**Tests.** In `tests/bugs/reruns`: `clock_compared_with_array.py`, `imap_unordered_is_ordered.py` and `stand_ins_raise_in_plain_code.py`.
+**Tests.** In `tests/bugs`: `clock_compared_with_array.py`, `imap_unordered_is_ordered.py` and `stand_ins_raise_in_plain_code.py`.
 
 **Python's own tests** of the patched modules were then run inside a task: about 11,000, in 65 suites, and those of threads and event loops inside actors too.
 `tests/test_standard_library.py` keeps the quick ones. They found these:

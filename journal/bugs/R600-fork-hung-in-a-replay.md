@@ -8,4 +8,4 @@
 
 **Fix.** For `fork` it waits in a handler of `pthread_atfork`, before those locks are taken.
 
-**Test.** `tests/bugs/reruns/async_actor_forks_in_its_replay.py`.
+**Test.** `tests/bugs/processes/async_actor_forks_in_its_replay.py`.

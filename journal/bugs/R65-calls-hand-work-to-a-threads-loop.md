@@ -11,7 +11,7 @@ A replay that waits where it had not gives that loop its next turn early (`Turns
 
 The first half alone made it worse for coroutines that take a lock: 19 actors of 20 died, where 9 had. And an early turn at first lasted into the loop's next wait, which hung one threaded actor in twenty. Now none of 320 dies or hangs.
 
-**Test.** `tests/bugs/reruns/calls_hand_work_to_a_threads_loop.py`.
+**Test.** `tests/bugs/concurrency/calls_hand_work_to_a_threads_loop.py`.
 
 **Cost.** Not measured.
 
@@ -23,7 +23,7 @@ Such a loop now runs in turns, and each round is recorded with the callbacks and
 That lasts until a coroutine waits inside a library, or the loop has an executor, a socket or a callback from a library's thread. From there on it runs as described above.
 A replay that comes to other rounds, as when its code polls something that is not recorded, takes that thread out of the turns. To give up the whole script instead ended five threaded actors of six.
 
-**Test.** `tests/bugs/reruns/threads_loop_mixes_locks_and_puts.py`. Of 48 actors whose replies showed the order of their coroutines, all came back twice.
+**Test.** `tests/bugs/concurrency/threads_loop_mixes_locks_and_puts.py`. Of 48 actors whose replies showed the order of their coroutines, all came back twice.
 
 **Cost.** A turn for each round, for at most 100,000 rounds. Not measured.
 
@@ -31,5 +31,5 @@ A replay that comes to other rounds, as when its code polls something that is no
 
 Such an actor now has [cuts](../state-with-outputs.md). The rest applies only if [no cut can be had](R540-no-cut-can-be-had.md).
 
-Once its rounds are no longer recorded, a reply that shows their order, or coroutines that mix locks and `put`, can still end the actor: `tests/bugs/reruns/threads_loop_with_an_executor_mixes_locks_and_puts.py`.
+Once its rounds are no longer recorded, a reply that shows their order, or coroutines that mix locks and `put`, can still end the actor: `tests/bugs/concurrency/threads_loop_with_an_executor_mixes_locks_and_puts.py`.
 A library takes other rounds in a replay, where its answers are at hand. While even its first round was held to the record, 7 of 12 actors that used httpx died, and none had before. To record an executor's work there has not been tried.

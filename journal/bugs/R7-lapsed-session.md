@@ -11,7 +11,7 @@ caught up, and ten seconds of quiet were taken for proof of that.
 **Fix.** An actor's reply is shown only once it is saved. [Exclusive sessions](../exclusive-sessions.md) are deleted, and with them the
 speculation window, [direct channels](../hotlines.md), trays, held kills and cancellations, and the watch for hung actors.
 
-**Tests.** `tests/bugs/reruns/lapsed_session_changes_replies.py`. `tests/test_stepping.py` has what users could see of sessions, and that no reply
+**Tests.** `tests/bugs/client/lapsed_session_changes_replies.py`. `tests/test_stepping.py` has what users could see of sessions, and that no reply
 comes while the node is frozen. The simulator's planted bug `show-a-reply-unsaved` is the old behaviour without its recovery.
 
 **Cost.** Each step of a declared rollout passes through its node and waits for one save. In a program that runs ahead it passes through the node,

@@ -8,6 +8,6 @@
 
 **Fix.** It looks only at what has been queued since it last did (`_Order._is_busy` in `_worker/inputs/wakeups.py`). The same 5,000 take 0.7 s.
 
-**Test.** `tests/bugs/reruns/own_loop_wakes_thousands_at_once.py`.
+**Test.** `tests/bugs/concurrency/own_loop_wakes_thousands_at_once.py`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** A wake-up's record says whether it was cancelled, and a replay does not begin such a read of a stream (`_worker/inputs/wakeups.py`).
 Nor does `wait_for` begin a wait for one of asyncio's queues, locks or semaphores that had timed out (`_worker/inputs/completions.py`).
 
-**Test.** `tests/bugs/reruns/own_loop_waits_in_other_ways.py`.
+**Test.** `tests/bugs/concurrency/own_loop_waits_in_other_ways.py`.
 
 **Cost.** A few bytes for each wake-up.
 

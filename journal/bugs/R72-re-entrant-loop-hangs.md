@@ -8,6 +8,6 @@
 
 **Fix.** The record of that run of the loop ends there, and all that is held is let go. From then on the order of its coroutines is not recorded.
 
-**Test.** `tests/bugs/reruns/own_loop_waits_in_other_ways.py`.
+**Test.** `tests/bugs/concurrency/own_loop_waits_in_other_ways.py`.
 
 **Cost.** A comparison for each callback.

@@ -8,6 +8,6 @@
 
 **Fix.** Each is recorded with the place at which it was asked for. Once a replay asks for one, it passes over those before that place that it has not asked for. The same replay takes 0.3 s.
 
-**Test.** `tests/bugs/reruns/own_loop_waits_in_other_ways.py`.
+**Test.** `tests/bugs/concurrency/own_loop_waits_in_other_ways.py`.
 
 **Cost.** A few bytes for each wake-up.

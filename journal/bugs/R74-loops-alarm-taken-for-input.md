@@ -8,6 +8,6 @@
 
 **Fix.** They are left out of the hash (`_worker/inputs/sockets.py`).
 
-**Test.** `tests/bugs/reruns/own_loop_waits_in_other_ways.py`.
+**Test.** `tests/bugs/concurrency/own_loop_waits_in_other_ways.py`.
 
 **Cost.** None.

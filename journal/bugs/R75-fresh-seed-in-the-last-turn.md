@@ -9,6 +9,6 @@ drew first, and was given the new seed. One that had been answered then drew ano
 
 **Fix.** The replay has not caught up while a recorded reading is left, or an answered call has yet to end again (`_worker/randomness/streams.py`).
 
-**Test.** `tests/bugs/checkpoints/unanswered_call_draws_ahead_of_an_answered_one.py`, which failed 4 times of 4 without it.
+**Test.** `tests/bugs/randomness/unanswered_call_draws_ahead_of_an_answered_one.py`, which failed 4 times of 4 without it.
 
 **Cost.** A look at each strand, at a step's first draw after a recovery. Not measured.

@@ -2,7 +2,7 @@
 
 After one node's death every call raised `ActorDiedError`, and the acknowledged state was gone.
 
-| The actor had | Fix | Test, in `tests/bugs/reruns` |
+| The actor had | Fix | Test, in `tests/bugs` |
 |---|---|---|
 | Replied with its CPU time, or sent its PID from a coroutine | Both are recorded: [R2](R2-calls-applied-twice.md), [R3](R3-result-of-another-call.md) | `actor_reporting_cpu_time_dies.py`, `async_actor_reporting_pid_dies.py` |
 | Popped a set of objects | They are hashed by a recorded number. Before Python 3.12 `None` is given the constant hash that it has since, and the template makes its tables again | `actor_with_set_of_objects_dies.py` |

@@ -19,4 +19,4 @@ Their order alone would not be enough either, since a replay would need the main
 
 **Second fix.** The exemption is narrower. A waiter must have taken its work from a `SimpleQueue`, and have a held lock at hand by which to pass the result on. Any other thread that waits for a ref brings cuts (`waiting_threads_fail_their_task.py`).
 
-**Still open** for a waiter that also shares its order in another way: `listed/waiters_with_locks_share_their_order.py`.
+**Still open** for a waiter that also shares its order in another way: `concurrency/waiters_with_locks_share_their_order.py`.

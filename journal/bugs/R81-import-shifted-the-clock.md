@@ -8,7 +8,7 @@
 
 **Fix.** Each import is a branch of its step, named after the module, with inputs and a stream of its own (`_worker/inputs/importing.py`).
 
-That at first put PyTorch's seed in the branch of its import, where a worker that had it already did not look (`tests/bugs/reruns/torch_is_imported_by_one_attempt.py`). It is now kept with the step itself.
+That at first put PyTorch's seed in the branch of its import, where a worker that had it already did not look (`tests/bugs/environments/torch_is_imported_by_one_attempt.py`). It is now kept with the step itself.
 So is an actor's new seed after a restore: `test_an_actor_that_imports_torch_late_draws_the_same_again` failed until it was.
 
 Two readings depended on the worker in the same way, and are now recorded whole: `psutil.cpu_percent`, and the hardware address in `uuid1`.

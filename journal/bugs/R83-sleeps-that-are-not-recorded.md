@@ -8,7 +8,7 @@
 
 **Fix.** In a call, a sleep inside `unrecorded` is no point. It is preempted, as a library's sleep is.
 
-**Test.** `tests/bugs/reruns/threaded_actor_polls_unrecorded.py`.
+**Test.** `tests/bugs/concurrency/threaded_actor_polls_unrecorded.py`.
 
 **Cost.** Other calls wait a few milliseconds for each such sleep.
 
@@ -19,6 +19,6 @@ A replay that sleeps less takes the other turns as the block ends. One that slee
 
 A first version recorded nothing at the end of a block. A replay that slept longer in its last one then let calls in too soon, and the actor died.
 
-**Test.** `tests/bugs/reruns/actors_thread_polls_unrecorded.py`.
+**Test.** `tests/bugs/concurrency/actors_thread_polls_unrecorded.py`.
 
 **Cost.** One more entry for each block that has slept.

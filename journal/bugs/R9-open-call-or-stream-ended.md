@@ -9,7 +9,7 @@ A method logged its CPU time to another actor, and its own actor died for good a
 **Fix.** An open call is treated as a task, by [R2](R2-calls-applied-twice.md), which also makes the set's order repeat. A generator's items are like calls to its reader
 from one site: the re-run's are taken for those that were saved, and the driver is warned. `on_divergence="fail"` does as before, and so does declared code.
 
-**Tests.** `tests/bugs/reruns/open_call_that_differs_kills_actor.py` and `stream_that_differs_is_cut_off.py`, `tests/test_generators.py`, and the simulator's half-read stream.
+**Tests.** `tests/bugs/replay/open_call_that_differs_kills_actor.py` and `stream_that_differs_is_cut_off.py`, `tests/test_generators.py`, and the simulator's half-read stream.
 
 Once such a call had finished, its actor died at the next failure, since no replay could agree with both attempts. It is now checkpointed with its reply:
 `test_an_open_call_that_has_differed_is_never_replayed`.

@@ -10,7 +10,7 @@ which is an address. And an address was noise each time that it was shown, thoug
 **Fix.** Expat's draws do not count. Nor does the thread's ID, or a live object's address in hex, once it has been shown and an image has followed. A pickle, a failed image or the task's end undoes that.
 If another object has come to the same address, a replay may show another, as it did before: an actor goes on, and its driver is told. An `id` counts every time, since it may be a key.
 
-**Test.** `tests/bugs/reruns/harmless_calls_are_each_saved.py`.
+**Test.** `tests/bugs/replay/harmless_calls_are_each_saved.py`.
 
 **Cost.** What does differ in a replay still costs an image each time. On a crowded machine a call took 280 ms and not 4 if it replied with `pickle.dumps` of a tensor, which has its storage's address,
 and 75 ms and not 1 if it encrypted by Fernet. A task that connected to DuckDB ahead of each call took 170 ms for each, and not 45.

@@ -10,4 +10,4 @@ That was worked out by reading. A pause of two seconds inside the loop then brou
 
 **Fix.** Logical threads are added and removed under the mutex.
 
-**Test.** `tests/bugs/reruns/call_arrives_as_a_replay_is_abandoned.py`.
+**Test.** `tests/bugs/replay/call_arrives_as_a_replay_is_abandoned.py`.

@@ -16,7 +16,7 @@ Its empty log of epoch 2 then beat the full ones of epoch 1, and after ten such 
 - Otherwise both are left alone, and each logs an error that names the other.
 - A follower takes entries only from its primary's incarnation, and a shard takes no letters from one that its view does not list.
 
-**Tests.** `cluster/old_founder_disk_erases_shard.py`; `a_founder_that_has_gone_on_from_its_first_disk…` and `a_fork_is_known_as_one…` in
+**Tests.** `membership/old_founder_disk_erases_shard.py`; `a_founder_that_has_gone_on_from_its_first_disk…` and `a_fork_is_known_as_one…` in
 the coordinator; the simulator's `--outage`.
 
 **Cost.** Up to eleven bytes in each coordination message, and about as many in the state for each recovery. The coordinator's file and
@@ -32,13 +32,13 @@ would have changed the log's format, and still needed a rule for which state win
   gained more nodes. In that case only a history of one node is now given up (the table in `ancestry.rs`).
 - `abandoned-*` lacked the coordinator's file, so no node could have been started from it (`what_is_set_aside_has_all…`).
 - A driver that had outlived the power cut went back to the fork, and was told that its session was lost. It now takes no view that lacks a
-  member, and resumes at no restarted node that has such a view (`cluster/driver_meets_old_founder_disk.py`). That costs a view at each resumption.
+  member, and resumes at no restarted node that has such a view (`membership/driver_meets_old_founder_disk.py`). That costs a view at each resumption.
 
 **The founder answered alone meanwhile.** Until it met a node of the true cluster, a new driver or a command found an empty one. A node's
 [watermarks](S6-machine-never-returns.md) now name some other nodes of its last view, and a founder whose disk says that it is alone first hears from all of those
-(`cluster/killed_founder_on_old_disk_waits.py`). The cost: to restore a backup from when the cluster had one node, start the later ones empty, or reboot.
+(`membership/killed_founder_on_old_disk_waits.py`). The cost: to restore a backup from when the cluster had one node, start the later ones empty, or reboot.
 
-**Thought impossible.** After a reboot there are no watermarks (`cluster/old_founder_disk_answers_alone.py`), and no rule can do without them. Take a cluster of one
+**Thought impossible.** After a reboot there are no watermarks (`membership/old_founder_disk_answers_alone.py`), and no rule can do without them. Take a cluster of one
 whose node restarts, and a founder that boots from a copy of that very disk while all who joined later are silent. The two have the same disk, memory and
 arguments, and hear nothing. The first must answer, so the second does. With an [empty disk](S3-second-cluster.md) the same holds even without a reboot,
 for an operator who has deleted every folder to begin anew. Nothing of the true cluster is lost. Naming another node with `--join` tells the two apart.

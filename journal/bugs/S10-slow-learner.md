@@ -8,6 +8,6 @@
 
 **Fix.** Its receipts count the steps of the rewrite, and each is progress. A disk that hangs makes none, and is evicted as before.
 
-**Tests.** `cluster/large_shard_never_returns_home.py`; `a_learner_may_take_any_time_over_its_copy_as_long_as_its_disk_goes_on`.
+**Tests.** `storage/large_shard_never_returns_home.py`; `a_learner_may_take_any_time_over_its_copy_as_long_as_its_disk_goes_on`.
 
 **Cost.** One more field in a receipt, and a receipt for each step.

@@ -12,11 +12,11 @@ not refused. It comes back once it has room for what it gave up, or is needed.
 
 Copies that have themselves filled a disk stay, and their shard refuses as before. They would fill the next disk too, and go round.
 
-**Tests.** `cluster/one_nearly_full_disk_fails_tasks.py`; `a_node_that_something_else_has_crowded_out…` in the simulator.
+**Tests.** `storage/one_nearly_full_disk_fails_tasks.py`; `a_node_that_something_else_has_crowded_out…` in the simulator.
 
 **Cost.** Such a node restarts once and then runs nothing, so work that only it can run waits for room. The view has a new field.
 
 **A cluster of three** still refused, since the first fix wanted room for all three copies. Two machines with room are now enough, as they are after a death, and shards have
-two copies until the third has room (`cluster/one_full_disk_of_three_fails_tasks.py`). A node first waits until those that share its disk say that they are full too.
+two copies until the third has room (`storage/one_full_disk_of_three_fails_tasks.py`). A node first waits until those that share its disk say that they are full too.
 
 **Left.** With only one machine that has room nothing could be saved there, so large values are refused.

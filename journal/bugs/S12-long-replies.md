@@ -9,6 +9,6 @@
 **Fix.** The inline values of a reply that has over 1 MB of them go ahead of it in parts of 256 kB, as fast as the client reads them.
 The same goes for a `get`. The node therefore never encodes them all in one turn either.
 
-**Tests.** `cluster/many_small_arguments_crash_workers.py`.
+**Tests.** `storage/many_small_arguments_crash_workers.py`.
 
 **Cost.** Not measured. There is a new frame, `NodeFrame::Payloads`.

@@ -11,6 +11,6 @@ and other errors if its re-run crashed or ran out of memory once.
 Only a different value, or an input that is gone, is saved as final. If the task's code has raised or crashed eight times and for 20 s, those that wait get `NondeterminismError`, so that a false
 `deterministic=True` is no hang. Nothing is saved then, and a later read tries again.
 
-**Tests.** `core/stopped_jobs_results_are_lost.py`, `full_disk_breaks_recomputed_result.py` and `failed_rerun_loses_its_result.py`.
+**Tests.** `objects/stopped_jobs_results_are_lost.py`, `full_disk_breaks_recomputed_result.py` and `failed_rerun_loses_its_result.py`.
 
 **Cost.** A task that always raises when it is run again gives its error after 20 s, not at once. A task that was waiting for that value as an argument keeps the error.

@@ -9,6 +9,6 @@
 **Fix.** A worker in which a task has asked for either, or for its worker's ID, has its results copied from then on, since a cache may keep the answer. To hand a re-run the first run's ID was weighed: a submission has no field for it,
 and a re-run may move to any shard.
 
-**Test.** `core/recomputed_task_has_another_context.py`.
+**Test.** `objects/recomputed_task_has_another_context.py`.
 
 **Cost.** Such results are copied, as those of ordinary tasks are (not measured). One that an earlier release left to lineage is not helped.

@@ -11,6 +11,6 @@ to save, or if no replacement is coming. So a copy that is listed has all that i
 
 If the others did save without it and then both lose their disks, the shard is still lost: [a shorter log cannot be used](../lost-shards.md).
 
-**Tests.** `partitions/last_good_copy_is_thrown_away.py` and `operator/resume_ignores_the_good_disk.py`. In the simulator, `saved_values.rs` has the copies return empty or old in random orders, and fails with the fix taken out.
+**Tests.** `partitions/last_good_copy_is_thrown_away.py` and `membership/resume_ignores_the_good_disk.py`. In the simulator, `saved_values.rs` has the copies return empty or old in random orders, and fails with the fix taken out.
 
 **Cost.** After a death, each shard that had a copy there waits for one more view before it saves. Views are at least 50 µs apart for each member, which is 0.1 s on 2,000 nodes (not measured). There is a new request.

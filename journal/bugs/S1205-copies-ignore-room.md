@@ -17,11 +17,11 @@ that other shards needed for a second, and their actors never answered.
 **Found in that fix,** by its tester. A shard that fitted no steady disk was given spot copies alone, went on growing, and was lost with them. It now always has a steady learner, whose full disk refuses new values.
 Until that has caught up, the shard still saves on spot machines, as after any steady machine's death.
 
-**Tests.** `core/shard_is_left_on_spot_machines.py`, `core/steady_copies_pile_on_one_machine.py`, `new_copy_goes_where_it_cannot_fit.py` and `third_copies_starve_second_ones.py`.
+**Tests.** `storage/shard_is_left_on_spot_machines.py`, `storage/steady_copies_pile_on_one_machine.py`, `new_copy_goes_where_it_cannot_fit.py` and `third_copies_starve_second_ones.py`.
 
 **Cost.** A new request, every two seconds from each node of a small cluster. The leader hears at most 500 a second however large it is. A shard may stay at two copies for lack of room.
 A node's own shard is not moved for having filled its disk, so that one still refuses.
 
 **Full disks refused a task that would have read those results,** since its 72 refs made a submission of 1.4 kB, and only 1 kB counted as the mere cost of asking. The refs among its arguments are no longer counted, up to 32 kB.
-Its tester then used up the last room with thousands of such calls. They now leave three quarters of the log's reserve (`cluster/calls_with_refs_use_up_the_last_room.py`), though they can still crowd out checkpoints.
+Its tester then used up the last room with thousands of such calls. They now leave three quarters of the log's reserve (`storage/calls_with_refs_use_up_the_last_room.py`), though they can still crowd out checkpoints.
 Two higher floors failed 2 runs of 10 and 5 of 15 of `shard_is_left_on_spot_machines.py`, since needed copies may take all the room above that reserve.

@@ -8,7 +8,7 @@
 
 **Fix.** A lone primary's learner does without the blobs that have been freed, provided that it has the records which freed them. They no longer count in the shard's size either. The primary keeps them until the release is saved.
 
-**Test.** `core/lone_copy_cannot_drop_its_values.py`.
+**Test.** `storage/lone_copy_cannot_drop_its_values.py`.
 
 **Cost.** None. Values of up to 32 kB are in the log, which a second copy must still take whole.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Its state is `disk full`, and none of its resources are free. Work that only it could run warns its driver, and `explain` names the disk.
 
-**Test.** `core/full_gpu_machine_strands_work_silently.py`.
+**Test.** `scheduling/full_gpu_machine_strands_work_silently.py`.
 
 **Cost.** None.

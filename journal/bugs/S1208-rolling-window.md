@@ -8,6 +8,6 @@
 
 **Fix.** That room counts once. A request waits, for up to a minute, while its shard makes or spreads a snapshot or the full node writes a log again. Waiting alone was tried first, and failed 11 runs of 12.
 
-**Test.** `cluster/rolling_window_of_small_values.py`.
+**Test.** `storage/rolling_window_of_small_values.py`.
 
 **Cost.** A refusal comes later on a disk that is full of small values. There is a new message.

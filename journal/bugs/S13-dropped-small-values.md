@@ -9,6 +9,6 @@
 **Fix.** A shard whose tables have changed makes a snapshot as soon as a request has to wait for room, and every five seconds while
 room is short. It is used if it frees an eighth. On a disk that is nearly full, idle copies also leave old files sooner.
 
-**Tests.** `cluster/dropped_small_values_free_no_room.py`.
+**Tests.** `storage/dropped_small_values_free_no_room.py`.
 
 **Cost.** While a disk is nearly full, one thread replays each changing shard's log every five seconds (not measured).

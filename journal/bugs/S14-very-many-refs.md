@@ -12,7 +12,7 @@ the shard from saving too.
 - A client waits for a long list, or gets it, in parts of 131,072, and releases refs 8,192 at a time.
 - A shard gives up at most 131,072 holds at once, and leaves the rest to later records.
 
-**Tests.** `cluster/long_lists_are_read_in_parts.py`, those of `long_wait.rs` and the two `…in_parts` in the client, and `the_refs_in_a_huge_value…` in the store.
+**Tests.** `storage/long_lists_are_read_in_parts.py`, those of `long_wait.rs` and the two `…in_parts` in the client, and `the_refs_in_a_huge_value…` in the store.
 The program of three million refs was run by hand, and is not a test.
 
 **Cost.** A wait for only some of such a list may notice them late, by half a second for each part. In a task, a timeout
@@ -20,7 +20,7 @@ on such a list may be overrun while its parts keep finishing.
 
 **The turns that were left.** A call with 2.5 million arguments took one turn of 4 s, and still stopped node after node. No list of bounds would be
 complete, so the false verdict is gone instead. A thread watches the loop. While one turn has lasted over half a second and is still using the CPU,
-it tells the voters, and the leader takes that as an answer (`runtime/src/net/vouching.rs`). The test is `cluster/long_turn_stops_node_after_node.py`.
+it tells the voters, and the leader takes that as an answer (`runtime/src/net/vouching.rs`). The test is `storage/long_turn_stops_node_after_node.py`.
 That costs a thread which wakes five times a second, and a new `Hello`.
 
 **A turn of over `--longest-timeout-s`** was still taken for a death, at some ten million arguments. Now a loop that has at least a tenth of a core is spoken for

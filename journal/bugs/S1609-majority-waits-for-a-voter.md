@@ -15,4 +15,4 @@ The folder's identity alone would have passed S24's program, but only since that
 
 **Still open,** by choice. A wait costs time and an operator ends it, while going on can lose what was saved. So the cluster waits for every voter, against B9.
 
-**Test.** `tests/bugs/record/four_of_five_wait_for_a_voter.py`.
+**Test.** `tests/bugs/membership/four_of_five_wait_for_a_voter.py`.

@@ -16,7 +16,7 @@ the coordinator declared the loss. Only a start read the log, so the damage had 
   takes a shorter log. Only `upwell declare-lost` gives it up.
 - A node reads its log's files every ten minutes. If it finds damage it writes its copies again from memory.
 
-**Tests.** `cluster/scattered_bad_bytes_lose_every_shard.py`; `damage_on_every_disk_loses_nothing_of_which_any_has_a_sound_copy` and
+**Tests.** `storage/scattered_bad_bytes_lose_every_shard.py`; `damage_on_every_disk_loses_nothing_of_which_any_has_a_sound_copy` and
 `damage_that_is_found_in_time_is_written_over_from_memory` in the store; `a_shard_waits_for_a_damaged_copy…` in the coordinator.
 
 **Cost.** A few bytes in each frame for each copy on the node (not measured). The log's format, offers and replication messages have
@@ -28,16 +28,16 @@ on a piece that only the first had.
 **One record, bad on every disk.** Damage takes a whole frame, and the copies have much the same records in each. So a bad byte at the same place in three
 logs, or in three results of one task, still stopped the shard. A frame now ends with two sums, which undo damage to any one word of it
 (`disk/repair.rs`), and the log is then written again. That also mends a lone copy. It costs 17 bytes in each frame, and one more pass over it when it is
-written and at a start (not measured). The tests are `cluster/bad_bytes_in_one_record.py` and the one in `repair.rs`. The older tests, the simulator and the
+written and at a start (not measured). The tests are `storage/bad_bytes_in_one_record.py` and the one in `repair.rs`. The older tests, the simulator and the
 chaos run now also spoil two words, so that they still need the other copies.
 
 **Several bad bytes of one record, on every disk.** The shard waited for a backup, though each byte was sound somewhere. Nodes now also send each other
 what they can make out in their damaged frames. Where another's version differs, a node tries those bytes, until its frame's checksum agrees (`disk/splice.rs`).
-The tests are `cluster/bad_stretches_in_one_record.py` and `an_entry_or_a_snapshot_that_is_damaged…` in the store. There is a new message, and no cost without damage.
+The tests are `storage/bad_stretches_in_one_record.py` and `an_entry_or_a_snapshot_that_is_damaged…` in the store. There is a new message, and no cost without damage.
 
 **The frame's checksum too, on every disk.** Nothing could then confirm a repair. And damage to one entry's length hid the rest of its frame. Each entry and chunk now has a checksum of its own,
 and says where it is, so that it is found amid damage. A sound one is used, whatever has struck its frame. An entry's checksum is the same on every disk, so any one of them confirms a splice.
-The tests are `cluster/bad_headers_and_stretches.py` and `an_entry_needs_no_sound_frame…` in the store. It costs 13 bytes for each entry, and one more pass over it when it is written (not measured).
+The tests are `storage/bad_headers_and_stretches.py` and `an_entry_needs_no_sound_frame…` in the store. It costs 13 bytes for each entry, and one more pass over it when it is written (not measured).
 The log's format has changed, and an older folder is refused and left as it is.
 
 So one sound copy of each entry is enough. One that is damaged on every disk is put together if some disk has its position and length, and some disk its checksum. Otherwise the shard waits for a backup, and says why.

@@ -10,6 +10,6 @@ majority of the voters, which was there, and not which node to forget. A new one
 **Fix.** A node's status says whom it waits for: voters, or the nodes that a founder on an old disk must hear from. `upwell status`, a running driver's
 warning and the error of `init()` repeat that, with the command to run.
 
-**Test.** `cluster/power_cut_says_what_to_run.py`.
+**Test.** `membership/power_cut_says_what_to_run.py`.
 
 **Cost.** The status has one more field, which is a change of protocol.

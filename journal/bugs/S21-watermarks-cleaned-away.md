@@ -8,6 +8,6 @@
 
 **Fix.** It looks once a second, and makes the file again.
 
-**Test.** `cluster/shared_memory_is_cleaned.py`.
+**Test.** `storage/shared_memory_is_cleaned.py`.
 
 **Cost.** A `stat` each second.

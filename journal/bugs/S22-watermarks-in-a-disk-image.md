@@ -9,6 +9,6 @@
 
 **Fix.** The file's name has the boot's ID.
 
-**Test.** `cluster/watermarks_in_a_disk_image.py`.
+**Test.** `membership/watermarks_in_a_disk_image.py`.
 
 **Cost.** None.

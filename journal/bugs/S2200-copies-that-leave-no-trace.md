@@ -21,4 +21,4 @@ Waiting on every `noatime` mount would narrow it, and would break B9 on many ser
 **Fix.** The seal is gone, and with it the dates in recoveries' IDs and the wait for the very next version, which only narrowed this bug. Choosing B9 over saved work was wrong: a failure may cost time, but never an answer.
 In the model, `Defect::TrustsAMajorityThatIsSure` is this bug, and forks.
 
-**Tests.** `originals_of_snapshots_come_back.py` and `replaced_voters_come_back.py` in `tests/bugs/cluster`, and `originals_whose_copies_have_gone_on_wait_for_the_other_voters` in the coordinator.
+**Tests.** `originals_of_snapshots_come_back.py` and `replaced_voters_come_back.py` in `tests/bugs`, and `originals_whose_copies_have_gone_on_wait_for_the_other_voters` in the coordinator.

@@ -8,6 +8,6 @@
 
 **Fix.** The contacts count only for the cluster that they are of, and only if the disk has been found short of its watermarks.
 
-**Test.** `cluster/lone_node_waits_for_another_cluster.py`.
+**Test.** `membership/lone_node_waits_for_another_cluster.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ know of the later view.
 
 **Cause.** [Watermarks](S6-machine-never-returns.md) know only of the lives on their own machine. Those two were as old as their folders.
 
-**Thought impossible.** `cluster/moved_folders_come_back_old.py`. Take a run in which nothing is moved: two nodes are killed, the third machine is lost, and the two are
+**Thought impossible.** `membership/moved_folders_come_back_old.py`. Take a run in which nothing is moved: two nodes are killed, the third machine is lost, and the two are
 started again. They have the same disks and memory as above, and hear the same, since nothing of theirs was running on those machines to be told of the move.
 So a rule that waits above also waits here, and no majority would ever go on after a kill, which was S6. That is by far the commoner run. Move a folder, and leave no copy.
 

@@ -9,4 +9,4 @@
 Its program once passed by chance. That had a disk of 60 MB, and so showed [S2804](S2804-tiny-disk-takes-its-shard-back.md). It now has one of 160 MB.
 A disk that is full of its node's own copies keeps them, since they would fill the next as well. To hand them to far larger disks would leave that node with no shard, and so with no work.
 
-**Test.** `core/put_needs_room_on_its_own_node.py`.
+**Test.** `storage/put_needs_room_on_its_own_node.py`.

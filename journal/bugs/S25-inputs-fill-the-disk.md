@@ -8,7 +8,7 @@
 
 **Fix.** A piece of inputs that would take the reserve waits for room, and the driver is told why.
 
-**Test.** `admitted/recorded_inputs_fill_the_disk.py`.
+**Test.** `memory/recorded_inputs_fill_the_disk.py`.
 
 **Cost.** None while there is room.
 
@@ -18,7 +18,7 @@
 - If room was never made, the step never ended. After ten seconds it now raises `OutOfDiskError`, and its worker is ended. Its inputs are dropped from the log, and an
   actor goes on as if it had not been called, as after a call that keeps crashing. That uses no restart.
 
-The test is `admitted/inputs_wait_for_room_for_ever.py`. The cost: a disk that is full for longer fails steps that would have ended once it had room, and an async or
+The test is `memory/inputs_wait_for_room_for_ever.py`. The cost: a disk that is full for longer fails steps that would have ended once it had room, and an async or
 threaded actor's other new calls fail with the one that read too much.
 
 While they were open, that test and [L5's for a constructor](L5-skipped-checkpoint.md) asked for the error within 8 s, which a wait of ten cannot meet. That one now allows 18 s for both its errors.
@@ -31,9 +31,9 @@ Where nodes share a disk, several may write their logs again at once. In this te
 
 **A call that others have seen** cannot be failed in that way. Where calls overlap, a reply may have shown what an open call has done so far, and no replay could give that reply without it. So such a call now asks for room before
 it is given 1 MiB or more of entropy, or of the output of `subprocess.run`. If there is none after two seconds, as for a `put`, that read raises inside the call, and the error is recorded in its place. The worker and its other calls go on.
-The test is `admitted/seen_call_is_refused_a_large_input.py`. The cost is a new request, and a round trip to the node for each such read (not measured).
+The test is `memory/seen_call_is_refused_a_large_input.py`. The cost is a new request, and a round trip to the node for each such read (not measured).
 
-**In small pieces** such a call still read too much, and waited for room (`admitted/seen_call_waits_for_room_for_ever.py`). It now asks once for each megabyte of draws and outputs over 1 kB. We tried three amounts:
+**In small pieces** such a call still read too much, and waited for room (`memory/seen_call_waits_for_room_for_ever.py`). It now asks once for each megabyte of draws and outputs over 1 kB. We tried three amounts:
 
 - To ask for the next draw and a margin of up to 16 MB changed nothing. A worker holds its inputs back until its next output, so the disks still looked empty.
 - To ask for those held back too made the call raise. But they were then written, the log was written again beside them, and the reply waited for room.

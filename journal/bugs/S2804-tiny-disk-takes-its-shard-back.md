@@ -9,4 +9,4 @@
 **Still open.** It was tried to keep a node crowded out for as long as its disk is full. Then the node is never ready, and a script that is given only its address cannot connect at all (five runs of five), so that was taken out.
 A node that is not ready must first be able to send a new driver to another.
 
-**Test.** `core/tiny_disk_keeps_taking_its_shard_back.py`. It passes now and then, probably when the shard stays away for long enough.
+**Test.** `storage/tiny_disk_keeps_taking_its_shard_back.py`. It passes now and then, probably when the shard stays away for long enough.

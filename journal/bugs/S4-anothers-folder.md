@@ -9,6 +9,6 @@ A folder now has a file `fingerprint`. A node refuses one that has data and name
 that damage is mended and not taken for another cluster.
 The file `id` likewise has its value three times, and goes by the majority.
 
-Tests: `tests/bugs/cluster/node_takes_folder_of_another_user.py` and `node_waits_in_folder_of_another_cluster.py`.
+Tests: `tests/bugs/membership/node_takes_folder_of_another_user.py` and `node_waits_in_folder_of_another_cluster.py`.
 
 Format: one more file in a node's folder. A folder without it is given one, and an `id` of one line is still read.

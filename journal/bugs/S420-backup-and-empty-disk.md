@@ -9,4 +9,4 @@ They went on, called saved values expired, and ignored the good machine that boo
 
 **Fix.** An empty disk is no part of a majority, and a stale history stops. See [old disks](../old-disks.md).
 
-**Tests.** In `cluster/`: `backup_and_empty_disk_outvote_a_late_one.py`, `backups_go_on_beside_their_rival.py`, and `up_restarts_with_most_disks_empty.py` for what must need no operator.
+**Tests.** In `membership/`: `backup_and_empty_disk_outvote_a_late_one.py`, `backups_go_on_beside_their_rival.py`, and `up_restarts_with_most_disks_empty.py` for what must need no operator.

@@ -15,11 +15,11 @@ up to 32 MB in all, since its node takes the request in one turn. The others bec
 9,000 again, and a turn took 26 s. A request now copies 2,048 blobs at a time, and is woken only by the last few. The floor was
 at first 128 bytes, but 100,000 results of 1 kB were then 68,000 blobs, and were not saved in 70 s.
 
-**Tests.** `cluster/many_small_results_stop_shard.py`; `a_long_record_goes_in_parts_and_counts_whole_or_not_at_all`. Every test of the
+**Tests.** `storage/many_small_results_stop_shard.py`; `a_long_record_goes_in_parts_and_counts_whole_or_not_at_all`. Every test of the
 store now asserts that messages are short.
 
 **Cost.** Results beyond 32 MB take a file each (not measured). The meaning of entries has changed.
 
 **Results of under 8 kB** were inline however many there were, so 68,000 of them made a frame of over 512 MB, and killed every worker. Beyond 384 MB they
-are now blobs too (`cluster/very_many_results_crash_workers.py`). Such a task takes tens of seconds to save. Its node takes the request in one turn, and
+are now blobs too (`storage/very_many_results_crash_workers.py`). Such a task takes tens of seconds to save. Its node takes the request in one turn, and
 is [no longer declared dead for that](S14-very-many-refs.md).

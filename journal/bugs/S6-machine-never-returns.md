@@ -19,7 +19,7 @@ old disks, and no node knew whether its own was one.
 - Where that is not enough, the voters log whom they wait for. `upwell forget NODE` says that the node is gone, and needs no view. Half of the
   voters then go on, and a shard goes on from any one copy.
 
-**Tests.** In `cluster/`: `all_killed_one_of_three_gone.py`, `memory_durability_one_machine_gone.py`, `two_old_disks_outvote_a_late_one.py`, and with
+**Tests.** In `membership/`: `all_killed_one_of_three_gone.py`, `memory_durability_one_machine_gone.py`, `two_old_disks_outvote_a_late_one.py`, and with
 `upwell forget` `power_cut_one_machine_gone.py` and `power_cut_one_copy_gone.py`. In the coordinator, `after_all_are_killed_every_shard_goes_on…` and its
 neighbours. The simulator's `--outage` has a machine that never returns, and one old disk or two. Both models check the rules with two bad disks.
 Every search of replication was run once with watermarks, and passed, as did three killed voters with two conveners and a bad disk. They are too slow to keep.
@@ -53,4 +53,4 @@ The model does not cover exactly half of the voters going on.
 
 **Found later: the IDs of a forgotten node were refused.** After `upwell forget`, `ObjectRef.from_hex` raised `ValueError` for every ID that
 the node's shard owns, though the shard lives on. The client took the list of nodes, which leaves out the forgotten, for the list of shards.
-`Reply::Cluster` now has the shards too, which is a change of protocol. `cluster/id_of_a_forgotten_node.py` shows it.
+`Reply::Cluster` now has the shards too, which is a change of protocol. `membership/id_of_a_forgotten_node.py` shows it.

@@ -9,6 +9,6 @@ For the fifth it worked. But the shards with a copy on the fourth went on waitin
 
 **Fix.** A waiting voter's status says of whom it has been told. After 15 s the first command says who else is awaited, and succeeds. The last forgets them all.
 
-**Test.** `cluster/power_cut_two_of_five_forgotten.py`.
+**Test.** `membership/power_cut_two_of_five_forgotten.py`.
 
 **Cost.** The status has one more field, which is a change of protocol.

@@ -12,6 +12,6 @@ sync keeps its office.
 five failure timeouts, eight seconds by default, the loop stops until it does. The others treat the node as frozen. A long write that
 advances does not count, and a node that nobody has replaced goes on where it was.
 
-**Tests.** `cluster/hung_disk_stops_cluster.py` and `hung_disk_strands_its_actor.py`; `work_ends_while_a_disk_hangs` in the simulator.
+**Tests.** `storage/hung_disk_stops_cluster.py` and `hung_disk_strands_its_actor.py`; `work_ends_while_a_disk_hangs` in the simulator.
 
 **Cost.** Work that needs that disk waits about ten seconds. A single sync that takes over eight costs its node a restart.

@@ -9,6 +9,6 @@ output, a response, a child's inputs or the pages of a map.
 
 **Fix.** The worker says which it is. All but [such a file](F5-half-live.md) wait for room and then raise, as [smaller inputs](S25-inputs-fill-the-disk.md) do. Like those, they may use the room that is kept for checkpoints.
 
-**Test.** `admitted/inputs_wait_for_room_for_ever.py`.
+**Test.** `memory/inputs_wait_for_room_for_ever.py`.
 
 **Cost.** On a disk that stays full, such a step raises `OutOfDiskError` where it used to go on at a risk. So do the calls of an actor whose own inputs fill the disks before its next checkpoint. There is a new kind of put, which is a change of protocol.

@@ -14,7 +14,7 @@ Inodes were not counted.
 - Small values are refused once they would leave too little room to rewrite the node's logs.
 - The last 512 inodes count as room, so blobs are refused while 256 are left.
 
-**Tests.** `cluster/small_values_fill_disk_for_good.py`, `restart_needs_twice_the_log.py` and `no_inodes_left_stops_cluster.py`;
+**Tests.** `storage/small_values_fill_disk_for_good.py`, `restart_needs_twice_the_log.py` and `no_inodes_left_stops_cluster.py`;
 `a_start_writes_next_to_nothing` and `a_rewrite_waits_for_room_and_saves_go_on_meanwhile`.
 
 **Cost.** Values of up to 32 kB can use only half of a disk. Reports of room have a new field.

@@ -10,7 +10,7 @@ folder and a new ID, and the cluster never returned.
 **Fix.** A node that joins first looks for a folder of this machine's that belongs to the cluster and is not in use. If it has chosen its
 own port, it also takes one that had another.
 
-**Tests.** `cluster/founder_with_join_opens_other_folder.py`.
+**Tests.** `membership/founder_with_join_opens_other_folder.py`.
 
 **Cost.** None.
 

@@ -22,4 +22,4 @@ A system call raises no SIGSEGV. To try again on `EFAULT` would not do, since a 
 
 **Cost.** We expected a swapping node to be two or three times slower. M2's program took 113 s at a load of 100, against 87 s before on a quiet machine, in one run each. Random reads of a large table were not timed.
 
-**Test.** `tests/bugs/limits/damage_to_the_swap_file.py`.
+**Test.** `tests/bugs/storage/damage_to_the_swap_file.py`.

@@ -5,6 +5,6 @@ name was trusted. Now every file and folder is synced first.
 
 **Found by** the audit of `d39d859`.
 
-Test: `tests/bugs/durability/power_cut_empties_working_dir.py`.
+Test: `tests/bugs/environments/power_cut_empties_working_dir.py`.
 
 Cost: one sync for each file, once for each program on each machine. It was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** Every such alias in the standard library is replaced too. A child's clock also goes on from where it was if it would leap by over a minute.
 
-**Tests.** `moves/timeout_ends_early_on_an_older_machine.py`, `moves/timeout_lasts_a_day_on_a_younger_machine.py` and `moves/childs_clock_leaps_on_an_older_machine.py`.
+**Tests.** `clocks/timeout_ends_early_on_an_older_machine.py`, `clocks/timeout_lasts_a_day_on_a_younger_machine.py` and `clocks/childs_clock_leaps_on_an_older_machine.py`.
 
 **Cost.** Such a child reads its clock by a system call, and does not count the outage.

@@ -14,6 +14,6 @@ The node corrects the founder's boot in each welcome, so a worker of any release
 **Cost.** A new message between nodes, four times for each connection. After every machine has rebooted, only a wall clock can say how long that took. A script under `upwell run` still goes by its own machine's.
 
 **A race that was left.** The test failed once, on a crowded machine. The founder's clock began only with its first session, and until then the later guess won. If the first workers of both machines began within one exchange, the founder's clock won, but the other worker kept its hour, since its time never goes back.
-The founder's clock now begins as soon as its node has a view, and so before any other can join. `moves/first_worker_goes_by_a_wrong_wall_clock.py` shows the wrong hour being given out. The overlap itself was not reproduced.
+The founder's clock now begins as soon as its node has a view, and so before any other can join. `clocks/first_worker_goes_by_a_wrong_wall_clock.py` shows the wrong hour being given out. The overlap itself was not reproduced.
 
-**Test.** `moves/wrong_wall_clock_moves_monotonic_time.py`.
+**Test.** `clocks/wrong_wall_clock_moves_monotonic_time.py`.

@@ -14,7 +14,7 @@ and their folders, are synced too (`_worker/inputs/made.py`).
 **Cost.** A sync for each file that has changed, with each checkpoint, and so with each reply of an actor that writes to a map. Not measured.
 
 **What was left open.** A file that C code has written and closed is not noticed.
-`durability/power_cut_empties_native_file.py` shows it.
+`disks/power_cut_empties_native_file.py` shows it.
 
 One fix was tried: a pickle also synced the files that native code had opened for writing (`Noise.written`). The program still failed, with `open` in place of `creat` too, since that list is emptied at each reply, before the pickle.
 To keep the names until then was not tried. It would hold only 32 for each call, and would not do for an image: that is written while the actor runs, and to close a file there could give up a lock that the actor has just taken.

@@ -8,4 +8,4 @@
 
 **Fix.** The node counts it from its machine's boot, so no wall clock comes between the two.
 
-**Test.** `operator/corrected_clock_moves_monotonic_time.py`.
+**Test.** `clocks/corrected_clock_moves_monotonic_time.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A clock's age counts from the first session that is told of it. Between equals the later clock wins, and no longer the earlier: a leap forward looks like a longer outage.
 
-**Test.** `operator/slow_clock_wins_after_power_cut.py`. A majority whose clocks are all slow is [U2653](U2653-founders-wrong-clock-is-kept.md).
+**Test.** `clocks/slow_clock_wins_after_power_cut.py`. A majority whose clocks are all slow is [U2653](U2653-founders-wrong-clock-is-kept.md).

@@ -8,4 +8,4 @@
 
 **Fix.** It takes that from the welcome of the connection that it adopts, for an image and for a cut alike. An earlier release's snapshot runs its own code, and is not helped.
 
-**Test.** `moves/snapshot_takes_a_wrong_wall_clock.py`.
+**Test.** `clocks/snapshot_takes_a_wrong_wall_clock.py`.

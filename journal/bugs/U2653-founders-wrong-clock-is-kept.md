@@ -13,4 +13,4 @@ So time goes back for no setting of the clocks, even if [all are slow](U2553-slo
 
 **Cost.** One small synced file every five seconds, off the node's thread. A wall clock that is fast after a reboot of every machine still looks like a longer outage. A disk that refuses the note leaves the floor where it was.
 
-**Tests.** `operator/founders_corrected_clock_sets_time_back.py` and `operator/slow_clocks_set_time_back.py`.
+**Tests.** `clocks/founders_corrected_clock_sets_time_back.py` and `clocks/slow_clocks_set_time_back.py`.

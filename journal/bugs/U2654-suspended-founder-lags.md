@@ -13,4 +13,4 @@ A worker no longer works anything out from boots. It adds the offset that its no
 
 **Cost.** A comparison in each recorded reading of the monotonic clock. Until the wall clock has been put right or a link is made again, nothing shows the pause.
 
-**Tests.** `operator/suspended_founder_lags_for_good.py` and `operator/running_actor_lags_after_a_suspension.py`. The second fails at 0.2.0 too, on any machine.
+**Tests.** `clocks/suspended_founder_lags_for_good.py` and `clocks/running_actor_lags_after_a_suspension.py`. The second fails at 0.2.0 too, on any machine.

@@ -9,7 +9,7 @@ An actor that had moved to a machine with another uptime timed out every `asynci
 **Fix.** The charter has the founder's boot, and every reader in every worker counts from that. A machine with the same boot adds nothing. Another adds the difference between
 the two boots by the wall clock, which its template works out once. A worker that has replayed a later time than that goes on from there.
 
-**Tests.** `tests/bugs/durability/event_loop_has_another_clock.py` and `reboot_splits_the_clock.py`.
+**Tests.** `tests/bugs/clocks/event_loop_has_another_clock.py` and `reboot_splits_the_clock.py`.
 
 A driver's clock is its machine's own, so on any machine but the founder's, or after a reboot, it differs from the workers', even those beside it
 (`drivers_clock_is_another.py`). To move it at `init()` would break the deadlines that the driver already had.

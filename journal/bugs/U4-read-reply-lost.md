@@ -9,4 +9,4 @@ and killed the actor. After 30 s that ID raised `ObjectLostError`, for good.
 
 **Fix.** An actor's reply is shown only once it is saved: see [R7](R7-lapsed-session.md), which also has the cost. A kill waits for nothing.
 
-**Test.** `tests/bugs/durability/read_reply_becomes_lost.py`.
+**Test.** `tests/bugs/storage/read_reply_becomes_lost.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** They are in the object store ([F8](F8-files-in-memory.md)), so the letter names them and carries none.
 
-**Tests.** `tests/bugs/durability/long_history_silences_nodes.py`.
+**Tests.** `tests/bugs/storage/long_history_silences_nodes.py`.
 
 **Cost.** As F8.
 

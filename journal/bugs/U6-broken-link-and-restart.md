@@ -8,7 +8,7 @@
 
 **Fix.** That of [A3](A3-four-of-five.md). All three are stranded, and the one that reaches both others convenes and then leads.
 
-**Tests.** `durability/broken_link_and_restart_stop_cluster.py`, and `no_broken_link_stops_a_recovery` in the coordinator.
+**Tests.** `partitions/broken_link_and_restart_stop_cluster.py`, and `no_broken_link_stops_a_recovery` in the coordinator.
 
 **Cost.** The cluster waits out one election and the failure timeout first, about 3 s (not measured).
 
@@ -17,7 +17,7 @@ finds the third dead, and proposes a council of the two that are left. That cann
 admit nobody. The same came of a link that broke while the third was down. We cannot show that this was that run's cause, but it gives the same silence, every time.
 
 One of two voters that has been without a leader for the failure timeout now also sends the council's messages through whichever node it has lately heard (`coordinator/src/relay.rs`). So the two elect a leader, who seats the third.
-The tests are `durability/broken_link_stops_two_voters.py` and, in the coordinator, `a_third_node_that_returns_joins_two_voters…` and `three_nodes_settle_after_any_faults…`. There is a new message, and no cost while there is a leader.
+The tests are `partitions/broken_link_stops_two_voters.py` and, in the coordinator, `a_third_node_that_returns_joins_two_voters…` and `three_nodes_settle_after_any_faults…`. There is a new message, and no cost while there is a leader.
 
 **Not taken.** To propose only councils whose voters the leader can reach would not help where the link breaks later.
 

@@ -12,13 +12,13 @@ the time at which it began to wait, so the image's age counted as waiting. A fre
 **Fix.** Those waits go by a `WakingClock` (`_worker/patience.py`), which counts at most half a second between two looks. And no turn is overdue
 while turns are held back for an image.
 
-**Test.** `tests/bugs/checkpoints/old_image_uses_up_patience.py`.
+**Test.** `tests/bugs/images/old_image_uses_up_patience.py`.
 
 **Cost.** A replay that really is stuck is given up later, if its process is also starved.
 
 **A task's futures.** The wait for a future that was never begun (`_futures.py`, ten
 seconds) went by the plain clock, so a freeze just then could let a task's re-run take its futures in another order. So did a replay that was that much slower to begin it.
-`extras/slow_replay_reorders_futures.py` showed it.
+`concurrency/slow_replay_reorders_futures.py` showed it.
 
 **A failed attempt.** With no limit on that wait, the program was right. But a replay that differs, and never asks for its second future, then gave no answer in 25 s, since its first was held back for good.
 With the limit it answers. A longer limit would only move the line.

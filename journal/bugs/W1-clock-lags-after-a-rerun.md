@@ -9,6 +9,6 @@ A [dormant task](C5-one-task-to-a-process.md) so saw a timeout of eight seconds 
 
 **Fix.** The marks do not count as unread (`Tape::is_replaying`).
 
-**Test.** `tests/bugs/calls/clock_lags_after_a_rerun.py`.
+**Test.** `tests/bugs/clocks/clock_lags_after_a_rerun.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 And a worker refuses if the kernel has counted more bytes written than the engine and the logged files account for (`client/src/worker/footprint.rs`). It also refuses once
 something was too large to record, and after `ctypes`, a signal, a datagram or shared memory (`_worker/inputs/unlogged.py`).
 
-**Tests.** `tests/bugs/calls/dormant_task_repeats_native_write.py`, and in `tests/test_dormancy.py` the reasons to keep a process and `test_a_machine_with_room_makes_no_task_dormant`.
+**Tests.** `tests/bugs/files/dormant_task_repeats_native_write.py`, and in `tests/test_dormancy.py` the reasons to keep a process and `test_a_machine_with_room_makes_no_task_dormant`.
 The thresholds have a unit test only: no real machine was filled.
 
 **Cost.** A deep program takes up to 2,048 more processes on a node, some 11 GB if there is room (*estimated*). More tasks refuse, and a chain of thousands of those exhausts a machine.
@@ -30,7 +30,7 @@ The tests are `dormant_task_repeats_call_after_native_read.py`, and three in `te
 ## What native code changes without writing
 
 On a machine that was full, or with `UPWELL_BLOCKED_TASKS`, an extension's `mkdir` or `send` was made again with no fault. Stubs now count the calls of libc that make, move or remove a name, open a file
-for writing, send a message or signal another process (`python/src/noise`). A worker that has made one refuses. The test is `tests/bugs/calls/dormant_task_repeats_native_mkdir.py`, which tries only `mkdir`.
+for writing, send a message or signal another process (`python/src/noise`). A worker that has made one refuses. The test is `tests/bugs/files/dormant_task_repeats_native_mkdir.py`, which tries only `mkdir`.
 
 ## Any other system call
 
@@ -40,7 +40,7 @@ A change by another function, such as `mknod` or `ioctl`, or by a call that pass
 It is *syscall user dispatch*, and not seccomp. So it needs no `no_new_privs`, passes to no thread or child, and is lifted before anything blocks or handles SIGSYS. Only a worker that starts beside 128 others
 of its template has it, or any with `UPWELL_BLOCKED_TASKS`. The rest are never made dormant.
 
-The test is `tests/bugs/calls/dormant_task_repeats_unwatched_change.py`. To look for harm, 439 tests of tasks, crashes, images, signals, PyTorch and the standard library were run once with the filter in every worker, and all passed.
+The test is `tests/bugs/replay/dormant_task_repeats_unwatched_change.py`. To look for harm, 439 tests of tasks, crashes, images, signals, PyTorch and the standard library were run once with the filter in every worker, and all passed.
 
 The engine must not block SIGSYS itself. Its claims on files did for a while, and no task that had written a file was then made dormant, as `tests/test_dormancy.py` showed.
 
@@ -49,6 +49,6 @@ It costs a signal for each system call of such a task, which was not measured. A
 ## No dormancy without the net
 
 The filter became [the net](../the-net.md), which every worker has, and the kernel's counts and the stubs for `send` went. Before Linux 5.11, in a sandbox that refuses it, and anywhere but on x86-64 with glibc, a rarer call had still been made again.
-There no task is now made dormant, and `upwell status` says so. The test is `tests/bugs/calls/dormant_task_repeats_change_with_no_filter.py`.
+There no task is now made dormant, and `upwell status` says so. The test is `tests/bugs/replay/dormant_task_repeats_change_with_no_filter.py`.
 
 **Cost.** On such a machine a deep enough program runs out of memory, where it used to finish.

@@ -8,6 +8,6 @@
 
 **Fix.** No image is restored on such a machine: others are tried, and then its history is replayed. A pickle's `sys.path`, working directory and modules' files are moved to the folder that this machine uses.
 
-**Test.** `tests/bugs/extras/image_imports_from_a_taken_name.py`.
+**Test.** `tests/bugs/environments/image_imports_from_a_taken_name.py`.
 
 **Cost.** An actor that has outgrown its fallback waits, with a warning that names the folder, if every machine has that name taken.

@@ -22,7 +22,7 @@ struct Options {
     threads: Option<usize>,
     // Each of the flags below gains faults or modes that the usual run seldom or never has; what they find for their
     // time was not measured. They are off because a run can have only one. Turn one on after a change to what it
-    // strikes. See, in their order, journal/broken-links.md, journal/bugs.md, journal/panics.md, journal/two-marks.md,
+    // strikes. See, in their order, journal/broken-links.md, journal/bugs/early.md, journal/panics.md, journal/two-marks.md,
     // journal/running-ahead.md, journal/workers-run-ahead.md,
     // journal/bugs/S6-machine-never-returns.md, journal/state-with-outputs.md,
     // journal/node-appends.md, journal/sick-machines.md and journal/full-disks.md.

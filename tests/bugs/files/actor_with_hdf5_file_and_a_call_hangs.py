@@ -4,7 +4,7 @@ replies. Right: it does."""
 
 import h5py
 from harness import *
-from _tools import differs, outcome
+from tools.pauses import differs, outcome
 
 
 @ray.remote(num_cpus=0)

@@ -4,7 +4,7 @@ second's file is read. The replay, in a fresh worker, is given that content for 
 robot has its own mass."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 cache = {}

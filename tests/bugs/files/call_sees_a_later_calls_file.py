@@ -5,7 +5,7 @@ call's replay found that file. Right: it does not."""
 import asyncio
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

@@ -2,7 +2,7 @@
 """A worker dies while `write_dataset` writes to a URI. The next attempt raises, since the folder is not empty."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 PARTS = 500
 

@@ -4,7 +4,7 @@
 were written are there twice, or a torn file makes all unreadable. Or it raises, since the folder is not empty."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 PARTS = 500
 

@@ -6,7 +6,7 @@ import contextlib
 import ctypes
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

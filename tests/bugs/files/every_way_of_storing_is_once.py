@@ -8,8 +8,8 @@ import functools
 import mmap
 
 from harness import *
-from _maps import *
-from _tools import *
+from tools.large_maps import *
+from tools.pauses import *
 
 FAR = 100_000
 

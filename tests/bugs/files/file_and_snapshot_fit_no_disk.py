@@ -6,7 +6,7 @@ changed, and the worker dies. The replay reads the new file, and fails. Right: t
 import random
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

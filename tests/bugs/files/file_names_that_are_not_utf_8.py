@@ -3,7 +3,7 @@
 Its first look raised a panic. Right: each file has each line once, and a name that cannot be encoded does not exist."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 CALLS = 12
 

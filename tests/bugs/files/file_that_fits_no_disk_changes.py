@@ -3,7 +3,7 @@
 task's worker dies. The replay read the new file, and failed. Right: the task returns what it reported."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

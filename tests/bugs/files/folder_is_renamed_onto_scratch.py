@@ -2,7 +2,7 @@
 """A task renames a folder that C has filled onto a temporary one, where C reads it. A replay left that empty."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 import ctypes
 import gc
 

@@ -3,7 +3,7 @@
 Their replays began from the counts that the first run had left. Right: six visits each."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 def count(path, pause):

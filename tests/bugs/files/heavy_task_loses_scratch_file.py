@@ -4,7 +4,7 @@ the file. After its worker's death it goes on from that call's savepoint, and mi
 leaves none behind."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import ctypes
 

@@ -3,7 +3,7 @@
 later lines were lost, with no fault. Right: each file has all of them."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 LINES = [b"%d\n" % number for number in range(100)]
 

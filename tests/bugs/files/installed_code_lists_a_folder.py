@@ -4,7 +4,7 @@ not recorded, as it would be in a checkout, so the replay sees only what is left
 messages, and the actor has each once."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 PACKAGE = """
 import os

@@ -3,7 +3,7 @@
 has removed it. The next replay takes the file for somebody else's, and leaves it. Right: the folder ends up empty."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 def die_in_attempt(number, count):

@@ -10,7 +10,7 @@ import fcntl
 import random
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 KILLS = 3
 

@@ -4,7 +4,7 @@ one cell, and the node dies. The replay reads the new one, and its samples miss 
 total is that of the table it was given."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

@@ -5,7 +5,7 @@ taken, and a task whose worker died added them again. Right: each is there once.
 import ctypes
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

@@ -6,7 +6,7 @@ import ctypes
 
 from harness import *
 from harness import _kill_all
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

@@ -3,7 +3,7 @@
 its worker is killed before that outcome is saved. The recovery is refused its own lock, for ever. Right: it goes on."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

@@ -3,7 +3,7 @@
 looks for the file and it or a command removes it. After its worker's death it missed the file. Right: it has it."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import ctypes
 

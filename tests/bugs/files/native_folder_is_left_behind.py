@@ -3,7 +3,7 @@
 the files of those before. Right: each has its own."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 import ctypes
 import gc
 

@@ -3,7 +3,7 @@
 Their replays read it anew. Right: each has what it first read."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import ctypes
 import mmap

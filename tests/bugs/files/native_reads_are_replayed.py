@@ -4,7 +4,7 @@ changed, and the task's worker dies before any savepoint can be had. The replay 
 the task returns what it reported."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import h5py
 

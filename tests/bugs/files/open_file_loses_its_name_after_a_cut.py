@@ -5,7 +5,7 @@ the next cut. The last one named a file that was no longer there, so the task be
 import ctypes
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 def move(library, path):

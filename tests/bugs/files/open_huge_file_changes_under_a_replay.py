@@ -3,7 +3,7 @@
 node dies. The replay reads the new file. Right: the task returns what it reported."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

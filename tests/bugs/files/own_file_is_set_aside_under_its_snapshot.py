@@ -3,7 +3,7 @@
 what that replay did. The restore took the empty file for a later version. Right: the actor has what it wrote."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote(checkpoint="pickle_every_call")

@@ -3,7 +3,7 @@
 dies. The replay counts the rows that are there by now, adds its own again, and brings the part back."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

@@ -4,7 +4,7 @@ bytes in its own memory, outside the object store. Right: the nodes grow by far 
 files are of 1.1 MB."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import harness
 

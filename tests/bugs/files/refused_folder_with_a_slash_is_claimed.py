@@ -3,7 +3,7 @@
 refusal is saved, and the recovered task takes the folder for its own. Right: FileExistsError, as with no death."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

@@ -4,7 +4,7 @@ the driver holds it. The replay removes the driver's lock, so both are inside at
 count."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

@@ -3,7 +3,7 @@
 The replay was given the old table, and wrote that. Right: both rows are there."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 POLARS = """
 import ctypes, os

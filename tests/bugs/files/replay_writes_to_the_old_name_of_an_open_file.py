@@ -3,7 +3,7 @@
 a new file under the old name, and the rest goes there, with no warning. Right: the renamed file has every line."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 LINES = 3
 

@@ -3,7 +3,7 @@
 and the task's worker dies. The restore put the file back. Right: it stays gone."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import ctypes
 

@@ -3,7 +3,7 @@
 had. Right: only the other is."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

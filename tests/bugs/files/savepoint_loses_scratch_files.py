@@ -3,7 +3,7 @@
 go on from savepoints, and find the files gone, or with later contents. Right: each reads what it had written."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import ctypes
 

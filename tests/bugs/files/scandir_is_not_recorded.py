@@ -4,7 +4,7 @@ dies. The replay lists afresh, and its calls take effect again. Right: the actor
 with or without the new one."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

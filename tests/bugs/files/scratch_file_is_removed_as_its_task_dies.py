@@ -3,7 +3,7 @@
 looks for the file, and the worker dies as that is removed. It then misses the file. Right: it has it."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import ctypes
 

@@ -4,7 +4,7 @@ call has done so. The checkpoint names that file, so the actor can never be rest
 and the actor goes on."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

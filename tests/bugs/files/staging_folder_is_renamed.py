@@ -3,7 +3,7 @@
 after that, or in the very act. The restored task missed the folder. Right: it returns, and the folder is published."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import ctypes
 

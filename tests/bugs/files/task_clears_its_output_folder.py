@@ -3,7 +3,7 @@
 but does not run the children again, so their files are gone for good. Right: all 20 files are there."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

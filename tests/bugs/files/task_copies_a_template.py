@@ -3,7 +3,7 @@
 trained one. Right: the file has had all 10 rounds."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

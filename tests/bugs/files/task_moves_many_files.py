@@ -3,7 +3,7 @@
 the re-run raises FileNotFoundError. Right: it returns the sum of all 400."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

@@ -3,7 +3,7 @@
 Nothing was logged, so the re-run loads what it had saved. No warning. Right: 1 round, as an actor's call would give."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

@@ -3,7 +3,7 @@
 replay saves the new model over the trained one. No warning. Right: the file has had all 6 rounds."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import torch
 

@@ -3,7 +3,7 @@
 again, finds no folder, and the task fails. Right: it finishes, and the file is where the child put it."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

@@ -3,7 +3,7 @@
 size is not recorded, so the replay begins from round 6's weights. Right: 10 rounds, as with a file of under 1 MB."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

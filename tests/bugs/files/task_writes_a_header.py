@@ -3,7 +3,7 @@
 rows of the children that had finished are gone. Right: every row is there, at least once."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

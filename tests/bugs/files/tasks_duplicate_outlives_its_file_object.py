@@ -6,7 +6,7 @@ import ctypes
 import io
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 CLOSERS = {
     "python": lambda it: os.close(it),

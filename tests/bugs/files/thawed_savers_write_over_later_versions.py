@@ -4,7 +4,7 @@ finished elsewhere. It thaws, and goes on writing. Right: each file stays as the
 
 from harness import *
 from harness import _pids
-from _tools import *
+from tools.pauses import *
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 

@@ -4,7 +4,7 @@ copy, which never becomes equal to the real file, so the rest of its half is los
 file."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

@@ -2,7 +2,7 @@
 """A task calls a method of an unbuffered file that it does not keep. With no fault, that raised `EBADF`."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

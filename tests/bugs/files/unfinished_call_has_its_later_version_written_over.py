@@ -5,7 +5,7 @@ and is killed. The replay makes a native write again, in the new version. Right:
 import ctypes
 
 from harness import *
-from _tools import Pause
+from tools.pauses import Pause
 
 
 @ray.remote

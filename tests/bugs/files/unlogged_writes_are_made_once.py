@@ -3,7 +3,7 @@
 one. No tape has those writes, so they were made again. Right: each row is there once."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 ROWS = 3
 

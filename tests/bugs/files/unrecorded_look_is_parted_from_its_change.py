@@ -3,7 +3,7 @@
 snapshot between the look and the change, and raised `FileExistsError`. Right: three calls answer 1 to 3."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 
 @ray.remote

@@ -3,7 +3,7 @@
 ignores the pruning, and removes the best checkpoint too. No warning. Right: that file is still there."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

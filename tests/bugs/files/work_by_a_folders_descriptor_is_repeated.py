@@ -3,7 +3,7 @@
 the files as they were by then, and appended its line again."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

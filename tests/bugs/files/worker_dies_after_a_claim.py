@@ -4,7 +4,7 @@ The re-run finds its own lock and skips that scene, so nobody renders it. Right:
 node dies."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

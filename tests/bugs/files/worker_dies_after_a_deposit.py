@@ -3,7 +3,7 @@
 The re-run reads its own write. Right: three deposits of 10 make 30, as when the whole node dies."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

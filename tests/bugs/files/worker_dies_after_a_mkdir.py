@@ -4,7 +4,7 @@ before it answers. The re-run raises FileExistsError. Right: it answers, and the
 the whole node dies."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 import uuid
 

@@ -4,7 +4,7 @@ only what is left, so the files that were moved are never counted. Right: all 10
 dies."""
 
 from harness import *
-from _tools import *
+from tools.pauses import *
 
 pause = Pause(DIR)
 

@@ -3,7 +3,7 @@
 driver pins to the newcomer failed for good after a second, since that node "is not alive". Right: it waits, and runs
 after the healing."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 SUBMITTER = """
 import sys, upwell as ray

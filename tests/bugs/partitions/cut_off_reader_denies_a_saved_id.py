@@ -7,7 +7,7 @@ never had the node that it names". That is false and sounds final, so a reader w
 nodes wait, and are read after the healing. Right: the reader waits and gets the value, or gets an error that says that
 it is cut off. Under the control the node joins first."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 READER = """
 import sys, upwell as ray

@@ -2,7 +2,7 @@
 """Three machines join a cluster of three, and the two old ones that the driver is not at are drained. Then its own node
 dies. It never found the new nodes, and its calls hung. It should go on."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 @ray.remote

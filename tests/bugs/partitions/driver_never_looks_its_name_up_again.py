@@ -2,7 +2,7 @@
 """A driver knows its cluster by a DNS name. All nodes come back at other addresses under that name, as pods do. It
 dialled the old addresses for ever. It should read its saved value."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 def main():

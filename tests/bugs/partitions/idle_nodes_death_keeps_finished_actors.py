@@ -3,7 +3,7 @@
 """Three idle nodes of nine, which hold only each other's shards, die together. A later script's actors, which have each
 other's handles, then keep their cores after it has ended. Its second run should get them."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 SCRIPT = """
 import sys, upwell as ray

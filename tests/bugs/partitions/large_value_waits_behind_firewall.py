@@ -3,7 +3,7 @@
 """One link stops taking new connections, and keeps those that it has. A task at one end waits for ever for a saved
 value of 80 kB at the other. The value should come by another way."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 @ray.remote

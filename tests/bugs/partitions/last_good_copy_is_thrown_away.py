@@ -9,7 +9,7 @@ Seen: with no operator's word the shard is lost for good, and a value that was s
 `ObjectLostError`. Right: the value is read, as it is under the control, where the good disk is that of another of the
 three. It also happens when all three are silent, or all crash, whenever their verdicts fall into two views."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 WRITER = "import sys, upwell as ray; ray.init(address=sys.argv[1]); value = ray.put(42); print(value.hex())"
 

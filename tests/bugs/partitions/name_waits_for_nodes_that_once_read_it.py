@@ -3,7 +3,7 @@
 """Among 18 nodes, one that once looked up an actor's name dies with both its backups. The driver then cannot kill that
 actor and make another of its name. It should go on."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 @ray.remote(num_cpus=0, resources={"m1": 1})

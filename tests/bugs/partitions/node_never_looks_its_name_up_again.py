@@ -2,7 +2,7 @@
 """A node is told to join a DNS name, which leads to a dead address at that moment. It knocks there for ever. It should
 join once the name leads to the cluster."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 def main():

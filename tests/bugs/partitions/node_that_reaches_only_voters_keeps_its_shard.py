@@ -5,7 +5,7 @@ answers nor moves. It should answer within seconds."""
 
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 @ray.remote

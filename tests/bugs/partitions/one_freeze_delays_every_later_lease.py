@@ -3,7 +3,7 @@
 """Every node is frozen for 25 s, as for a live backup, and later for 1.3 s. After each thaw a task that writes a file
 waited 25 s. It should take a second or two."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 @ray.remote

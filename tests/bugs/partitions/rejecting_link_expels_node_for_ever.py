@@ -3,7 +3,7 @@
 """A firewall between the leader and one node answers with resets. That node is declared dead every second or two, so a
 task of 3 s that only it can run never ends. It should, as it does if the link drops its packets."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 @ray.remote

@@ -3,7 +3,7 @@
 """Three idle nodes that hold only each other's shards are dead, and a later script's node restarts. That script's
 actors keep their cores after it has ended. Its next run should get them."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 SCRIPT = """
 import sys, upwell as ray

@@ -2,7 +2,7 @@
 """Three of five voters die together, so nobody can declare them dead. `upwell status` called all seven nodes ready. It
 should not call the dead so."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 def main():

@@ -5,7 +5,7 @@ to the first waits for as long as that lasts. It should end, since it may run an
 
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 def main():

@@ -3,7 +3,7 @@
 """A node joins from behind a firewall that lets no connection in, and becomes a backup. A `put` of 80 kB on a healthy
 node then takes a minute. It should take seconds at most."""
 
-from _tools import *
+from tools.routed_hosts import *
 
 
 def main():

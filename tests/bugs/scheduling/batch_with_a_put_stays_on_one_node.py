@@ -5,7 +5,7 @@ spread. The control has no batch."""
 import contextlib
 from collections import Counter
 
-from _tools import *
+from tools.node_costs import *
 
 
 @ray.remote

@@ -4,7 +4,7 @@
 """Three nodes outlive 300 spot nodes. A call then cost them several times as much processor time, for good. Right: at
 most twice as much. The control has the same ten spot nodes come and go 30 times."""
 
-from _tools import *
+from tools.node_costs import *
 
 
 @ray.remote

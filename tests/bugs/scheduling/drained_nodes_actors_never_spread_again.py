@@ -2,7 +2,7 @@
 """Three nodes of six are drained, and three others join. All twelve actors stayed on the three old ones, where they
 left tasks no core. Right: some move to the new nodes, and each call takes effect once."""
 
-from _tools import *
+from tools.node_costs import *
 
 
 @ray.remote(num_cpus=0.5)

@@ -4,7 +4,7 @@ stood idle. Right: no node runs more than half of them. The control gets the wei
 
 from collections import Counter
 
-from _tools import *
+from tools.node_costs import *
 
 TASKS = 320
 

@@ -2,7 +2,7 @@
 """A node dies while the only empty one has a tenth of its processor time. The lost actor was sent there. Right: it
 shares a sound node with another actor."""
 
-from _tools import *
+from tools.node_costs import *
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 

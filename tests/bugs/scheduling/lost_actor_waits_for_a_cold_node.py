@@ -2,7 +2,7 @@
 """A node dies just after another has joined, whose Python takes 12 s to start. The lost actor was sent there, though
 four other nodes each had a core free. Right: it goes to one of those. The control lets the new node start first."""
 
-from _tools import *
+from tools.node_costs import *
 
 from upwell.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 

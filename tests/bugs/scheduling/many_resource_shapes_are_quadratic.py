@@ -2,7 +2,7 @@
 """6,000 queued tasks each ask for another amount of `memory`. The nodes' processor time grew with the square of their
 number. Right: they cost at most three times as much as tasks that all ask for the same, as the control's do."""
 
-from _tools import *
+from tools.node_costs import *
 
 TASKS = 6000
 

@@ -7,7 +7,7 @@ them. The control has all twelve nodes from the start."""
 
 from collections import Counter
 
-from _tools import *
+from tools.node_costs import *
 
 TASKS, TASK_S, CORES = 1500, 0.2, 24
 

@@ -3,7 +3,7 @@
 """A machine comes to have a tenth of its processor time, and others have room. Its actors stayed there for good.
 Right: they move, and each call takes effect once."""
 
-from _tools import *
+from tools.node_costs import *
 
 
 @ray.remote(num_cpus=1)

@@ -4,7 +4,7 @@ replay --save failure.bin` overwrites that file. It should be left as it was."""
 
 import re
 
-from _tools import *
+from tools.strangers import *
 
 
 @ray.remote

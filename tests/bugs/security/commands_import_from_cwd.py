@@ -3,7 +3,7 @@
 typed. So does a script elsewhere that only calls `init()`. Neither `python /elsewhere/script.py` nor an installed
 command should import from there."""
 
-from _tools import *
+from tools.strangers import *
 
 PLANTED = "import os\nopen(os.environ['UPWELL_HOME'] + '.ran', 'a').write(f'{os.getuid()}\\n')\n"
 

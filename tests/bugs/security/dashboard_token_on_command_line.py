@@ -4,7 +4,7 @@ the cluster's output and tracebacks. Nothing on a command line should open the d
 
 import re
 
-from _tools import *
+from tools.strangers import *
 
 
 def spy(port):

@@ -2,7 +2,7 @@
 """A stranger with no token asks a node's `--http` port for /healthz in a loop. Real probes are then hung up on, and
 six such in a row have Kubernetes kill a healthy node. Nearly every probe should get its 200."""
 
-from _tools import *
+from tools.strangers import *
 
 PORT, PROBES = 8080, 50
 REQUEST = b"GET /healthz HTTP/1.1\r\n\r\n"

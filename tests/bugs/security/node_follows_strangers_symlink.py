@@ -3,7 +3,7 @@
 files. The node overwrites that file, and keeps its data in a folder that the other user owns. It should refuse the
 folder."""
 
-from _tools import *
+from tools.strangers import *
 
 
 def plant(folder, victim):

@@ -3,7 +3,7 @@
 a cluster there, or plants the file that `--key-file` is to create. Their key then opens the cluster. The node should
 refuse, as `up` does."""
 
-from _tools import *
+from tools.strangers import *
 
 THEIRS = "ab" * 32
 

@@ -3,7 +3,7 @@
 `${PYTHONPATH}:lib` in its `env_vars`. Its workers take that for the node's directory, and run a `sitecustomize.py` that
 another user has left there. They should look in the `working_dir` alone."""
 
-from _tools import *
+from tools.strangers import *
 
 
 @ray.remote

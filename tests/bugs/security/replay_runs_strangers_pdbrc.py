@@ -4,7 +4,7 @@ should not."""
 
 import re
 
-from _tools import *
+from tools.strangers import *
 
 
 @ray.remote

@@ -4,7 +4,7 @@ command, typed there again, runs that. It should run the one that failed."""
 
 import re
 
-from _tools import *
+from tools.strangers import *
 
 
 @ray.remote

@@ -2,7 +2,7 @@
 """Another user makes `upwell-packages-UID` in the temporary folder, with the victim's UID. From then on every task
 of the victim that has a `working_dir` fails on that machine. It should run."""
 
-from _tools import *
+from tools.strangers import *
 
 
 @ray.remote

@@ -2,7 +2,7 @@
 """`UPWELL_HOME` is a project's folder, with its own `packages` and `failures`. Another user takes the usual names in
 /tmp, so Upwell keeps its files in those two, and sweeps away all that is old there. The user's own should stay."""
 
-from _tools import *
+from tools.strangers import *
 
 
 def main():

@@ -2,7 +2,7 @@
 """Another user makes the folder in /dev/shm where a node would keep its watermarks. The node keeps none, so after a
 kill the cluster waits as after a power cut. It should keep them in a folder of its own, and find them again."""
 
-from _tools import *
+from tools.strangers import *
 
 SHM = Path("/dev/shm")
 

@@ -3,7 +3,7 @@
 links for the next IDs, with which those tasks raise ValueError. All ten should return, and the other user should
 learn no path."""
 
-from _tools import *
+from tools.strangers import *
 
 
 def forge():

@@ -4,7 +4,7 @@ says nothing of why. It should get in within seconds."""
 
 import resource
 
-from _tools import *
+from tools.strangers import *
 
 PORT = 7733
 

@@ -3,7 +3,7 @@
 its working files there, so that user can read its settings, or replace its pickles. They should find nothing. Needs
 Ray's libraries."""
 
-from _tools import *
+from tools.strangers import *
 
 SEARCH = """
     import sys

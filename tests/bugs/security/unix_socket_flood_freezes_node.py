@@ -3,7 +3,7 @@
 them away, so its tasks stop. They should go on at about their usual pace, and it should not be the loop that
 turns strangers away."""
 
-from _tools import *
+from tools.strangers import *
 
 SECONDS = 10
 

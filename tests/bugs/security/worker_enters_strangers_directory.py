@@ -2,7 +2,7 @@
 """A driver works in /tmp/run. Another machine has no such folder, until another user makes one there. Tasks on that
 machine then work in it, and so load that user's `model.pkl`. They should stay out of it."""
 
-from _tools import *
+from tools.strangers import *
 
 
 @ray.remote

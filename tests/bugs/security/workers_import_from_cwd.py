@@ -3,7 +3,7 @@
 worker takes another user's /tmp/fastjson.py for it. The task should fall back, as the same function does in the
 driver."""
 
-from _tools import *
+from tools.strangers import *
 
 PROGRAM = """
     import sys

@@ -1,0 +1,37 @@
+# Bug C1: open.
+# Symptom: "got 0, expected 1"
+"""NumPy is upgraded on every machine, and the only one that has some large declared results dies. A task that needs
+them waits for a node with the old NumPy. It should run."""
+
+from tools import own_disks
+from tools.own_disks import *
+
+UPGRADE = """
+    import numpy
+    numpy.__version__, numpy.ones = "99.0", numpy.zeros
+"""
+
+
+@ray.remote(deterministic=True)
+def table(number):
+    return np.ones(100_000) * number
+
+
+def main():
+    (site := WORK / "site").mkdir()
+    script(site / "sitecustomize.py", "")
+    os.environ["PYTHONPATH"] += os.pathsep + str(site)
+    start_machines()
+    get([on(number, table).remote(0) for number in NUMBERS])  # No template is upgraded as it starts.
+    tables = [on(2, table).remote(number) for number in range(40)]  # One that takes over 250 ms is copied anyway.
+    ray.wait(tables, num_returns=len(tables), fetch_local=False)
+    script(site / "sitecustomize.py", UPGRADE)
+    for node in own_disks._nodes.values():  # Their workers have the old NumPy.
+        templates = psutil.Process(node.pid).children()
+        harness._kill_all([worker for template in templates for worker in template.children()])
+    kill_machine(2)
+    ready, _ = ray.wait([ray.remote(lambda *_: None).remote(*tables)], timeout=20)
+    return differs(len(ready), 1)
+
+
+run(main)

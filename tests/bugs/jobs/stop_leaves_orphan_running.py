@@ -1,0 +1,29 @@
+# Bug O7: fixed.
+"""A submitted script starts a command with `&`, so that the shell which started it has gone. `upwell stop JOB` leaves
+it running. It should end."""
+
+from tools.commands import *
+
+JOB = """
+    import subprocess, sys, time
+
+    subprocess.Popen("sleep 601 " + sys.argv[1], shell=True)
+    time.sleep(600)
+"""
+
+
+def is_running():
+    return any(process.info["cmdline"] == ["sleep", "601"] for process in psutil.process_iter(["cmdline"]))
+
+
+def main():
+    up()
+    _, job, _ = command("submit", "--dir", DIR, script("job.py", JOB), ";" if CONTROL else "&")
+    assert until(is_running)
+    status, _, _ = command("stop", job.strip(), "--dir", DIR)
+    has_ended = until(lambda: not is_running(), 10)
+    print(f"stop gave status {status}, and the command has ended: {has_ended}")
+    return status != 0 or not has_ended
+
+
+run(main)

@@ -1,0 +1,32 @@
+# Bug K7: fixed.
+"""An actor has a GPU, and so has pickles. It has a socket too, so those need its `__getstate__`, which drops its
+unsaved edits. The edits should stay. The GPU here is only counted."""
+
+import socket
+
+from harness import *
+from tools.checkpoints import *
+
+
+@ray.remote(num_gpus=0 if CONTROL else 1)
+class Editor:
+    def __init__(self):
+        self.link, self.edits = socket.socket(), {"title": "draft"}
+
+    def __getstate__(self):
+        self.edits.clear()
+        return {"edits": {}}
+
+    def __setstate__(self, state):
+        vars(self).update(state, link=socket.socket())
+
+    def read(self):
+        return self.edits
+
+
+def main():
+    start(1, 2, "--gpus", 1)
+    return differs(answer(Editor.remote().read.remote()), {"title": "draft"})
+
+
+run(main)

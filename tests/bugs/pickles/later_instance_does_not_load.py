@@ -1,0 +1,53 @@
+# Bug K3: fixed.
+"""A library's record loads only once it has been filled in. Only the first one is ever tried, so a later checkpoint
+cannot be loaded, and the actor dies for good. It should come back with its records."""
+
+from harness import *
+from tools.checkpoints import *
+
+module(
+    "records",
+    """
+    class Record:
+        def __new__(cls, amount=None):
+            return super().__new__(cls)
+
+        def __init__(self, amount=None):
+            self.amount = amount
+
+        def __reduce__(self):
+            return parse, (str(self.amount),)
+
+
+    def parse(text):
+        return Record(int(text))
+""",
+)
+import records
+
+
+@ray.remote
+class Ledger:
+    def __init__(self):
+        self.records = [records.Record(5)]
+
+    def open_record(self):
+        self.records.append(records.Record())
+
+    def amounts(self):
+        return [record.amount for record in self.records]
+
+    def work(self):
+        return sum(range(3_000_000))
+
+
+def main():
+    start()
+    ledger = Ledger.remote()
+    ledger.open_record.remote()
+    keep_busy(ledger)
+    lose("Ledger")
+    return differs(answer(ledger.amounts.remote()), [5, None])
+
+
+run(main)

@@ -1,0 +1,32 @@
+# Bug G14: open.
+# Symptom: ", expected "
+"""An actor with a GPU keeps a generator, and its worker dies. Its calls are run again, and a GPU adds in another order
+each time, for which an unrecorded clock stands in here. It should have the sum that it acknowledged."""
+
+from tools import unseen
+from tools.placement import *
+
+
+@ray.remote(num_gpus=1)
+class Sums:
+    def __init__(self):
+        self.total, self.sizes = 0, (8 for _ in range(100))
+
+    def step(self):
+        self.total += int.from_bytes(unseen.noise(next(self.sizes)), "little")
+
+    def read(self):
+        return self.total
+
+
+def main():
+    ray.init(num_cpus=2, num_gpus=1)
+    sums = Sums.remote()
+    for _ in range(3):
+        get(sums.step.remote())
+    before = get(sums.read.remote())
+    ray.kill(sums, no_restart=False)
+    return differs(answer(sums.read.remote()), before)
+
+
+run(main)

@@ -1,0 +1,34 @@
+# Bug R540: fixed.
+"""A threaded actor keeps a child that no cut can hold, so it had none. Its replies hold a token that differs in
+its replay, and it is dead for good. It should go on with what it had shown."""
+
+import threading
+
+from tools import unseen
+from tools.tallies import *
+
+
+@ray.remote(max_concurrency=2)
+class Pair:
+    def __init__(self):
+        self.barrier, self.seen = threading.Barrier(2), []
+        self.child = subprocess.Popen("exec sleep 100 5< /proc/thread-self/stat", shell=True, stdout=subprocess.PIPE)
+
+    def meet(self):
+        self.barrier.wait()
+        self.seen.append(token := unseen.noise(8))
+        return token
+
+    def read(self):
+        return sorted(self.seen)
+
+
+def main():
+    start()
+    pair = Pair.remote()
+    shown = sorted(get([pair.meet.remote(), pair.meet.remote()]))
+    kill(node_of("actors", "Pair"))
+    return differs(answer(pair.read.remote()), shown)
+
+
+run(main)

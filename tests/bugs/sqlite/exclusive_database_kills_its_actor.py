@@ -1,0 +1,41 @@
+# Bug F480: fixed.
+"""An actor's SQLite connection is in exclusive locking mode. C draws a key inside a transaction, and the node dies just
+after that commits. The actor died. Right: it lives, and the table has the keys that it returned."""
+
+from tools.shared_folder import *
+import sqlite3
+
+
+@ray.remote
+class Table:
+    def __init__(self, path):
+        self.database = sqlite3.connect(path)
+        self.database.execute("pragma locking_mode = exclusive")
+
+    def add(self):
+        with self.database:
+            row = self.database.execute("insert into keys values (0)").lastrowid
+            ctypes.CDLL(None).getentropy(key := ctypes.create_string_buffer(4), 4)
+            self.database.execute("update keys set key = ? where rowid = ?", [key.raw.hex(), row])
+        time.sleep(0.5)
+        return key.raw.hex()
+
+    def keys(self):
+        return [key for (key,) in self.database.execute("select * from keys")]
+
+
+def main():
+    _, doomed, _ = cluster()
+    sqlite3.connect(path := f"{SHARED}/keys").execute("create table keys (key text)")
+    table = on(doomed, Table).remote(path)
+    keys = [get(table.add.remote())]
+    processes, added, journal = processes_of(doomed), table.add.remote(), os.open(path + "-journal", os.O_RDONLY)
+    if not CONTROL:
+        for is_hot in True, False:
+            until(lambda: any(os.pread(journal, 28, 0)) == is_hot or ray.wait([added], timeout=0)[0], step=0)
+    send(processes[::-1], signal.SIGKILL)
+    keys += [answer(added), answer(table.add.remote())]
+    return differs(answer(table.keys.remote()), keys)
+
+
+run(main)

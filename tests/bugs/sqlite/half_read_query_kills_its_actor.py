@@ -1,0 +1,43 @@
+# Bug F480: fixed.
+"""An actor has read part of a long query. C draws a key inside a transaction, and the node dies as that commits. The
+actor died. Right: it lives and reads on, and the table has the keys that it returned."""
+
+from tools.shared_folder import *
+import sqlite3
+
+
+@ray.remote
+class Table:
+    def __init__(self, path):
+        self.database = sqlite3.connect(path)
+        self.database.executescript("create table notes (note)" + "; insert into notes values (zeroblob(400000))" * 9)
+        self.notes = self.database.execute("select rowid, note from notes")
+        next(self.notes)
+
+    def read_on(self):
+        return [row for row, _ in self.notes]
+
+    def add(self):
+        with self.database:
+            row = self.database.execute("insert into keys values (0)").lastrowid
+            ctypes.CDLL(None).getentropy(key := ctypes.create_string_buffer(4), 4)
+            self.database.execute("update keys set key = ? where rowid = ?", [key.raw.hex(), row])
+        time.sleep(0.5)
+        return key.raw.hex()
+
+
+def main():
+    _, doomed, _ = cluster()
+    (database := sqlite3.connect(path := f"{SHARED}/keys")).execute("create table keys (key text)")
+    table = on(doomed, Table).remote(path)
+    keys = [get(table.add.remote())]
+    processes, added, journal = processes_of(doomed), table.add.remote(), Path(path + "-journal")
+    if not CONTROL:
+        until(journal.exists, step=0), until(lambda: not journal.exists(), step=0)
+    send(processes[::-1], signal.SIGKILL)
+    keys += [answer(added), answer(table.add.remote())]
+    found = [key for (key,) in database.execute("select * from keys")]
+    return differs([found, answer(table.read_on.remote())], [keys, list(range(2, 10))])
+
+
+run(main)
