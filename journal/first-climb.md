@@ -5,7 +5,7 @@ and made images the default checkpoint. Declared code then had two fast paths th
 So figures of its speed have been taken out, though the plots still have them. Where it is only the load under which something else is shown, the load would now be heavier for the nodes.
 
 **Every figure here is measured**, one run each, on virtual machines whose traffic goes through tunnels on their own cores. Their
-processors may differ twofold. Each node had one core and `disk` durability. [benchmarks/climb](../benchmarks/climb/README.md) repeats
+processors may differ twofold. Each node had one core and `disk` durability. `benchmarks.climb`, which is now part of [benchmarks/full_size](../benchmarks/full_size/README.md), made
 the runs on any list of hosts, and `benchmarks/results/climb` has the summaries. Those of the largest size are copied from what the runs printed, since the files were lost.
 
 **In short.** 1,968 nodes joined and ran tasks, and the main job ran right

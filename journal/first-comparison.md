@@ -18,7 +18,7 @@ Even 1% shows in a p99. No run is left out. Compare only figures that were taken
 ## On eight machines of eight cores
 
 Each had one node. Their traffic passed through a tunnel, which takes some of their cores and carries about 150 MB/s to a peer.
-[This command](../benchmarks/machines/README.md) ran on all of them:
+This command, which is now [a step of `benchmarks.full_size`](../benchmarks/full_size/README.md#the-comparison), ran on all of them:
 
 ```sh
 python -m benchmarks.machines --hosts a,b,c,d,e,f,g,h --seconds 8 --shapes

@@ -7,9 +7,8 @@ import signal
 import time
 from dataclasses import dataclass
 
-from ..climb import witness
-from ..climb.host import RACKS, Host
-from . import network
+from . import network, witness
+from .host import RACKS, Host
 
 DEAD_SHARE = 50 / 2000
 CUT_OFF_SHARE = 0.1

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Collection, Iterator
 
-from ..machines.barrier import Barrier
+from .barrier import Barrier
 
 PORT = 7692
 STREAMS = 3

@@ -19,7 +19,7 @@ def draw(steps: list[dict]) -> Figure:
     figure = Figure(figsize=(7, 5), layout="constrained")
     panels = figure.subplots(len(MODES), sharex=True)
     for panel, (mode, title) in zip(panels, MODES.items(), strict=True):
-        for step in (it for it in steps if it["step"] == mode and it["training"]):
+        for step in (it for it in steps if it["step"] == mode and it.get("training")):
             stages = zip(starts_s, step["training"]["stages"], strict=True)
             points = [point for start_s, stage in stages for point in enumerate(stage["share_each_second"], start_s)]
             panel.plot(*zip(*points, strict=True), label=f"{step['nodes']:,} nodes")

@@ -50,9 +50,8 @@ def sum_up(entries: Iterable[Entry], stages_s: Sequence[float]) -> list[dict]:
 
 def _describe(event: str, lines: list[tuple[float, int | None]]) -> dict:
     times_s, figures = zip(*lines, strict=True)
-    return {"lines": len(lines), "after_s": _range(times_s)} | (
-        {name: _range(figures)} if (name := EVENTS[event]) else {}
-    )
+    known = [figure for figure in figures if figure is not None]  # A frozen node's last line may be cut short.
+    return {"lines": len(lines), "after_s": _range(times_s)} | ({EVENTS[event]: _range(known)} if known else {})
 
 
 def _range(values: Sequence[float]) -> list[float]:

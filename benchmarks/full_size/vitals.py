@@ -15,7 +15,7 @@ from typing import Any
 
 import psutil
 
-from ..climb.host import Host
+from .host import Host
 
 PERIOD_S = 2
 PATIENCE_S = 30
@@ -39,6 +39,12 @@ def recorded(host: Host, path: Path, step: str) -> Iterator[None]:
         yield
     finally:
         has_ended.set()
+
+
+def summary(output: bytes) -> dict | None:
+    """A driver's, which is the last line of JSON that it printed."""
+    lines = [line for line in output.splitlines() if line.startswith(b"{")]
+    return json.loads(lines[-1]) if lines else None
 
 
 def _measure(host: Host) -> dict[str, Any]:

@@ -1,21 +1,23 @@
-"""Runs the main job and the shapes on separate machines. Start it on every host at once: see README.md."""
+"""Runs the main job and the shapes in each mode in turn, each time on a new cluster."""
 
 import argparse
+import concurrent.futures
 import contextlib
-import json
+import multiprocessing
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
-from ..climb.host import Host
-from ..shapes.shapes import SHAPES
+from ...shapes.shapes import SHAPES
+from .. import status, vitals
+from ..barrier import Barrier
+from ..host import Host
 from . import probes
-from .barrier import Barrier
 from .modes import MODES, Mode, WholeHost
 from .table import render
 
@@ -23,12 +25,8 @@ START_PATIENCE_S = 120
 PROGRAM_PATIENCE_S = 900
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python -m benchmarks.machines", description=__doc__)
-    add = parser.add_argument
-    add("--hosts", required=True, metavar="A,B,...", help="names or addresses; the first runs the drivers")
-    add("--me", default=socket.gethostname(), help="this host, as --hosts names it (default: its host name)")
-    add("--dir", type=Path, default=Path("/var/tmp"), help="on the disk for the nodes' data (default: %(default)s)")
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("for the step compare").add_argument
     add("--cpus", type=int, default=len(os.sched_getaffinity(0)), help="of each node (default: the host's)")
     add("--modes", nargs="+", choices=MODES, default=list(MODES), help="taken in turn (default: all)")
     add("--rounds", type=int, default=3, help="of the main job in each mode (default: 3)")
@@ -36,20 +34,28 @@ def parse_arguments() -> argparse.Namespace:
     add("--share", type=float, default=0.75, help="simulators for each core (default: 0.75)")
     add("--shapes", nargs="*", choices=SHAPES, metavar="SHAPE", help="run these, or all, once in each mode")
     add("--shape-seconds", type=float, default=1, help="for each shape (default: 1)")
-    add("--out", type=Path, metavar="FILE", help="the first host appends a line of JSON here for each run")
-    return parser.parse_args()
+
+
+def compare(args: argparse.Namespace, host: Host, barrier: Barrier) -> Iterator[dict]:
+    # It is left behind, with the node's log, if anything fails.
+    folder = Path(tempfile.mkdtemp(prefix="compare-", dir=host.dir))
+    part = Part(args, host, barrier, folder)
+    yield {"nodes": len(host.names), "runs": part.runs}
+    for seed in range(args.rounds if args.seconds else 1):
+        for mode in args.modes:
+            part.run_round(mode, seed)
+    shutil.rmtree(folder)
+    if host.index == 0:
+        print(render(part.runs))
 
 
 class Part:
     """One host's part. Every host makes the same calls in the same order."""
 
-    def __init__(self, args: argparse.Namespace, folder: Path):
-        self._args, self._folder = args, folder
-        self._names = args.hosts.split(",")
-        self._index = self._names.index(args.me)
-        addresses = [socket.gethostbyname(name) for name in self._names]
-        self._barrier = Barrier(addresses, self._index, Path(os.environ["UPWELL_KEY_FILE"]).read_bytes())
-        self._probes = probes.Probes(addresses, self._index, folder)
+    def __init__(self, args: argparse.Namespace, host: Host, barrier: Barrier, folder: Path):
+        self._args, self._barrier, self._folder = args, barrier, folder
+        self._names, self._index = host.names, host.index
+        self._probes = probes.Probes([host.ip(index) for index in range(len(host.names))], host.index, folder)
         self.runs: list[dict] = []
 
     def run_round(self, name: str, seed: int) -> None:
@@ -59,10 +65,11 @@ class Part:
                 flags = [f"--seconds={args.seconds}", f"--share={args.share}", f"--seed={seed}"]
                 job = self._drive(host, mode, "training", flags)
                 during = self._probes.between(job["start_s"], job["start_s"] + args.seconds)
-                self._note({"mode": name, "training": job, "machines": probes.summary(self._barrier.gather(during))})
+                machines = probes.summary(self._barrier.gather(during))
+                self.runs.append({"mode": name, "training": job, "machines": machines})
             if args.shapes is not None and seed == 0:
                 shapes = self._drive(host, mode, "shapes", [f"--seconds={args.shape_seconds}", *args.shapes])
-                self._note({"mode": name, "shapes": shapes})
+                self.runs.append({"mode": name, "shapes": shapes})
 
     @contextlib.contextmanager
     def _cluster(self, mode: Mode):
@@ -81,10 +88,9 @@ class Part:
 
     def _await(self, host: Host) -> None:
         """In a process of its own, since Ray's client cannot go from one cluster to the next."""
-        (hosts := self._folder / "hosts").write_text("\n".join(self._names))
-        place = [f"--hosts={hosts}", f"--me={self._args.me}", "--nodes-each=1", f"--engine={host.engine}"]
-        command = [sys.executable, "-m", "benchmarks.climb", *place, "await", f"--seconds={START_PATIENCE_S}"]
-        subprocess.run(command, check=True, stdout=sys.stderr)
+        with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+            if not pool.submit(status.await_whole, host, START_PATIENCE_S).result():
+                raise TimeoutError("the cluster never became whole")
 
     def _drive(self, host: Host, mode: Mode, program: str, flags: list[str]) -> dict:
         """Runs a benchmark on the first host, and returns its report on all."""
@@ -95,31 +101,5 @@ class Part:
                 [sys.executable, "-m", f"benchmarks.{program}", *common, *flags],
                 timeout=PROGRAM_PATIENCE_S,
             )
-            report = json.loads([line for line in output.splitlines() if line.startswith(b"{")][-1])
+            report = vitals.summary(output)
         return self._barrier.gather(report)[0]
-
-    def _note(self, run: dict) -> None:
-        self.runs.append(run)
-        if self._index == 0 and self._args.out:
-            with open(self._args.out, "a") as out:
-                print(json.dumps(run), file=out)
-
-
-def main() -> None:
-    args = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the node is ended then too
-    key_file = os.environ["UPWELL_KEY_FILE"]
-    os.environ.update(RAY_AUTH_MODE="token", RAY_AUTH_TOKEN_PATH=key_file, RAY_USAGE_STATS_ENABLED="0")
-    # It is left behind, with the node's log, if anything fails.
-    folder = Path(tempfile.mkdtemp(prefix="upwell-machines-", dir=args.dir))
-    part = Part(args, folder)
-    for seed in range(args.rounds if args.seconds else 1):
-        for mode in args.modes:
-            part.run_round(mode, seed)
-    shutil.rmtree(folder)
-    if args.me == args.hosts.split(",")[0]:
-        print(render(part.runs))
-
-
-if __name__ == "__main__":
-    main()

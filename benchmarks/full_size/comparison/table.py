@@ -1,13 +1,10 @@
-"""The runs as Markdown. `python -m benchmarks.machines.table FILE` prints them again from what `--out` wrote."""
+"""The runs as Markdown."""
 
-import json
 import math
 import statistics
-import sys
 from collections.abc import Callable
-from pathlib import Path
 
-from ..shapes.shapes import SHAPES
+from ...shapes.shapes import SHAPES
 
 
 def render(runs: list[dict]) -> str:
@@ -51,7 +48,3 @@ def _shapes(modes: dict[str, dict]) -> list[list[str]]:
 
 def _markdown(head: list[str], *rows: list[str]) -> str:
     return "\n".join(f"| {' | '.join(row)} |" for row in (head, ["---"] * len(head), *rows))
-
-
-if __name__ == "__main__":
-    print(render([json.loads(line) for line in Path(sys.argv[1]).read_text().splitlines()]))

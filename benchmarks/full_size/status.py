@@ -1,46 +1,14 @@
-"""What is done on the first host: each experiment is one or two of the other benchmarks, on the same timetable."""
+"""What a cluster says of itself."""
 
 import json
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 from ..training.engines import Engine
 from .host import FIRST_PORT, Host
 
-SIMULATORS_EACH_NODE = 20
 POLL_PERIOD_S = 0.5
-
-_PROBES = ["fleet", "--per-node=0"]
-EXPERIMENTS = {
-    "rate": [["fleet"]],
-    "skewed-rate": [["fleet", "--skewed"]],
-    "three-quarters": [["training", "--share=0.75"], _PROBES],
-    "crowded": [["training", f"--share={SIMULATORS_EACH_NODE}"], _PROBES],
-    # The fault itself comes from outside, half way.
-    "fault": [["training", f"--share={SIMULATORS_EACH_NODE}", "--fault=true"]],
-}
-
-
-def run(host: Host, name: str, declared: bool, start_s: float, seconds: int, out: Path, more: list[str]) -> bool:
-    """Writes the summaries to `out`, and progress beside it. `more` are flags for the first program."""
-    common = [f"--engine={host.engine}", f"--address={host.address}", f"--start-at={start_s}", f"--seconds={seconds}"]
-    flags_of = {"training": ["--json", *["--declared"] * declared], "fleet": ["--declared", "--producers=1"] * declared}
-    out.parent.mkdir(parents=True, exist_ok=True)
-    programs = {}
-    with open(out.with_suffix(".log"), "ab") as log:
-        for program, *flags in EXPERIMENTS[name]:
-            command = [sys.executable, "-m", f"benchmarks.{program}", *common, *flags_of[program], *flags]
-            programs[program] = subprocess.Popen(command + more * (not programs), stdout=subprocess.PIPE, stderr=log)
-    summaries = {program: summary(process.communicate()[0]) for program, process in programs.items()}
-    out.write_text(json.dumps({"experiment": name, "machines": len(host.names), **summaries}) + "\n")
-    return all(process.returncode == 0 for process in programs.values())
-
-
-def summary(output: bytes) -> dict | None:
-    lines = [line for line in output.splitlines() if line.startswith(b"{")]
-    return json.loads(lines[-1]) if lines else None
 
 
 def await_whole(host: Host, patience_s: float) -> bool:

@@ -29,8 +29,6 @@ class Host:
     index: int
     dir: Path
     nodes_each: int
-    # That its nodes share, if not one for each.
-    cores: int | None = None
     cpus_each: int = 1
     # Flags for the node that founds an Upwell cluster.
     founding: tuple[str, ...] = ()
@@ -67,7 +65,7 @@ class Host:
                 command = self._ray_command(slot, f"--address={self.address}", "--num-cpus=1")
             else:
                 command = self._upwell_command(slot)
-            self._start(f"node-{slot}", command, cores[: self.cores or self.nodes_each])
+            self._start(f"node-{slot}", command, cores[: self.nodes_each])
 
     def signal_all(self, number: signal.Signals, at_s: float = 0, slots: Collection[int] = ()) -> None:
         """The nodes first, and then their workers. If only those in `slots` are meant, their workers are killed."""

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from .barrier import connect
+from ..barrier import connect
 
 ECHO_PORT = 7691
 ROUND_TRIP_GAP_S = 0.02

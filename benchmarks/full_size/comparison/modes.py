@@ -3,7 +3,7 @@
 import os
 from dataclasses import dataclass
 
-from ..climb.host import RAY_PORT, Host
+from ..host import RAY_PORT, Host
 
 
 @dataclass(frozen=True)
