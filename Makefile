@@ -150,13 +150,13 @@ test-wheel: build
 	$(BIN)/maturin build --release --locked --out build/wheel
 	deploy/try-wheel $(BIN)/python build/wheel
 
-# Real faults under load: see docs/testing.md. It needs root, and installs nftables and iproute2 if they are missing.
+# Real faults under load: see chaos/README.md. It needs root, and installs nftables and iproute2 if they are missing.
 CHAOS_SECONDS ?= 180
 CHAOS_SEED ?= 1
 chaos: build
 	$(BIN)/python -m chaos run --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED) $(CHAOS_FLAGS)
 
-# Ordinary programs, each through the deaths of nodes and workers: see docs/testing.md. It needs root.
+# Ordinary programs, each through the deaths of nodes and workers: see chaos/README.md. It needs root.
 ordinary: build .venv/dev-tools system-tools
 	$(BIN)/python -m chaos.ordinary $(ORDINARY_FLAGS)
 
@@ -175,7 +175,7 @@ fuzz:
 	FUZZ_CORPUS=$(CURDIR)/build/fuzz/corpus cargo test --locked -p upwell-fuzz
 	fuzz/run $(FUZZ_RUNS) $(FUZZ_TARGETS)
 
-# After any change to what is sent or stored. It only adds lines to formats.golden: see docs/formats.md.
+# After any change to what is sent or stored. It only adds lines to formats.golden: see crates/protocol/FORMATS.md.
 formats:
 	UPDATE_FORMATS=1 cargo test --quiet -p upwell-fuzz --test formats
 

@@ -46,7 +46,7 @@ nav:
       - ARCHITECTURE.md
       - docs/specification.md
       - docs/testing.md
-      - Stored formats: docs/formats.md
+      - Stored formats: crates/protocol/FORMATS.md
       - journal/README.md
 
 markdown_extensions:

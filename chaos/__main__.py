@@ -1,4 +1,4 @@
-"""Strikes a cluster with faults under load, and judges the record. See docs/testing.md."""
+"""Strikes a cluster with faults under load, and judges the record. See chaos/README.md."""
 
 import argparse
 import shutil

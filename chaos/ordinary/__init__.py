@@ -1,1 +1,1 @@
-"""Programs with nothing declared, each struck on a cluster of its own. See docs/testing.md."""
+"""Programs with nothing declared, each struck on a cluster of its own. See chaos/README.md."""

@@ -1,4 +1,4 @@
-"""Runs ordinary programs through the deaths of nodes and workers, and judges each. See docs/testing.md."""
+"""Runs ordinary programs through the deaths of nodes and workers, and judges each. See chaos/README.md."""
 
 import argparse
 import os

@@ -1,4 +1,5 @@
-//! Pins the encoding of all that nodes send and store. It has no tags, so it can only grow: see `docs/formats.md`.
+//! Pins the encoding of all that nodes send and store. It has no tags, so it can only grow:
+//! see `crates/protocol/FORMATS.md`.
 //!
 //! Each line of the golden file is the least value of some type that makes one choice which no line before it has made:
 //! a variant, or something in an option or a collection. Between them they have every field of every variant. A line
@@ -205,7 +206,7 @@ fn versions(golden: &str) -> Vec<(u32, Vec<Line>)> {
 
 fn assert_that_all_hold(lines: &[Line]) {
     let changed = Vec::from_iter(lines.iter().filter(|line| !line.holds()).map(|line| &line.label));
-    assert!(changed.is_empty(), "a format may only grow: see docs/formats.md. These have changed: {changed:?}");
+    assert!(changed.is_empty(), "a format may only grow (crates/protocol/FORMATS.md). These changed: {changed:?}");
 }
 
 /// `make formats` runs this with `UPDATE_FORMATS` set, to add the lines that are missing.

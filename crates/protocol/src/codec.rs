@@ -1,6 +1,6 @@
 //! The one encoding used on the wire and on disk.
 //!
-//! It has no tags, so a format can only grow, in the ways that `docs/formats.md` lists.
+//! It has no tags, so a format can only grow, in the ways that `crates/protocol/FORMATS.md` lists.
 
 use std::ops::RangeInclusive;
 
