@@ -84,7 +84,8 @@ The trial held a worker's writes back until the node had confirmed a hint. That 
 
 - **The simulator** (`--gates`) hands every such result over, before the node has heard it or after, and makes one in ten wrong. It catches three of four planted bugs, one of them only since a rollout was added that acts on each reply.
   It missed a node that does not count the hinted result among what the worker knows, in 700 seeds. No test has that line.
-  Seed 741 then failed with no bug planted, and no hint taken: objects were left at the end. A chain of tasks was still running after the audit's last jump of the clocks, so the audit seems to be at fault. That was not confirmed.
+  Seed 741 then failed with no bug planted, and no hint taken: objects were left at the end. A chain of tasks was still running after the audit's last jump of the clocks, so the audit was at fault, and nothing leaks.
+  It waited between two tasks of a chain only where programs ran ahead, and now also where workers do. Later timings hid the failure: with 140 ms between the last jumps it came back, and that wait ended it.
 - **The main job** with `--kill any` gave right answers on three seeds, and lost 0.11 to 0.17 s of work. Those runs had the append that rides.
 - **Real processes.** `tests/test_hand_off.py` freezes a node, sees the caller get a result all the same, and then kills the node, the actor or the caller. It also forges a hint, and watches four channels.
 - The outside observer's subjects keep no actor busy for long enough to be given a core, so it says nothing of this.

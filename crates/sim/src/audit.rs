@@ -81,9 +81,11 @@ pub fn finish_work(sim: &mut Simulation) -> Result<(), Violation> {
     };
     loop {
         await_completion(sim, is_done)?;
-        // Nobody hears that a program which runs ahead has saved a task, so between two of a chain all looks done.
-        let starts = sim.oracle().starts();
-        if sim.setup.ahead_percent == 0 || !sim.run_until(LONGEST_HANDOVER, |sim| sim.oracle().starts() > starts)? {
+        // Nobody hears that a program or a worker which runs ahead has saved a task, so between two of a chain all
+        // looks done.
+        let (starts, may_run_ahead) =
+            (sim.oracle().starts(), sim.setup.ahead_percent > 0 || sim.setup.workers_run_ahead);
+        if !may_run_ahead || !sim.run_until(LONGEST_HANDOVER, |sim| sim.oracle().starts() > starts)? {
             return Ok(());
         }
     }
