@@ -1,10 +1,11 @@
 //! Replays that differ, and actors that are restarted in place of being replayed.
 
-use upwell_protocol::{Duration, Failure, OnDivergence};
-use upwell_sim::workload::{Checkpoints, FunctionId, divergence};
+use upwell_protocol::{Duration, Failure, OnDivergence, Placement};
+use upwell_sim::workload::scenes::Scene;
+use upwell_sim::workload::{Checkpoints, Function, FunctionId, Instruction::*, divergence};
 use upwell_sim::{Simulation, finish_work};
 
-use crate::{AWAY, GO_AWAY, Outcome, destroy, run_until_started, stage};
+use crate::{AWAY, GO_AWAY, MACHINES, Outcome, destroy, run_until_started, stage};
 
 const STEP: Duration = Duration::from_millis(200);
 
@@ -30,6 +31,26 @@ fn a_task_that_differs_gets_its_actor_back_or_fails_and_its_driver_is_warned() {
             },
         );
     }
+}
+
+#[test]
+fn a_task_that_goes_on_with_other_values_in_a_warm_worker_is_warned_of_too() {
+    stage(
+        |library| {
+            let (class, warm_up) = (library.add(Function::default()), library.add(Function::of([Compute(STEP)])));
+            let body = [Unseeded, Actor(class.with(&[], &[]), Placement::Spread, None), Compute(10 * STEP)];
+            let star = library.add(Function { on_divergence: Some(OnDivergence::GoOn), ..Function::of(body) });
+            let count = 4 * MACHINES;
+            let everywhere = std::iter::repeat_n(Task(warm_up.with(&[], &[]), Placement::Spread), count);
+            let rest = [Get((0..count).collect()), Task(star.with(&[], &[]), GO_AWAY), Get(vec![count])];
+            Scene { script: library.add(Function::of(everywhere.chain(rest))), star }
+        },
+        |sim, task| {
+            kill_once_under_way(sim, task)?;
+            assert!(sim.trace().story().contains("its call number 1"), "{}", sim.trace().story());
+            Ok(())
+        },
+    );
 }
 
 #[test]

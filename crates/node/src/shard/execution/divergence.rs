@@ -215,7 +215,7 @@ impl Replay<'_> {
             }
             self.judge(cx, shard_log, &Difference::Values { number: self.attempt.calls(), callee: spec.label.clone() });
         }
-        let step = shard_log.tables().step(id)?;
+        let step = shard_log.tables().step(id).filter(|_| !self.must_end())?;
         Some(alike.map_or_else(|| self.attempt.admit(step, question), Verdict::Known))
     }
 
