@@ -148,3 +148,18 @@ The chains, the cut-off drivers' 176 submissions and both rates were right, and 
    | The busiest node's tasks over the median one's | 1.16 | 1.41 | 1.41 |
 
    The last two rows are from `done`, whose total exceeds 128 times its largest count in all three, so they are rough.
+
+## Looking for B5950 on one machine
+
+**The number says what happened.** Simulator 12,296 is 0x03008: the top bytes of a reward's sample, of a simulator from 2,048 to 2,303, read one byte late. So that file was one byte short, modulo 32.
+The flaw above loses exactly that when two records both begin with 0x0a, which is step ten.
+
+We ran `ordinary` twice on sixteen nodes, as four hosts. Each had its own namespaces, `/dev/shm` and boot ID. One run had the `logs.py` of `6b2f3825`, and one that of `7c54104a`.
+**Neither damaged a record,** of 164,366 and 196,069. But probes in the put-back showed the way there, and a loss:
+
+- The first run compared a record with another writer's at least nine times. Roughly one such pair in ten thousand begins with 0x0a on both sides (estimated).
+- In a task's lasting threads the name of the work item was that of `None`. So all rollouts on a machine shared one record of progress, and each took another's for its own.
+  The second run left out 2,358 of the 2,799 records that such threads had to put back. No figure of the job shows that, since it counts a call's first sample.
+
+Each host now checks its trace as it grows, since the job removes it before the verdict. A host's failure no longer ends a run.
+`benchmarks.climb` and `benchmarks.machines` were merged into `benchmarks.full_size` then. The climb's steps by hand and its charts' script were dropped, and `ad59c5e5` has them.
