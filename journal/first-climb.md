@@ -6,7 +6,7 @@ So figures of its speed have been taken out, though the plots still have them. W
 
 **Every figure here is measured**, one run each, on virtual machines whose traffic goes through tunnels on their own cores. Their
 processors may differ twofold. Each node had one core and `disk` durability. `benchmarks.climb`, which is now part of [benchmarks/full_size](../benchmarks/full_size/README.md), made
-the runs on any list of hosts, and `benchmarks/results/climb` has the summaries. Those of the largest size are copied from what the runs printed, since the files were lost.
+the runs on any list of hosts, and `journal/results/climb` has the summaries. Those of the largest size are copied from what the runs printed, since the files were lost.
 
 **In short.** 1,968 nodes joined and ran tasks, and the main job ran right
 on 1,795. **With 39,360 simulators it collapsed**, so neither deaths nor a partition were survived at that size. The cause is
@@ -27,7 +27,7 @@ Of 250 larger machines four could not be set up. After the restart only 1,795 no
 
 Tasks on every node create 750 tasks of 0.5 ms a second. Every answer was right.
 
-![The rate at each size](../benchmarks/results/climb/rates.svg)
+![The rate at each size](results/climb/rates.svg)
 
 | | Nodes | Seconds | Done a second | Overhead p50, p99, p99.9, ms | Bare round trip |
 |---|---|---|---|---|---|
@@ -59,7 +59,7 @@ A simulator shares its one core with its rollout, its rewards, its node and the 
 The job is declared. A twentieth of the machines, or one of ten, froze at the same instant and stayed silent. In other runs a tenth
 were cut off for 30 s, while a driver on each went on submitting.
 
-![The rate after a fault](../benchmarks/results/climb/faults.svg)
+![The rate after a fault](results/climb/faults.svg)
 
 | | Target | 20 nodes | 100 nodes | 128 nodes | 1,968 nodes |
 |---|---|---|---|---|---|

@@ -144,7 +144,7 @@ same for real processes.
 
 **Every figure in this part is measured**, on commit `761937d`, one run each. Each node had a virtual machine of four cores.
 Their traffic went through tunnels that use those cores, and their processors may differ twofold. Every answer was right.
-[The load's README](../benchmarks/fleet/README.md) has the commands, and `benchmarks/results/eighty-machines` the summaries.
+[The load's README](../benchmarks/fleet/README.md) has the commands, and `journal/results/eighty-machines` the summaries.
 [The journal](crowds.md) has 200 real nodes on one machine, from `python -m benchmarks.crowd`.
 
 ### Nothing sees every task
@@ -174,7 +174,7 @@ Two of 80 is the same share as fifty of 2,000. The load is the declared main job
 on top. Each victim has a chain 5,000 deep and 800 results of 50 ms, half of which are then read. The four runs follow
 one another on one cluster, whose dead stay dead.
 
-![The rate of new work](../benchmarks/results/eighty-machines/new-work.svg)
+![The rate of new work](results/eighty-machines/new-work.svg)
 
 | | Target | The leader, a voter and two schedulers, of 80 | One rack: two of 76 | One of 74 | Two of 73, at random |
 |---|---|---|---|---|---|

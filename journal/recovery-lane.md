@@ -15,7 +15,7 @@ second before detection:
 | No lane | 6.8 | 6.7 | 3.7 | **0.1** | 2.3 | 6.0 | 12.7 | 11.7 | 9.0 | 5.8 s |
 | Lane | 6.0 | 6.7 | 7.5 | 6.8 | 6.7 | 6.7 | 6.8 | 6.7 | 6.8 | 15.1 s |
 
-![Both curves](../benchmarks/results/ten-machines/new-work.svg)
+![Both curves](results/ten-machines/new-work.svg)
 
 From detection on, the main job beside it fell to 39% of its rate without the lane, and to 89% with it. The price is that the reader of the
 lost values waits longer.

@@ -5,7 +5,7 @@ These runs of `benchmarks.full_size` are of commits up to `d39d859`. Declared co
 Twenty simulators share each core. First one node freezes on each of a fifth of the machines, and then a fortieth of the machines freeze, rounded up. Then a tenth
 are cut off for 30 s. Where a cell has two figures, they are for the two kinds of death.
 
-![The rate through the faults](../benchmarks/results/climb/full-size.svg)
+![The rate through the faults](results/climb/full-size.svg)
 
 | | Target | 128, declared | 128, ordinary | 480, declared | 480, ordinary | 128 slow, ordinary |
 |---|---|---|---|---|---|---|

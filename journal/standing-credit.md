@@ -38,7 +38,7 @@ In the first version, on 100 nodes, standing credit alone gave 109 ms, keeping n
 
 One run each, of declared code on 100 nodes of one core, on virtual machines of two cores whose traffic goes through tunnels on those
 cores. The machines differ from one cluster to the next, so the rows are grouped by cluster. The command is `python -m benchmarks.climb
-run skewed-rate --declared`, and `benchmarks/results/skew` has the summaries of the first and last groups. Every answer was right.
+run skewed-rate --declared`, and `journal/results/skew` has the summaries of the first and last groups. Every answer was right.
 
 | Nodes on a machine | Engine | Seconds | Overhead p50, p99, ms | Bare round trip p50, p99 | Median machine busy | Connections: median, most |
 |---|---|---|---|---|---|---|
