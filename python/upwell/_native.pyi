@@ -549,7 +549,7 @@ class ChildChanges:
     """What the work item's descendants do to files. Each change waits for a cut."""
 
     @staticmethod
-    def install(launch: list[str], listener: Callable[[bool], None]) -> None:
+    def install(launch: list[str], on_asked: Callable[[bool], None], on_admitted: Callable[[], None]) -> None:
         """For the fork server. The command is one that calls `supervise`. The listener is called on a thread of its
         own, ahead of a change, with whether that may be a repeat by children that have come from an older snapshot."""
 

@@ -14,9 +14,12 @@ pub struct ChildChanges;
 #[pymethods]
 impl ChildChanges {
     #[staticmethod]
-    fn install(launch: Vec<OsString>, listener: Py<PyAny>) {
-        children::install(launch, move |may_be_repeat| {
-            _ = Python::attach(|py| listener.call1(py, (may_be_repeat,)).is_ok())
+    fn install(launch: Vec<OsString>, on_asked: Py<PyAny>, on_admitted: Py<PyAny>) {
+        children::install(launch, move |news| {
+            _ = Python::attach(|py| match news {
+                children::News::Asked { may_be_repeat } => on_asked.call1(py, (may_be_repeat,)).is_ok(),
+                children::News::Admitted => on_admitted.call0(py).is_ok(),
+            })
         });
     }
 

@@ -42,8 +42,7 @@ static LINKED_IN: AtomicU64 = AtomicU64::new(0);
 /// From a restore until the work item has its files again.
 static IS_UNSETTLED: AtomicBool = AtomicBool::new(false);
 static THREAD: OnceLock<Thread> = OnceLock::new();
-/// It is told of a change, and whether an earlier attempt may have made it for all that is known here.
-static LISTENER: OnceLock<Box<dyn Fn(bool) + Send + Sync>> = OnceLock::new();
+static LISTENER: OnceLock<Box<dyn Fn(News) + Send + Sync>> = OnceLock::new();
 static IS_LISTENING: AtomicBool = AtomicBool::new(false);
 /// It is told once more, of the first change that would show twice.
 static AWAITS_LASTING: AtomicBool = AtomicBool::new(false);
@@ -56,6 +55,15 @@ static HAVE_CONNECTED: AtomicBool = AtomicBool::new(false);
 /// There is no cluster, so only commands that are named are followed, and only for their signals.
 static SAVES_NOTHING: AtomicBool = AtomicBool::new(false);
 static MAY_BE_DISPLACED: AtomicBool = AtomicBool::new(false);
+
+/// What the listener is told of a change.
+#[derive(Clone, Copy)]
+pub enum News {
+    /// A child waits to make it. For all that is known here, an earlier attempt may have made it or cannot have.
+    Asked { may_be_repeat: bool },
+    /// It has had its cut or can have none, and is about to be made.
+    Admitted,
+}
 
 thread_local! {
     /// That which this thread is about to start.
@@ -131,28 +139,28 @@ fn place_of(path: &Path) -> PathBuf {
     hidden.filter(|it| it.symlink_metadata().is_ok() || !super::is_own(path)).unwrap_or_else(|| path.into())
 }
 
-fn note_changes() {
-    HAS_CHANGES.store(true, SeqCst);
-    note_stores();
-}
-
-fn note_stores() {
+/// The change is logged only once `cover` is done. An attempt that dies ahead of its first cut has changed nothing,
+/// and the next must be free to start its children again.
+fn announce(cover: impl FnOnce()) {
     let is_first_lasting = has_lasting_changes() && AWAITS_LASTING.swap(false, SeqCst);
-    (IS_LISTENING.swap(false, SeqCst) || is_first_lasting).then(|| tell_listener(false));
+    let is_news = IS_LISTENING.swap(false, SeqCst) || is_first_lasting;
+    is_news.then(|| tell_listener(News::Asked { may_be_repeat: false }));
+    cover();
+    is_news.then(|| tell_listener(News::Admitted));
 }
 
 /// If this change can have no cut, those of the last attempt may have had none.
 fn note_lack_of_cut() {
-    MAY_BE_BEHIND.swap(false, SeqCst).then(|| tell_listener(true));
+    MAY_BE_BEHIND.swap(false, SeqCst).then(|| tell_listener(News::Asked { may_be_repeat: true }));
 }
 
 /// It needs the interpreter, which a thread that is waiting for this very child may hold.
-fn tell_listener(may_be_repeat: bool) {
+fn tell_listener(news: News) {
     const TIMEOUT: Duration = Duration::from_secs(2);
     let (done, is_done) = mpsc::channel::<()>();
     _ = thread::Builder::new().name("upwell-children".into()).spawn(move || {
         upwell_interpose::adopt_thread();
-        LISTENER.get().inspect(|listener| listener(may_be_repeat));
+        LISTENER.get().inspect(|listener| listener(news));
         drop(done);
     });
     _ = is_done.recv_timeout(TIMEOUT);
@@ -222,7 +230,7 @@ impl upwell_snapshot::Supervisor for Hooks {
 }
 
 /// For the fork server.
-pub fn install(launch: Vec<OsString>, listener: impl Fn(bool) + Send + Sync + 'static) {
+pub fn install(launch: Vec<OsString>, listener: impl Fn(News) + Send + Sync + 'static) {
     LISTENER.get_or_init(|| Box::new(listener));
     LAUNCH.get_or_init(|| launch);
     upwell_interpose::set_children(&Hooks);

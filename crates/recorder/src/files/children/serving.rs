@@ -233,8 +233,7 @@ fn cover_map(call: &HeldCall, subject: &Subject) -> Option<Answer> {
     }
     // An earlier cut would repeat its stores in silence. A replay warns, or has a copy of what a fork inherits.
     if matches!(subject, Subject::File(_)) && call.arguments[2] as i32 & libc::PROT_WRITE != 0 {
-        super::note_stores();
-        leave_to_history();
+        super::announce(leave_to_history);
     }
     Some(Answer::Pass)
 }
@@ -248,7 +247,11 @@ fn leave_to_history() {
 }
 
 fn cover() {
-    super::note_changes();
+    super::HAS_CHANGES.store(true, SeqCst);
+    super::announce(cut_or_do_without);
+}
+
+fn cut_or_do_without() {
     if !cutting::is_possible() {
         with_state(|state| state.copiers.note_cut(false));
         return super::note_lack_of_cut();

@@ -29,6 +29,8 @@ _scratch_lock = _thread.allocate_lock()
 _numbers = itertools.count(1)
 _starter: tuple[Any, bool] | None = None
 """An input stream of the last step to start such a child, and whether that step had been answered before."""
+_unlogged: Any = None
+"""That input stream, from when its child asks to make a change until that is logged."""
 
 
 class Touch(NamedTuple):
@@ -38,7 +40,7 @@ class Touch(NamedTuple):
 
 
 def install() -> None:
-    ChildChanges.install([sys.executable, "-ISc", _SUPERVISOR, _native.__file__], _note_change)
+    ChildChanges.install([sys.executable, "-ISc", _SUPERVISOR, _native.__file__], _check_change, _log_change)
     os.register_at_fork(before=note_start)
     os.register_at_fork(before=lambda: _name_fork(next(_numbers)), after_in_parent=lambda: _name_fork(None))
 
@@ -61,8 +63,8 @@ def note_start() -> None:
         ChildChanges.listen_for_change()
 
 
-def _note_change(may_be_repeat: bool) -> None:
-    """The first change is logged, and the first lasting one, so that an attempt which starts the child again knows."""
+def _check_change(may_be_repeat: bool) -> None:
+    """Ahead of its cut, which would replace any that is in reserve."""
     if _starter and ChildChanges.has_lasting():  # No replay would say so.
         input_streams.run_as(_starter[0], lambda: Recorder.note_lasting_change(True))
     if may_be_repeat or (_starter and (_starter[1] or input_streams.run_as(_starter[0], _was_logged))):
@@ -76,11 +78,20 @@ def _note_change(may_be_repeat: bool) -> None:
 
 
 def _was_logged() -> bool:
+    global _unlogged
     if not Recorder.is_recording() or recall(_CHANGED):
         return Recorder.is_recording()
-    record(_CHANGED, None)
-    Recorder.save()
+    _unlogged = Recorder.input_stream()
     return False
+
+
+def _log_change() -> None:
+    """The first change is logged, and the first lasting one, so that an attempt which starts the child again knows."""
+    global _unlogged
+    input_stream, _unlogged = _unlogged, None
+    if input_stream:
+        input_streams.run_as(input_stream, record, _CHANGED, None)
+        input_streams.run_as(input_stream, Recorder.save)
 
 
 class Command:
