@@ -41,6 +41,8 @@ pub struct Inputs {
     steps: Map<TaskId, StepInputs>,
     /// The steps that may have something to be logged.
     changed: Vec<TaskId>,
+    /// The last step that has made outputs before it read any input, and how many.
+    early_outputs: Option<(TaskId, u64)>,
     looked_at: Option<Instant>,
     is_actor: bool,
     is_concurrent: bool,
@@ -64,6 +66,7 @@ struct StepInputs {
     saved_items: Vec<(u32, Fingerprint)>,
     /// It will not do all of that again.
     has_diverged: bool,
+    is_rerun: bool,
     is_listed: bool,
     sees_marker: bool,
     /// How many outputs it had made at its latest [lasting change](Op::HasChanged).
@@ -75,7 +78,7 @@ struct StepInputs {
     first_looks: Set<u64>,
     /// By all its input streams, since it first read any input.
     all_outputs: u64,
-    /// How many outputs it has made, if an earlier attempt made any. Otherwise they are not counted.
+    /// How many its main input stream has made. Those of overlapping calls are not counted.
     outputs: Option<u64>,
     /// For each place, how many input streams have been started there, or objects numbered.
     started: Map<Key, u64>,
@@ -98,6 +101,10 @@ impl StepInputs {
     }
 }
 
+fn early_outputs_of(step: TaskId, last: Option<(TaskId, u64)>) -> u64 {
+    last.filter(|(counted, _)| *counted == step).map_or(0, |(_, outputs)| outputs)
+}
+
 impl RecordedInputs for Inputs {
     fn become_actor(&mut self, is_concurrent: bool) {
         (self.is_actor, self.is_concurrent) = (true, is_concurrent);
@@ -114,7 +121,7 @@ impl RecordedInputs for Inputs {
         let inputs = self.steps.entry(step).or_default();
         inputs.input_log.add_past(past);
         inputs.saved_items.extend(items);
-        (inputs.has_history, inputs.yielded) = (has_history, yielded);
+        (inputs.has_history, inputs.yielded, inputs.is_rerun) = (has_history, yielded, true);
         inputs.outputs = (!self.is_concurrent).then_some(inputs.outputs.unwrap_or(0));
     }
 
@@ -141,6 +148,9 @@ impl RecordedInputs for Inputs {
     ) -> Vec<(TaskId, Bytes)> {
         // The history behind a savepoint may yet be replayed.
         let is_parting = matches!(op, Op::AcceptEviction(_));
+        if let Some(step) = within.filter(|step| op.is_output() && !self.steps.contains_key(step)) {
+            self.early_outputs = Some((step, early_outputs_of(step, self.early_outputs) + 1));
+        }
         if self.steps.is_empty()
             || !(op.is_output() || is_parting || (matches!(op, Op::BeginCheckpoint) && !self.is_capture_unrepeatable))
         {
@@ -162,12 +172,11 @@ impl RecordedInputs for Inputs {
             inputs.all_outputs += 1;
         }
         // Other input streams race with the main one, so a count of theirs would mark no fixed point.
-        if let Some(outputs) = within
-            .filter(|_| op.is_output() && input_stream() == InputStream::MAIN)
-            .and_then(|step| self.steps.get_mut(&step)?.outputs.as_mut())
+        if let Some(inputs) = within.filter(|_| op.is_output()).and_then(|step| self.steps.get_mut(&step))
+            && let Some(outputs) = inputs.outputs.as_mut().filter(|_| input_stream() == InputStream::MAIN)
         {
             *outputs += 1;
-            stint::end();
+            (inputs.is_rerun || !inputs.seeded_at.is_empty()).then(stint::end);
         }
         let mut pieces = Vec::new();
         for step in self
@@ -194,6 +203,7 @@ impl RecordedInputs for Inputs {
 
     fn forget(&mut self, step: TaskId) {
         self.has_diverged &= self.is_actor;
+        self.early_outputs.take_if(|(counted, _)| *counted == step);
         if !self.steps.is_empty() && self.steps.remove(&step).is_some_and(|inputs| inputs.is_listed) {
             self.changed.retain(|listed| *listed != step);
         }
@@ -265,7 +275,8 @@ impl Inputs {
     }
 
     fn open(&mut self, step: TaskId) -> &mut StepInputs {
-        let inputs = self.steps.entry(step).or_default();
+        let outputs = || (!self.is_concurrent).then(|| early_outputs_of(step, self.early_outputs));
+        let inputs = self.steps.entry(step).or_insert_with(|| StepInputs { outputs: outputs(), ..Default::default() });
         inputs.input_log.decode();
         if !std::mem::replace(&mut inputs.is_listed, true) {
             self.changed.push(step);

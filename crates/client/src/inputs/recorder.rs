@@ -175,7 +175,7 @@ impl<'a> Recorder<'a> {
     }
 
     /// Where a new seed of this generator would be recorded, if this is a moment at which it may be given one: before
-    /// the step's first draw, and in a replay after each output, since that may have been the last of its history.
+    /// the step's first draw, and after each output, since that may be the last of its history.
     pub fn seeding_site(self, generator: Site) -> Option<Site> {
         self.with_inputs(|inputs, input_stream| {
             let outputs = inputs.outputs.filter(|_| input_stream == InputStream::MAIN.id).unwrap_or_default();

@@ -28,7 +28,7 @@ _MAX_RESTING = 4096
 """The states of no more input streams are kept. One that draws again after so many others have is given a new seed."""
 _HAS_OWN_STATE = site_of("a state of its own")
 _NO_NEW_SEED = b""
-"""Recorded by an async actor's call, since another may draw after it in the same turn, and then show its number."""
+"""It makes the draws that follow an input. Whatever shows one waits for its save, and a replay then keeps the stream."""
 
 drawn: set[Generator] = set()
 """Those that the running task has used."""
@@ -177,7 +177,7 @@ class Generator(abc.ABC):
             stream.seed, stream.is_stale = seed, True
         elif seed is None and (stream.is_new or (stream.is_stale and self._may_draw_afresh())):
             stream.seed, stream.is_stale = entropy.draw(site, SEED_BYTES), False
-        elif seed is None and here.logical_thread and here.logical_thread.loop:
+        elif seed is None and not self._is_in_chosen_state():
             Recorder.record(site, _NO_NEW_SEED)
         stream.is_new = False
 
