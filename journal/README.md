@@ -482,6 +482,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F4651](bugs/F4651-replay-draws-what-its-map-lacks.md): a task returned draws that its map lacked.
 - [K2111](bugs/K2111-restore-with-a-child-hangs.md): a restore with a child process hung if a file had been displaced.
 - [K75](bugs/K75-large-map-loses-its-path.md): an actor waited for ever for the file of its large map. **Still open, in whole or in part.**
+- [B6400](bugs/B6400-parked-child-runs-during-a-cut.md): a child stored to a huge map again just before its task raised.
 
 ### membership: membership and restarts
 
@@ -666,6 +667,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [S70](bugs/S70-large-input-left-out.md): on a short disk a command's output was not recorded, and one death then killed the actor.
 - [R2454](bugs/R2454-childs-interrupt-ends-the-worker.md): a child's SIGINT ended its parent's worker.
 - [Early](bugs/early.md#a-tasks-subprocess-could-not-write-to-its-standard-output): a task's subprocess could not write to its standard output.
+- [B5803](bugs/B5803-childs-change-logged-ahead-of-its-cut.md): a task raised for a change that its child had not yet made.
 
 ### randomness: random numbers
 
@@ -678,6 +680,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [G2008](bugs/G2008-retry-mixes-two-draws.md): a generator's retry after an exception mixes two attempts' items. **Still open, in whole or in part.**
 - [R3200](bugs/R3200-print-showed-a-lost-draw.md): a print showed a value that a recovery took back.
 - [R1717](bugs/R1717-uuid1-shifts-random.md): `uuid1` shifts a seeded generator.
+- [B6700](bugs/B6700-seeded-stream-shows-a-lost-draw.md): a recovery took back a number that a global generator had drawn, and a print or a send had shown.
 
 ### replay
 

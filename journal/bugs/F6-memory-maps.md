@@ -178,9 +178,5 @@ A copy of the program, with a longer timeout, ran eight at once on a crowded mac
 
 Each of these answered 1. In the last two rows the time that counted was within a second of two periods and 5 s. One run passed 40 s with the kill at once, as the first failures did: it ran ahead, and had a period of 8 s. Two of twelve had a long period in each mode, which is too few to show a small difference.
 
-**Still open,** at a cost of time only. The program is unchanged, and can still time out on a crowded machine. Two fixes were weighed, and neither was built.
-
-| Option | Why not yet |
-|---|---|
-| Limit the wait | The lost attempt may really have run for that period, so a shorter wait could repeat its stores |
-| Limit the period, or reckon it from a pause's processor time | That is safe, and the likely fix. But a starved tree would spend more of its time in pauses, which has not been measured |
+**Eased.** A period is now at least 20 times the last pause's processor time, and only three times its length. A pause of 0.9 s that is mostly a wait for cores then costs 10 s, and not 41. A starved tree may spend a third of its time in pauses.
+To limit the wait itself would be wrong: the lost attempt may really have run for that period, and its stores would be repeated.

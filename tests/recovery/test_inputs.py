@@ -189,6 +189,8 @@ def test_code_that_crashes_on_a_draw_gets_past_it(testbed):
     sink, actor = Sink.remote(), Actor.remote()
     upwell.get([task.remote(sink), actor.draw.remote(), actor.risk.remote()])
     assert len(upwell.get(sink.read.remote())) == 1
+    (warning,) = testbed.warnings()
+    assert warning.startswith("risk") and "reads its inputs afresh" in warning
 
 
 @pytest.mark.parametrize("max_retries", [2, 3, -1])

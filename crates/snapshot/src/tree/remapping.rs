@@ -42,6 +42,7 @@ pub fn remap(replacements: &[Replacement], pass: Pass, during: impl FnOnce()) ->
         for (caller, mappings) in members.chain([(Caller(None, pass), &own[..])]) {
             replacements.iter().try_for_each(|it| caller.replace(mappings, it, &own))?;
         }
+        tree.living.iter_mut().flat_map(|it| &mut it.threads.0).for_each(|it| it.stays_parked = false);
         Ok(())
     })
 }
@@ -54,13 +55,13 @@ pub fn map_in(thread: i32, path: &Path, arguments: [usize; 6], pass: Pass) -> Re
     })
 }
 
-fn with_tree<T: Copy>(work: impl FnOnce(&Tree) -> io::Result<T>) -> Result<T, Declined> {
+fn with_tree<T: Copy>(work: impl FnOnce(&mut Tree) -> io::Result<T>) -> Result<T, Declined> {
     let _turn = pause::take_turn();
     let mut loan = Loan::begin()?;
     let others = Stopped::anywhere(&[], &(0..0))?;
     let mask = sys::set_signal_mask(sys::BLOCKED_IN_PAUSE);
     // SAFETY: only an error leaves the arena, and is copied before the loan ends.
-    let outcome = unsafe { loan.inside(|| Ok::<_, Declined>(work(&Tree::halt(true)?.0)?)) };
+    let outcome = unsafe { loan.inside(|| Ok::<_, Declined>(work(&mut Tree::halt(true)?.0)?)) };
     drop(others);
     sys::set_signal_mask(mask);
     outcome.map_err(|declined| declined.clone())

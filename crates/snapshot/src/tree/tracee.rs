@@ -76,6 +76,8 @@ pub struct Tracee {
     pub registers: Registers,
     pub mask: u64,
     pub was_nudged: bool,
+    /// It was found parked, and is parked again as it is let go of.
+    pub stays_parked: bool,
     is_stopped: bool,
     pub last_run: Option<LastRun>,
     /// As [`sequels::control_room_of`] found it.
@@ -99,6 +101,7 @@ impl Tracee {
             registers: Registers::default(),
             mask: 0,
             was_nudged: false,
+            stays_parked: false,
             is_stopped: false,
             last_run: None,
             control_bytes: 0,
@@ -156,7 +159,7 @@ impl Tracee {
         _ = mem::ManuallyDrop::new(Tracee::traced(id)).tell(libc::PTRACE_DETACH, 0);
     }
 
-    /// Once it is let go of it waits for nothing, until some tracer calls [`Tracee::unpark`].
+    /// Once it is let go of it waits for nothing, until some tracer calls [`Tracee::unpark`] and clears `stays_parked`.
     pub fn park(&mut self, memory: &Memory) -> io::Result<()> {
         let own = postcard::to_stdvec(&(self.registers, self.mask)).map_err(io::Error::other)?;
         let arguments = [self.lend(memory, &own)?, 0, 0, 0, own.len(), PARKED];
@@ -167,6 +170,7 @@ impl Tracee {
     pub fn unpark(&mut self, memory: &Memory) -> io::Result<()> {
         let [at, 0, 0, 0, bytes, PARKED] = self.registers.arguments() else { return Ok(()) };
         (self.registers, self.mask) = postcard::from_bytes(&memory.read(at, bytes)?).map_err(io::Error::other)?;
+        self.stays_parked = true;
         self.call(memory, libc::SYS_munmap, &[at, bytes]).map(drop)
     }
 
@@ -364,6 +368,9 @@ impl Drop for Tracee {
     fn drop(&mut self) {
         if !self.is_stopped {
             _ = self.settle();
+        }
+        if self.stays_parked {
+            _ = Memory::of(self.id).and_then(|memory| self.park(&memory));
         }
         if !self.is_stopped || self.put_back().and(self.tell(libc::PTRACE_DETACH, 0)).is_err() {
             _ = self.next_stop();

@@ -33,10 +33,13 @@ use crate::files::{cutting, held, protected, repeats};
 const PAGE_BYTES: usize = 4 << 10;
 /// Each cut reads them through.
 const MAX_TWINNED_BYTES: usize = 256 << 20;
-/// A period is twice as long as the last if nothing has been stored, and in any case so many times as long as a pause.
+/// A period is twice as long as the last if nothing has been stored.
 const LEAST_PERIOD: Duration = Duration::from_secs(1);
 const MAX_PERIOD: Duration = Duration::from_secs(8);
-const PERIOD_RATIO: u32 = 20;
+/// In any case it is so many times a pause's processor time, and so many times its length. The second is the smaller,
+/// since a pause on a crowded machine is mostly a wait for cores, and a recovery takes up to four periods.
+const COST_RATIO: u32 = 20;
+const LENGTH_RATIO: u32 = 3;
 
 struct MappedFile {
     path: PathBuf,
@@ -69,7 +72,8 @@ struct State {
     files: Vec<MappedFile>,
     permit: Option<Permit>,
     period: Duration,
-    pause: Duration,
+    /// By the last pause.
+    least_period: Duration,
     paused_at: Option<Instant>,
     /// The process whose mappings these are. A restored one has yet to look at its files.
     life: (u32, u32),
@@ -84,7 +88,7 @@ static STATE: Mutex<State> = Mutex::new(State {
     files: Vec::new(),
     permit: None,
     period: LEAST_PERIOD,
-    pause: Duration::ZERO,
+    least_period: Duration::ZERO,
     paused_at: None,
     life: (0, 0),
     progress: (0, Duration::ZERO),
@@ -287,16 +291,22 @@ pub fn capture<T>(options: &Options, take: impl FnOnce(&Options) -> Result<T, De
             file.view.as_ref().inspect(|view| view.leave_out(&file.path, &mut options));
             file.is_in_use = false;
         }
-        let began = Instant::now();
+        let (began, spent) = (Instant::now(), thread_time());
         CAPTURED.store(state, SeqCst);
         let outcome = take(&options);
         CAPTURED.store(ptr::null_mut(), SeqCst);
         if outcome.is_ok() && state.life == incarnation() {
-            (state.pause, state.paused_at) = (began.elapsed(), Some(began));
+            let cost = thread_time().saturating_sub(spent);
+            state.least_period = (cost * COST_RATIO).max(began.elapsed() * LENGTH_RATIO);
+            state.paused_at = Some(began);
             state.keep(|it| it.is_in_use || it.view.is_some());
         }
         outcome
     })
+}
+
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 /// While the children are stopped.
@@ -311,7 +321,7 @@ pub fn note_pause(may_store_to: &dyn Fn(u64) -> bool) {
     }
     if !has_views() {
         let period = if has_changed { LEAST_PERIOD } else { (2 * state.period).min(MAX_PERIOD) };
-        state.period = period.max(state.pause * PERIOD_RATIO);
+        state.period = period.max(state.least_period);
     }
 }
 

@@ -23,7 +23,7 @@ use super::own_maps::{self, OwnMap};
 use super::{MappedFile, PAGE_BYTES, STATE, State, THREAD, has_any, with_state};
 use crate::files::calls::{self, ByDescriptor};
 use crate::files::stopwatch::{Stopwatch, threads_of};
-use crate::files::{opened, protected, repeats};
+use crate::files::{cutting, opened, protected, repeats};
 
 const NAME: &str = "/memfd:view-of-map";
 const TICK: Duration = Duration::from_millis(1);
@@ -252,6 +252,7 @@ pub fn go_on(rebuilt: &[PathBuf]) -> io::Result<()> {
     let refuse = move || {
         protected::begin_thread();
         changed.iter().for_each(|path| repeats::refuse_stores(path, "its child processes"));
+        cutting::end_if_orphaned();
         show_views()
     };
     thread::Builder::new().name("upwell-maps".into()).spawn(refuse).map(drop)
