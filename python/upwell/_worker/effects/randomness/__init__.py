@@ -1,8 +1,8 @@
 """The global generators of `random`, NumPy and PyTorch. An actor, and each task, has a stream of its own.
 
-A stream is seeded at its first draw, from entropy that is recorded like any other input. So is the first draw after each
-output. A replay that finds no record of that seeds the stream again, unless its owner chose the seed: code that crashed
-because of a draw would otherwise draw it again.
+A stream is seeded at its first draw, from entropy that is recorded like any other input. So is the first draw after
+each output. A replay that finds no record of that seeds the stream again, unless its owner chose the seed: code that
+crashed because of a draw would otherwise draw it again.
 """
 
 from __future__ import annotations

@@ -28,7 +28,7 @@ _MAX_RESTING = 4096
 """The states of no more input streams are kept. One that draws again after so many others have is given a new seed."""
 _HAS_OWN_STATE = site_of("a state of its own")
 _NO_NEW_SEED = b""
-"""It makes the draws that follow an input. Whatever shows one waits for its save, and a replay then keeps the stream."""
+"""Whatever shows one of the next draws waits for this entry's save, and a replay that finds it keeps the stream."""
 
 drawn: set[Generator] = set()
 """Those that the running task has used."""
