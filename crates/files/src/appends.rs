@@ -9,7 +9,7 @@ use std::path::Path;
 
 use crate::apart::{apart, open};
 
-const SECTOR_BYTES: u64 = 512;
+pub const SECTOR_BYTES: u64 = 512;
 
 /// For one that was begun when the file had this size. Returns where it is, whole and synced, unless it was not made.
 pub fn find(path: &Path, size_bytes: u64, data: &[u8], claim_thread: fn()) -> io::Result<Option<u64>> {
@@ -32,9 +32,22 @@ fn read(path: &Path, position: u64) -> io::Result<Vec<u8>> {
     file.read_to_end(&mut bytes).map(|_| bytes)
 }
 
+/// Whether what was `found` from that position on is the data, as far as both go, but for sectors that a power cut took.
+/// Another's record that only has more zeros is not.
+pub fn may_be_torn_from(position: u64, data: &[u8], found: &[u8]) -> bool {
+    let size_bytes = data.len().min(found.len());
+    let head_bytes = size_bytes.min((SECTOR_BYTES - position % SECTOR_BYTES) as usize);
+    let sectors = |bytes| -> Vec<&[u8]> {
+        let (head, rest) = <[u8]>::split_at(bytes, head_bytes);
+        std::iter::once(head).chain(rest.chunks(SECTOR_BYTES as usize)).collect()
+    };
+    let mut pairs = sectors(&found[..size_bytes]).into_iter().zip(sectors(&data[..size_bytes]));
+    pairs.all(|(found, written)| found == written || found.iter().all(|it| *it == 0))
+}
+
 /// Returns false if what was `found` from that position on is something else.
 fn mend(path: &Path, position: u64, data: &[u8], found: &[u8]) -> io::Result<bool> {
-    let is_torn = found.iter().zip(data).all(|(found, byte)| found == byte || *found == 0);
+    let is_torn = may_be_torn_from(position, data, found);
     if is_torn {
         File::options().write(true).open(path)?.write_all_at(data, position)?;
     }

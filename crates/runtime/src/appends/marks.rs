@@ -7,6 +7,9 @@
 //! append first gives each mark a *cap*: the file's size just then. Unless that mark has changed since, its writer has
 //! stopped, and nothing beyond the cap is that writer's.
 //!
+//! A mark is set ahead of the write, and reaches the disk no later than the file's new size. So a power cut that has taken
+//! a primary's first mark has taken all that it wrote.
+//!
 //! A mark also names the *mount* that it was set through. While that lasts, so does all that was written there.
 
 use std::fs::File;
@@ -85,6 +88,10 @@ impl Mark {
         get(file, &self.attribute())?.map_or_else(|| self.set(file, &[]), |_| Ok(()))
     }
 
+    pub fn is_on(&self, file: &File) -> io::Result<bool> {
+        Ok(get(file, &self.attribute())?.is_some())
+    }
+
     pub fn has_successor(&self, file: &File) -> io::Result<bool> {
         Ok(all(file)?.iter().any(|it| it.name == self.name && it.epoch > self.epoch))
     }
@@ -107,12 +114,12 @@ impl Mark {
     }
 
     /// The size is read after the mark, so it covers what that lists. It is read ahead of any other's cap, so it does not
-    /// cover what that other goes on to write.
+    /// cover what that other goes on to write. A power cut may spare a cap, and leave the file shorter than that.
     fn cap(&self, file: &File) -> io::Result<()> {
         let Some(value) = get(file, &self.attribute())? else { return Ok(()) };
-        let cap = codec::encode(&(xxh3_64(&value), file.metadata()?.len()));
-        if self.cap_of(file, &value)?.is_none() {
-            fsetxattr(file, self.cap_attribute(), &cap, XattrFlags::empty())?;
+        let size_bytes = file.metadata()?.len();
+        if self.cap_of(file, &value)?.is_none_or(|cap| cap > size_bytes) {
+            fsetxattr(file, self.cap_attribute(), &codec::encode(&(xxh3_64(&value), size_bytes)), XattrFlags::empty())?;
         }
         Ok(())
     }

@@ -8,13 +8,12 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, fallocate};
+use upwell_files::appends::{SECTOR_BYTES, may_be_torn_from};
 use upwell_node::{Placed, Unsettled};
 
 use super::marks::{self, Batch, Mark};
 use super::{MAX_DELAY, join, reopen};
 
-/// A power cut that ends a file in the middle of a write does so at a multiple of this.
-const BLOCK_BYTES: u64 = 512;
 /// More than others can append between a look at the size and the write that follows.
 const SEARCHED_BYTES: u64 = 64 << 20;
 
@@ -34,9 +33,12 @@ pub fn settle(file: &File, own: &Mark, unsettled: &Unsettled) -> io::Result<Opti
         return Ok(None);
     }
     if placed.is_empty() && unplaced.is_empty() {
+        _ = own.claim(file).and_then(|()| file.sync_all());
         return marks::cap_all(file).map(|()| Some(Vec::new()));
     }
     own.claim(file)?;
+    // What this primary goes on to write can be capped only if its mark outlasts a power cut.
+    let is_suspect = file.sync_all().is_err() || *is_suspect;
     let earlier = own.in_epoch(*epoch);
     if earlier.read(file)?.0.last().is_some_and(|batch| !batch.is_written) {
         thread::sleep(MAX_DELAY); // It may be about to write.
@@ -48,7 +50,10 @@ pub fn settle(file: &File, own: &Mark, unsettled: &Unsettled) -> io::Result<Opti
     }
     marks::cap_all(file)?;
     let (batches, cap) = earlier.read(file)?;
-    let search = Search { file, cap: cap.unwrap_or(u64::MAX), is_suspect: *is_suspect, has_lost_nothing };
+    // One that has synced anything without a mark could not be given one.
+    let has_lost_all = anchor.is_none() && !earlier.is_on(file)?;
+    let cap = if has_lost_all { 0 } else { cap.unwrap_or(u64::MAX) };
+    let search = Search { file, cap, is_suspect, has_lost_nothing };
 
     let mut positions = Vec::from_iter(placed[..discarded].iter().map(|it| Some(it.position)));
     for Placed { position, bytes, .. } in &placed[discarded..] {
@@ -98,7 +103,7 @@ fn make_room_for_others(file: &File, own: &Mark) -> io::Result<()> {
         }
     }
     // A live writer's mark may be later than the first look at the size.
-    if size_bytes > 0 && size_bytes.is_multiple_of(BLOCK_BYTES) && end > file.metadata()?.len() {
+    if size_bytes > 0 && size_bytes.is_multiple_of(SECTOR_BYTES) && end > file.metadata()?.len() {
         fallocate(reopen(file, File::options().write(true))?, FallocateFlags::empty(), size_bytes, end - size_bytes)?;
     }
     Ok(())
@@ -116,7 +121,8 @@ impl Search<'_> {
         let found = read(self.file, position, bytes.len() as u64)?;
         let is_own = !found.is_empty() && position + found.len() as u64 <= self.cap;
         let stays_gone = was_written && self.has_lost_nothing;
-        let differs = found.iter().zip(bytes).any(|(found, byte)| found != byte && *found != 0);
+        let differs =
+            !bytes.starts_with(&found) && (self.has_lost_nothing || !may_be_torn_from(position, bytes, &found));
         if !is_own || differs || (stays_gone && found.len() < bytes.len()) {
             return Ok(stays_gone);
         }

@@ -131,13 +131,23 @@ fn a_late_write_is_not_made_and_is_not_looked_for() {
 
 #[test]
 fn a_mark_that_has_outlived_its_bytes_is_not_believed() {
-    let log = Log::new("");
+    let log = Log::new(&"\n".repeat(506));
     log.primary(1, 1).write(0, &["one\n", "two\n", "three\n"]);
-    log.open().write_all_at(&[0; 5], 1).unwrap();
-    log.open().set_len(8).unwrap();
+    log.open().write_all_at(&[0; 6], 506).unwrap();
+    log.open().set_len(514).unwrap();
     let appends = numbered(0, &["one\n", "two\n", "three\n"]);
-    assert_eq!(log.primary(1, 2).settle(unsettled(vec![], appends)), [Some(0), Some(4), None]);
-    assert_eq!(log.text(), "one\ntwo\n");
+    assert_eq!(log.primary(1, 2).settle(unsettled(vec![], appends)), [Some(506), Some(510), None]);
+    assert_eq!(log.text().trim_start(), "one\ntwo\n");
+}
+
+#[test]
+fn anothers_record_that_has_more_zeros_is_not_taken_for_a_torn_one() {
+    let log = Log::new("");
+    let batch = Batch { first: 0, last: 0, position: 0, size_bytes: 0, is_written: false };
+    Mark::new(1, Epoch(1)).set(&log.open(), &[batch]).unwrap();
+    log.append("\0\0\x07\0");
+    assert_eq!(log.primary(1, 2).settle(unsettled(vec![], numbered(0, &["\x01\0\x07\0"]))), [None]);
+    assert_eq!(log.text(), "\0\0\x07\0");
 }
 
 #[test]
@@ -164,6 +174,28 @@ fn equal_lines_that_another_shard_puts_back_after_a_power_cut_are_not_taken_for_
     assert_eq!(first.settle(lines_at([0, 10])), [None, None]);
     first.write(4, &["done\n"; 2]);
     assert_eq!(log.primary(2, 2).settle(lines_at([5, 15])), [None, None]);
+}
+
+#[test]
+fn nor_are_they_if_the_power_cut_has_taken_the_mark_too() {
+    let log = Log::new("");
+    log.primary(2, 1).write(0, &["done\n"]);
+    log.open().set_len(0).unwrap();
+    Mark::new(2, Epoch(1)).remove_all(&log.open());
+    log.primary(1, 2).write(0, &["done\n"]);
+    assert_eq!(log.primary(2, 2).settle(unsettled(vec![placed(0, "done\n")], vec![])), [None]);
+}
+
+#[test]
+fn nor_are_they_if_it_has_spared_a_cap_beyond_the_files_end() {
+    let log = Log::new("");
+    log.primary(2, 1).write(0, &["done\n"]);
+    log.primary(1, 1).write(0, &["done\n"]);
+    log.open().set_len(0).unwrap();
+    let first = log.primary(1, 2);
+    assert_eq!(first.settle(unsettled(vec![placed(5, "done\n")], vec![])), [None]);
+    first.write(1, &["done\n"]);
+    assert_eq!(log.primary(2, 2).settle(unsettled(vec![placed(0, "done\n")], vec![])), [None]);
 }
 
 #[test]
