@@ -84,6 +84,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [F4450](bugs/F4450-result-overtakes-a-failed-append.md): a result overtook an append that then failed.
 - [F5000](bugs/F5000-replay-takes-a-new-append-for-logged.md): a recovered actor left out one line of a long run of appends.
 - [B5802](bugs/B5802-replay-writes-to-an-old-name.md): a replay wrote to the old name of a file that was renamed while open.
+- [B5950](bugs/B5950-records-are-cut-as-they-are-put-back.md): a recovery on another disk cut appended records, lost some and repeated others.
 - [F3400](bugs/F3400-power-cut-loses-appended-lines.md): a power cut lost appended lines that had been acknowledged.
 - [R2352](bugs/R2352-log-filter-drops-its-own-lines.md): a log filter on `record.process` dropped every line after a recovery.
 - [K23](bugs/K23-listener-logs-twice.md): a replay wrote a `QueueListener`'s log again.

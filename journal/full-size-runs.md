@@ -113,12 +113,7 @@ Tasks and actors append those samples of 32 bytes to one file for each machine, 
 A short or stray write would shift all later samples. So the engine is a suspect, above all its deferred appends, which `90984560` changed after the last right run. That is a guess: the files were not kept, and it has not been reproduced.
 To look for it, keep each machine's `samples` and `taken` through freezes and a partition, and find the first sample that is out of range.
 
-One flaw that shifts samples has since been proved and fixed. **That it caused this run's damage is still not confirmed.**
-A recovery that put an append back took the bytes at its position, up to a 0x0a that both shared, for its own lines, and appended only the rest. Another writer's record can begin so.
-`tests/recovery/test_binary_appends.py` lost a record's first byte that way, both in the former file and in a second recovery. Now lines count only in a piece that has none of the control bytes that text lacks. Every sample has a zero byte.
-A piece does not say where its writes ended, so this goes by content. A record with no such byte still passes for text, and joined binary writes of which only the first are there, before another's, are all added again.
-A file that ends within a piece, and agrees with it so far, is still taken for a torn write and completed. Among records of one size, that cuts none.
-One run of the tests of appends was stopped at 150 s, under a load of about 130, with 26 of 31 passed and none failed. Whether it hung is unknown. The next passed all 31.
+[The cause](bugs/B5950-records-are-cut-as-they-are-put-back.md) has since been found and fixed. It was not the deferred appends, but a recovery that put a record back without its first byte.
 
 The chains, the cut-off drivers' 176 submissions and both rates were right, and no living node was declared dead.
 

@@ -12,6 +12,6 @@ It showed with `open(path, "w")`, and with a bare descriptor that appends, also 
 **Fix.** `Handle.follow_move` gives the handle the file at the target, if that has the inode and the birth of its first opening, and removes the file that the replay had made. A handle also knows the names that `link` gave its file, and goes on under one when it loses its own.
 Only what lies beyond the first file's end is copied from the replay's. That may have holes where writes were left out, so a whole copy could put zeros over good data.
 
-**Not tried.** Actors, lost disks, and a second death between the making of that file and its removal. By reading, the last leaves a stray file under the old name, and loses no write.
+A second death between the making of that file and its removal left it under the old name. It now has the handle's token as an attribute, so the next replay removes it. Actors were right. **Lost disks were not tried.**
 
-**Tests.** In `tests/bugs`: `replay_writes_to_the_old_name_of_an_open_file.py`, `replay_appends_to_the_old_name_of_a_renamed_file.py` and `replay_appends_to_a_file_that_was_linked_and_renamed.py`.
+**Tests.** In `tests/bugs`: `actor_and_task_die_twice_beside_a_renamed_file.py`, `replay_writes_to_the_old_name_of_an_open_file.py`, `replay_appends_to_the_old_name_of_a_renamed_file.py` and `replay_appends_to_a_file_that_was_linked_and_renamed.py`.

@@ -1442,6 +1442,10 @@ class Recorder:
     @staticmethod
     def input_stream() -> InputStream | None: ...
     @staticmethod
+    def main_input_stream() -> InputStream | None:
+        """Of the thread's step, even inside `unrecorded`."""
+
+    @staticmethod
     def start_input_stream(site: int, shares_work: bool) -> InputStream | None: ...
     @staticmethod
     def enter(input_stream: InputStream | None) -> InputStream | None:
@@ -1518,8 +1522,9 @@ class AppendRun:
         """The bytes deferred since, with entries and without. Then who made the last with an entry, and its end."""
 
     @staticmethod
-    def take_lines() -> list[tuple[str, bytes, int, int, bytes]]:
-        """What the work item has deferred to logs since: the path, the pickled disk, the inode, a position, bytes."""
+    def take_lines() -> list[tuple[str, bytes, int, int, bytes, list[int]]]:
+        """What the work item has deferred to logs since: the path, the pickled disk, the inode, a position, the bytes,
+        and where among those one write ends and the next begins."""
 
     @staticmethod
     def take_files(input_stream: InputStream) -> list[str]:

@@ -192,6 +192,11 @@ impl<'a> Recorder<'a> {
         state.session.work().reader(self.context()).map(|(step, input_stream)| (step.id, input_stream))
     }
 
+    /// The thread's, even while nothing is recorded.
+    pub fn step(self) -> Option<TaskId> {
+        self.state()?.session.work().member(self.context()).map(|(step, _)| step.id)
+    }
+
     /// Of the thread's step.
     pub fn driver(self) -> Option<upwell_protocol::CallerId> {
         self.state()?.session.work().member(self.context()).map(|(step, _)| step.driver)

@@ -41,13 +41,21 @@ static EPOCH: AtomicU64 = AtomicU64::new(1);
 
 // These locks are only held with the interpreter's, and no Python runs meanwhile.
 static PERMITTED: Mutex<BTreeMap<RawFd, Py<AppendRun>>> = Mutex::new(BTreeMap::new());
-/// What has been appended to logs since Python last asked, each piece with its position.
+/// What has been appended to logs since Python last asked.
 static LINES: Mutex<Vec<Lines>> = Mutex::new(Vec::new());
 static OF_STEP: Mutex<OfStep> = Mutex::new(OfStep::new(None));
 
-type Lines = (Py<AppendRun>, u64, Vec<u8>);
-/// The path, the pickle of the disk, the inode, the position and the bytes.
-type Piece<'py> = (OsString, Vec<u8>, u64, u64, Bound<'py, PyBytes>);
+/// Writes that followed one another.
+struct Lines {
+    run: Py<AppendRun>,
+    position: u64,
+    bytes: Vec<u8>,
+    /// Where one ends and the next begins.
+    joints: Vec<usize>,
+}
+
+/// The path, the pickle of the disk, the inode, the position, the bytes and the joints.
+type Piece<'py> = (OsString, Vec<u8>, u64, u64, Bound<'py, PyBytes>, Vec<usize>);
 
 /// What the latest step has appended with no Python.
 struct OfStep {
@@ -158,9 +166,10 @@ impl AppendRun {
 
     #[staticmethod]
     fn take_lines(py: Python<'_>) -> Vec<Piece<'_>> {
-        let describe = |(run, position, bytes): Lines| {
+        let describe = |Lines { run, position, bytes, joints }| {
             let AppendRun { path, disk, inode, .. } = run.get();
-            (path.into(), [&HEADER, &disk[..], &[op::STOP]].concat(), *inode, position, PyBytes::new(py, &bytes))
+            let disk = [&HEADER, &disk[..], &[op::STOP]].concat();
+            (path.into(), disk, *inode, position, PyBytes::new(py, &bytes), joints)
         };
         let lines = std::mem::take(&mut *LINES.lock());
         lines.into_iter().map(describe).collect()
@@ -271,10 +280,13 @@ impl AppendRun {
 
 fn note_line(run: &Bound<AppendRun>, position: u64, data: &[u8]) {
     let mut lines = LINES.lock();
-    let is_before = |(own, at, bytes): &&mut Lines| run.is(own) && at + bytes.len() as u64 == position;
-    match lines.last_mut().filter(is_before).filter(|(.., bytes)| bytes.len() < MAX_JOINED_BYTES) {
-        Some((.., bytes)) => bytes.extend(data),
-        None => lines.push((run.clone().unbind(), position, data.to_vec())),
+    let is_before = |it: &&mut Lines| run.is(&it.run) && it.position + it.bytes.len() as u64 == position;
+    match lines.last_mut().filter(is_before).filter(|it| it.bytes.len() < MAX_JOINED_BYTES) {
+        Some(last) => {
+            last.joints.push(last.bytes.len());
+            last.bytes.extend(data);
+        }
+        None => lines.push(Lines { run: run.clone().unbind(), position, bytes: data.to_vec(), joints: Vec::new() }),
     }
 }
 

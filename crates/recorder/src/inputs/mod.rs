@@ -377,6 +377,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn main_input_stream() -> Option<StepInputStream> {
+        recorder()?.step().map(|step| StepInputStream(step, InputStream::MAIN))
+    }
+
+    #[staticmethod]
     fn start_input_stream(site: u64, shares_work: bool) -> Option<StepInputStream> {
         recorder()?
             .start_input_stream(Site(site), shares_work)

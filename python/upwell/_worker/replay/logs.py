@@ -17,38 +17,22 @@ import dataclasses
 import io
 import os
 import pickle
-import re
 import shutil
-import struct
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
-from upwell._native import AppendRun, ObjectRef, OwnFiles, adopt
-from upwell._worker.replay import contents, disks, owned, rebuilding
+from upwell._native import AppendRun, ObjectRef, OwnFiles, Recorder, adopt
+from upwell._worker.replay import contents, disks, owned, pieces, races, rebuilding
+from upwell._worker.replay.pieces import Doubt, History, Piece
 
 _ATTRIBUTE = "user.upwell.lines."
-_PROGRESS = struct.Struct("<2q")
-"""Where in the stream the last piece that was added begins, and where in the file. It is written ahead of the piece."""
 _INLINE_BYTES, _JOINED_BYTES = 16 << 10, 2 << 10
 _MAX_SHORT_BATCHES, _BATCH_BYTES = 16, 16 << 20
 """So many in a row are joined, unless they would be larger than this."""
-_BINARY = re.compile(rb"[\x00-\x06\x0e-\x1a\x1c-\x1f]")
-"""The control bytes that text lacks, even a terminal's. Among them, 0x0a is a number and ends no line."""
-
-
-class Piece(NamedTuple):
-    start: int
-    """In the stream."""
-    disk: disks.Disk
-    inode: int
-    position: int
-    """In the file to which it was written."""
-    data: bytes
-    is_exact: bool = True
-    """Otherwise that is its position only if nobody else was appending."""
 
 
 class Saved(NamedTuple):
@@ -59,6 +43,7 @@ class Saved(NamedTuple):
     batches: list[tuple[bytes, int]]
     pieces: list[Piece]
     is_read: bool = False
+    history: History | None = None
 
 
 @dataclasses.dataclass
@@ -77,6 +62,9 @@ class _Log:
     """The start, position and size of each of the latest. Only the file has their bytes."""
     shown_bytes: int | None = None
     """How much of this machine's log the hidden file has."""
+    made_inode: int = 0
+    """Of the file that this recovery has begun. One that has been removed may have had the same."""
+    history: History = dataclasses.field(default_factory=History)
 
     def forget(self) -> None:
         self.batches, self.pieces, self.is_apart, self.shown_bytes = [], [], False, None
@@ -91,10 +79,18 @@ class _Log:
         numbers = self.unread[:]
         starts, spans = numbers[::3], list(zip(numbers[1::3], numbers[2::3], strict=True))
         found = zip(starts, numbers[1::3], OwnFiles.read(path, spans) if spans else (), strict=True)
-        self.pieces = sorted(self.pieces + [Piece(start, self.disk, self.inode, at, data) for start, at, data in found])
+        latest = [
+            Piece(start, self.disk, self.inode, at, data) if at else self.piece_of_all(start, data)
+            for start, at, data in found
+        ]
+        self.pieces = sorted(self.pieces + latest)
         del self.unread[: len(numbers)]
         if len(whole := pickle.dumps(self.pieces)) > _INLINE_BYTES:
             self._store(whole)
+
+    def piece_of_all(self, start: int, data: bytes) -> Piece:
+        """Of what it had appended while the log was its own."""
+        return Piece(start, self.disk, self.inode, 0, data, span_bytes=len(data) * self.history.is_uneven)
 
     def _store(self, whole: bytes) -> None:
         last, kept = self.batches[-_MAX_SHORT_BATCHES:], len(self.batches)
@@ -105,12 +101,13 @@ class _Log:
 
 
 _logs: dict[str, _Log] = {}
+_waiters_lock = threading.RLock()
 
 
 def _all() -> dict[str, _Log]:
     """With the appends that have been deferred since."""
-    for path, disk, inode, position, data in AppendRun.take_lines():
-        note_bytes(path, pickle.loads(disk), inode, position, data, is_exact=False)
+    for path, disk, inode, position, data, joints in AppendRun.take_lines():
+        note_piece(path, Piece(0, pickle.loads(disk), inode, position, data, False, tuple(joints)))
     return _logs
 
 
@@ -131,46 +128,76 @@ def note(path: str, inode: int, position: int, size_bytes: int) -> None:
     """The work item has appended these to the file that is here."""
     log = _log_in(path, inode)
     log.unread.extend((log.total_bytes, position, size_bytes))
-    log.total_bytes += size_bytes
+    log.total_bytes, log.history.last_write = log.total_bytes + size_bytes, b""
 
 
-def note_bytes(path: str, disk: disks.Disk, inode: int, position: int, data: bytes, *, is_exact: bool) -> None:
-    """The same for one that may lie elsewhere. It was deferred, or may have been made again after a power cut."""
-    log = _log_in(path, inode)
-    piece, last = Piece(log.total_bytes, disk, inode, position, data, is_exact), log.pieces[-1:]
-    if last and _follows(piece, last[0]) and len(last[0].data) < _JOINED_BYTES:
-        log.pieces[-1] = Piece(*last[0][:4], last[0].data + data, is_exact)
+def note_piece(path: str, piece: Piece) -> None:
+    """The same with its bytes, which the file may not have at that position. It is given its start here."""
+    log = _log_in(path, piece.inode)
+    piece, last = _next_piece(log, piece), log.pieces[-1] if log.pieces else None
+    if last and _follows(piece, last) and (size_bytes := len(last.data)) < _JOINED_BYTES:
+        joints = *last.joints, size_bytes, *(size_bytes + it for it in piece.joints)
+        log.pieces[-1] = last._replace(data=last.data + piece.data, joints=joints)
     else:
         log.pieces.append(piece)
-    log.total_bytes += len(data)
+
+
+def _next_piece(log: _Log, piece: Piece) -> Piece:
+    if piece.waiter:
+        piece = piece._replace(start=log.history.waiters_bytes.get(piece.waiter, 0))
+        log.history.waiters_bytes[piece.waiter] = piece.end
+    else:
+        piece = piece._replace(start=log.total_bytes)
+        log.total_bytes, log.history.last_write = piece.end, piece.data[max(piece.joints, default=0) :][:_JOINED_BYTES]
+    return piece
+
+
+def waiter() -> int:
+    """The input stream of this thread, if it is one."""
+    return (
+        input_stream.id if threading.get_ident() in races.waiters and (input_stream := Recorder.input_stream()) else 0
+    )
 
 
 def _follows(piece: Piece, last: Piece) -> bool:
     is_alike = (piece.disk, piece.inode, piece.is_exact) == (last.disk, last.inode, last.is_exact)
+    is_alike &= piece.waiter == last.waiter and not (piece.span_bytes or last.span_bytes)
     return is_alike and piece.start - last.start == piece.position - last.position == len(last.data)
 
 
 def _log_in(path: str, inode: int) -> _Log:
     if (log := _log_at(path)).inode != inode:  # The earlier ones have gone with the file that was rotated.
         log.forget()
-        log.inode = inode
+        log.inode, log.history.homes = inode, {}
     return log
 
 
 def note_removal(path: str) -> None:
     if log := _all().get(os.path.normpath(path)):
         log.forget()
+        log.history.homes = {}
 
 
-def append_again(path: str, disk: disks.Disk, inode: int, position: int, data: bytes, *, is_exact: bool) -> None:
+def append_again(path: str, piece: Piece) -> None:
     """A replay has come to an append that was made on a disk which is lost."""
     log = _log_at(path)
-    piece = Piece(log.total_bytes, disk, inode, position, data, is_exact)
-    log.total_bytes += len(data)
+    piece = _next_piece(log, piece)
+    log.history.is_uneven |= bool(piece.span_bytes or piece.waiter)
     if (now := _put_back(path, log, piece)) is None:
         log.pieces.append(piece)
+    elif piece.span_bytes or piece.waiter:
+        log.pieces.append(piece._replace(disk=disks.disk_of(path), inode=log.inode, position=now))
     else:
-        log.unread.extend((piece.start, now, len(data)))
+        log.unread.extend((piece.start, now, len(piece.data)))
+    with unrecorded(), contextlib.suppress(OSError):
+        log.history.homes[piece.disk, piece.inode, piece.waiter] = piece.end, os.stat(path).st_size
+
+
+def note_doubt(path: str, disk: disks.Disk, position: int) -> None:
+    """A replay has come to appends that may have been made on that disk, though the log lacks that."""
+    if not waiter():
+        log = _log_at(path)
+        log.history.doubts[disk] = Doubt(log.total_bytes, position, log.history.last_write)
 
 
 def begin_again(path: str) -> None:
@@ -193,8 +220,10 @@ def _put_back(path: str, log: _Log, piece: Piece, *, may_join: bool = True) -> i
             begin_again(path)
         with io.FileIO(path, "a+") as file:
             inode, name = os.fstat(file.fileno()).st_ino, _ATTRIBUTE + owned.work_item_name()
-            is_former = inode == piece.inode and not disks.is_another(path, piece.disk)
-            is_former |= not piece.position and owned.is_marked(path, owned.work_item_name())
+            log.made_inode = inode if is_new else log.made_inode
+            is_new = inode == log.made_inode
+            is_same = not is_new and _is_in_same_file(path, inode, piece)
+            is_former = is_same or (not piece.position and owned.is_marked(path, owned.work_item_name()))
             if log.inode != inode:
                 names = _attributes_of(path)
                 is_open = name in names or (may_join and (is_new or _ATTRIBUTE in names))
@@ -202,49 +231,36 @@ def _put_back(path: str, log: _Log, piece: Piece, *, may_join: bool = True) -> i
                     inode,
                     not (is_former or is_open or OwnFiles.has(path) or disks.is_remade(path)),
                 )
-            if log.is_apart or (is_former and not piece.is_exact):
+            if log.is_apart or (is_same and not piece.is_exact):
                 return None
-            done_bytes = max(_given_bytes(file, name, piece), _found_bytes(file, piece) if is_former else 0)
+            done_bytes = max(pieces.given_bytes(file, name, piece), pieces.found_bytes(file, piece) if is_former else 0)
+            if not (is_new or is_same):
+                done_bytes = max(done_bytes, log.history.left_bytes(path, inode, piece))
+                done_bytes = log.history.settle_doubt(file, path, piece, done_bytes)
             if done_bytes >= len(piece.data):
                 return None
-            with contextlib.suppress(OSError):
-                os.setxattr(path, name, _PROGRESS.pack(piece.start + done_bytes, file.seek(0, os.SEEK_END)))
+            sure_bytes = piece.bytes_before(piece.start + done_bytes)
+            position = file.seek(0, os.SEEK_END) - (done_bytes - sure_bytes)
+            pieces.note_progress(file, name, piece.waiter, piece.start + sure_bytes, position)
             is_whole = (count := file.write(piece.data[done_bytes:])) == len(piece.data)
             while (done_bytes := done_bytes + count) < len(piece.data):
                 count = file.write(piece.data[done_bytes:])
-            return file.tell() - len(piece.data) if is_whole else None
+            position = file.tell() - len(piece.data)
+            pieces.note_progress(file, name, piece.waiter, piece.end, pieces.NOWHERE)
+            return position if is_whole else None
 
-    return rebuilding.persist(path, add)
+    with _waiters_lock if races.waiters else contextlib.nullcontext():
+        return rebuilding.persist(path, add)
+
+
+def _is_in_same_file(path: str, inode: int, piece: Piece) -> bool:
+    return inode == piece.inode and not disks.is_another(path, piece.disk)
 
 
 def _attributes_of(path: str) -> list[str]:
     with contextlib.suppress(OSError):
         return os.listxattr(path)
     return []
-
-
-def _given_bytes(file: io.FileIO, attribute: str, piece: Piece) -> int:
-    """How much of it an earlier recovery has added."""
-    try:
-        start, position = _PROGRESS.unpack(os.getxattr(file.fileno(), attribute))
-    except OSError:
-        return 0
-    if not 0 <= (sure_bytes := int(start) - piece.start) < len(piece.data):
-        return max(sure_bytes, 0)
-    rest = piece._replace(position=position, data=piece.data[sure_bytes:])
-    file.seek(position)  # Another's line may have come in between.
-    return len(piece.data) if rest.data in file.readall() else sure_bytes + _found_bytes(file, rest)
-
-
-def _found_bytes(file: io.FileIO, piece: Piece) -> int:
-    """How much of it is at its position. Unless one ends where the other goes on, only whole lines of text count."""
-    there = os.pread(file.fileno(), len(piece.data), piece.position)
-    if piece.data.startswith(there):
-        return len(there)
-    if _BINARY.search(piece.data):  # Another writer's record may begin as this one does.
-        return 0
-    first_unlike = next(at for at, (one, other) in enumerate(zip(there, piece.data, strict=False)) if one != other)
-    return there.rfind(b"\n", 0, first_unlike) + 1
 
 
 def note_reading(path: str) -> None:
@@ -279,7 +295,8 @@ def view(path: str) -> str:
         if os.fstat(file.fileno()).st_ino == log.inode:
             with open(hidden, "wb" if log.shown_bytes is None else "ab") as shown:
                 for piece in log.held() if log.shown_bytes is None else ():
-                    shown.write(piece.data[_found_bytes(file, piece) :])
+                    if piece.is_exact or not _is_in_same_file(path, log.inode, piece):
+                        shown.write(piece.data[piece.whole_bytes(pieces.found_bytes(file, piece)) :])
                 file.seek(log.shown_bytes or 0)
                 shutil.copyfileobj(file, shown)
             log.shown_bytes = file.tell()
@@ -297,20 +314,28 @@ def save(is_at_risk: Callable[[str], bool]) -> dict[str, Saved]:
         except OSError:
             log.forget()
             continue
+        if not log.is_apart:
+            for each, total_bytes in (0, log.total_bytes), *log.history.waiters_bytes.copy().items():
+                log.history.homes[log.disk, status.st_ino, each] = total_bytes, status.st_size
         if status.st_ino == log.inode and is_at_risk(path) and not OwnFiles.has(path):
             log.read(path)
             continue
         log.forget()
         if path in owned.appended:
+            # So that no file which lacks a waiter's lines seems to have all of this piece.
+            log.total_bytes += sum(log.history.waiters_bytes.values())
             log.inode = status.st_ino
             log.unread.extend((log.total_bytes - status.st_size, 0, status.st_size))
     return {
-        path: Saved(
-            it.total_bytes, it.inode, it.disk, it.is_apart, [(r._id, n) for r, n in it.batches], it.pieces, it.is_read
-        )
+        path: _saved(it)
         for path, it in _logs.copy().items()
         if it.batches or it.pieces or (it.unread and is_at_risk(path))
     }
+
+
+def _saved(log: _Log) -> Saved:
+    batches, history = [(ref._id, size_bytes) for ref, size_bytes in log.batches], log.history.copy()
+    return Saved(log.total_bytes, log.inode, log.disk, log.is_apart, batches, log.pieces, log.is_read, history)
 
 
 def refs() -> list[ObjectRef[bytes]]:
@@ -321,7 +346,8 @@ def load(saved: dict[str, Saved]) -> None:
     _all().clear()
     for path, it in saved.items():
         batches = [(adopt(name), size_bytes) for name, size_bytes in it.batches]
-        _logs[path] = _Log(it.total_bytes, it.inode, it.disk, it.is_apart, it.is_read, batches, it.pieces)
+        log = _logs[path] = _Log(it.total_bytes, it.inode, it.disk, it.is_apart, it.is_read, batches, it.pieces)
+        log.history = (it.history or log.history).copy()
 
 
 def carried_name(path: str, work_item: str) -> str:
@@ -331,6 +357,8 @@ def carried_name(path: str, work_item: str) -> str:
 
 def go_on() -> None:
     """In a process that has been restored, once it has its own files."""
+    for log in _all().values():
+        log.shown_bytes, log.made_inode = None, 0
     for path in list(owned.appended):
         if disks.exists(carried := carried_name(path, owned.work_item_name())):
             _merge(os.path.normpath(path), carried)
@@ -339,18 +367,18 @@ def go_on() -> None:
             with contextlib.suppress(OSError):
                 os.setxattr(path, _ATTRIBUTE, b"")
     for path, log in _all().items():
-        log.shown_bytes = None
         if (log.batches or log.pieces) and log.disk and disks.is_lost(path, log.disk):
             log.inode = 0
             for piece in log.held():
                 _put_back(path, log, piece, may_join=False)
+            disks.sync(path)
 
 
 def _merge(path: str, carried: str) -> None:
     with io.FileIO(carried) as file:
         data, log = file.readall(), _log_at(path)
     log.forget()
-    piece, log.inode, log.disk = Piece(log.total_bytes - len(data), log.disk, log.inode, 0, data), 0, ()
+    piece, log.inode, log.disk = log.piece_of_all(log.total_bytes - len(data), data), 0, ()
     _put_back(path, log, piece)
     log.pieces.append(piece)
     os.remove(carried)

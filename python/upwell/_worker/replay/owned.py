@@ -423,7 +423,7 @@ def was_left_in_place(path: str) -> bool:
 
 
 def work_item_name() -> str:
-    work_item = process.actor.id if process.actor else (input_stream := Recorder.input_stream()) and input_stream.step
+    work_item = process.actor.id if process.actor else (main := Recorder.main_input_stream()) and main.step
     return f"{site_of(work_item or (thread.run and thread.run.id)):x}"
 
 

@@ -64,6 +64,7 @@ from upwell._worker.replay import (
     repeats,
 )
 from upwell._worker.replay.outside import Request, Summary
+from upwell._worker.replay.pieces import Piece
 
 _SMALL_FILE_BYTES = 1 << 20
 """Such a file is recorded whole as it is opened..."""
@@ -75,6 +76,8 @@ _MAX_EXPOSED_LOG_BYTES = 32 << 10
 """A file that is open for appending would be recorded at each of its sizes. Beyond this, a native read is
 nondeterminism."""
 _SAMPLES, _SAMPLE_BYTES = 32, 4096
+_MAX_HELD_BYTES = 64 << 10
+"""A larger append to a log is read back from the file for a checkpoint."""
 _MARK = struct.Struct("<4Q")
 """An attribute of a file, which says how far a run of the worker's own appends has come: their input stream, the
 handle's bytes before and after the last, and the file's size before that."""
@@ -84,6 +87,8 @@ UPDATED = "user.upwell.updated"
 """An attribute of a file that native code has read back and changed, with no cut: see `files/read_back.rs`."""
 _CLOSED = "user.upwell.closed"
 """An attribute of a file, with the token of a handle that has been closed since an image had it open."""
+_STAND_IN = "user.upwell.stand_in"
+"""An attribute of a file that a replay has made since the first had left its name, with the token of its handle."""
 _OUTLIVED = (None,)
 """The entry for a closing that has left a duplicate open."""
 _OTHER_USES = 7
@@ -126,6 +131,8 @@ class _Written(NamedTuple):
     disk: disks.Disk = ()
     """A recovery may have moved the file since it was opened."""
     inode: int = 0
+    is_short: bool = False
+    """The disk had no room for the rest."""
 
 
 def find(descriptor: Any) -> Handle | None:
@@ -268,7 +275,7 @@ class Handle:
         self._unsure: list[tuple[int, bytes | None]] = []
         """An author's writes and truncations that a replay has left out. They may not have reached the disk."""
         self._total_bytes = self._unfinished_bytes = self._logged_bytes = self._checksum = 0
-        self._unrecorded_bytes = 0
+        self._unrecorded_bytes = self._write_count = 0
         self._checksums, self._shows_pid = checksums.Checksums(token), False
         self._is_changed = self._is_author
         self._is_exposed = self._has_looked = self._has_told = self._is_complete = False
@@ -508,6 +515,7 @@ class Handle:
         data, self._is_changed = _bytes_of(data), True
         self._count_deferred(self._run)
         self._unfinished_bytes += len(data)
+        self._write_count += 1
         try:
             self._shows_pid = self._shows_pid or pids.is_shown_in(data)
             # A trace may hold readings of the machine's own clocks, which are meant to differ.
@@ -682,7 +690,8 @@ class Handle:
         return not self._is_new and Recorder.is_replaying()
 
     def _write_once(self, data: Any) -> int:
-        """By bytes and not by calls, since a replay's buffer may be flushed at other times."""
+        """By bytes and not by calls, since a replay's buffer may be flushed at other times. But a trace has no buffer,
+        and its timings may have other lengths."""
         run = self._run if self._run and self._run.may_defer(len(data)) else None
         if run and self._is_in_run() and not (self._may_have_tail or escapes.would_bring_cuts()):
             markers.note_lasting(self._writes, is_logged=False)
@@ -691,7 +700,8 @@ class Handle:
         request, has_news = None, self.is_trace and Recorder.has_news_for_append()
         is_append = bool(self._flags & os.O_APPEND)
         is_line = is_append and not self._total_bytes and len(data) <= _SAMPLE_BYTES and b"\n" not in bytes(data[:-1])
-        is_own_entry = False
+        is_own_entry, is_by_calls = False, self.is_trace and owned.is_log(self._flags)
+        alone_at = self._write_count if self._unfinished_bytes == len(data) else None
         while not is_own_entry and self._logged_bytes <= self._total_bytes:
             request = self._next_write(data, is_line=is_line, may_be_deferred=bool(run))
             if not request.is_logged:
@@ -702,7 +712,7 @@ class Handle:
             if self._is_estimated:
                 past = self._written(past[0], self.tell() + past[0])._replace(disk=past[1], inode=past[2])  # type: ignore[arg-type]
             # Threads' writes overlap and end in any order, so their totals say nothing. Their bytes have been compared.
-            if not (is_own_entry := past.size_bytes == len(data) and outside.has_raced()):
+            if not (is_own_entry := is_by_calls or (past.size_bytes == len(data) and outside.has_raced())):
                 # Another token is of a worker that had the file open from an earlier task.
                 is_own = past.token == self._token and not self._is_estimated
                 self._logged_bytes = past.total_bytes if is_own else self._logged_bytes + past.size_bytes
@@ -711,13 +721,14 @@ class Handle:
             if is_append and self.path and not disks.is_guarded:
                 append_marks.unmark_logged(self.path, _writer(), past.position)
             if is_append and (not self._is_redone or owned.is_log(self._flags)):
-                ahead_bytes = len(data) if is_own_entry else self._logged_bytes - self._total_bytes
+                ahead_bytes = past.size_bytes if is_own_entry else self._logged_bytes - self._total_bytes
                 lseek(self.descriptor, max(past.position - ahead_bytes, 0), os.SEEK_SET)
         if is_own_entry:
-            count = self._write_again(data)
-            self._logged_bytes = self._total_bytes + count
-        elif (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
-            count = self._write_again(data[:count])
+            count = self._write_again(data[: past.size_bytes] if past.is_short else data, past.size_bytes)
+            self._logged_bytes = self._total_bytes = self._total_bytes + (count if self._is_redone else past.size_bytes)
+            return count
+        if (count := min(self._logged_bytes - self._total_bytes, len(data))) > 0:
+            count = self._write_again(data[:count], count)
         else:
             assert request is not None
             if self.has_object and not request.was_begun and _are_turns_ahead():
@@ -741,7 +752,7 @@ class Handle:
                 if is_line:
                     markers.note_line(self._name)
             self._written_at = time.monotonic()
-            self._note_lines(self.inode, count)
+            self._note_lines(data[:count], is_alone=alone_at == self._write_count)
             # Both counts rise with no call between, or another thread would take its own bytes for logged.
             self._logged_bytes = self._total_bytes + count
         self._total_bytes += count
@@ -755,6 +766,7 @@ class Handle:
             )
             if request.is_logged and type(doubt := request.outcome()) is list:
                 self._doubted_from = None if disks.is_another(self.path or "", doubt[0]) else doubt[1]
+                self._note_doubt(*doubt)
                 continue
             if not request.is_handed_over():
                 if doubted_from is not None and not request.was_begun:
@@ -767,6 +779,12 @@ class Handle:
             if isinstance(outcome := request.outcome(), _Written):
                 return request
             doubted_from = size_bytes if outcome is node_appends.MAY_BE_MADE else None
+            if doubted_from is not None:
+                self._note_doubt(disk, doubted_from)
+
+    def _note_doubt(self, disk: disks.Disk, position: int) -> None:
+        if self.path and owned.is_log(self._flags):
+            logs.note_doubt(self.path, disk, position)
 
     def _is_doubted(self) -> bool:
         """Whether an earlier attempt may have made the next append, though the log lacks that."""
@@ -811,10 +829,8 @@ class Handle:
             return 0
         position, count, _ = made
         self._begin_run(made)
-        if syncs:
-            request.carry_out(self.sync, lambda _: self._written(count, position + count))
-        else:
-            request.settle(self._written(count, position + count))
+        written = functools.partial(self._written, count, position + count, of=data)
+        request.carry_out(self.sync, lambda _: written()) if syncs else request.settle(written())
         return count
 
     def _write_by_itself(self, request: Request, data: Any, *, has_news: bool) -> int:
@@ -830,7 +846,7 @@ class Handle:
             Recorder.note_unsynced(self.descriptor) if is_alone else disks.sync(self.descriptor)
             return count
 
-        count = int(request.carry_out(write_now, self._written))
+        count = int(request.carry_out(write_now, functools.partial(self._written, of=data)))
         outside.prepare_save(None, is_done=True, waits=False)
         if Recorder.follow_own_append() > _MAX_UNSENT_BYTES or not Recorder.is_durable():
             outside.save(waits=False)
@@ -874,25 +890,32 @@ class Handle:
         # An earlier recovery on this machine may have made the append again.
         return not (self._flags & os.O_APPEND and fstat(self.descriptor).st_size >= past.position)
 
-    def _write_again(self, data: Any) -> int:
-        """The log has it."""
+    def _write_again(self, data: Any, logged_bytes: int) -> int:
+        """The log has it, with that size."""
         if self._is_redone and not owned.is_log(self._flags):
             return rebuilding.persist(self._name, lambda: write(self.descriptor, data))
         assert self._last
-        end, past = lseek(self.descriptor, len(data), os.SEEK_CUR), self._last[1]
+        position, past = lseek(self.descriptor, logged_bytes, os.SEEK_CUR) - logged_bytes, self._last[1]
         self._replayed_line = bytes(data) if self._is_estimated else b""
         inode, is_log = past.inode or self.first_inode, bool(past.disk) and owned.is_log(self._flags)
-        if self.path and (self._is_redone or (is_log and (self.is_trace or self._is_estimated))):
-            note = logs.append_again if self._is_redone else logs.note_bytes
-            note(self.path, past.disk, inode, end - len(data), bytes(data), is_exact=not self._is_estimated)
-        else:
-            self._note_lines(inode, len(data))
+        is_exact = not (self.is_trace or self._is_estimated)
+        if self.path and (self._is_redone or (is_log and (not is_exact or len(data) <= _MAX_HELD_BYTES))):
+            span_bytes = 0 if logged_bytes == len(data) else logged_bytes
+            piece = Piece(0, past.disk, inode, position, bytes(data), is_exact, (), span_bytes, logs.waiter())
+            (logs.append_again if self._is_redone else logs.note_piece)(self.path, piece)
+        elif self.path and owned.is_log(self._flags) and self._present_disk():
+            logs.note(self.path, inode, position, logged_bytes)
         return len(data)
 
-    def _note_lines(self, inode: int, size_bytes: int) -> None:
-        """They end at its position."""
-        if self.path and owned.is_log(self._flags) and self._present_disk():
-            logs.note(self.path, inode, max(self.tell() - size_bytes, 0), size_bytes)
+    def _note_lines(self, data: Any, *, is_alone: bool) -> None:
+        """They end at its position, unless another thread or a fork has moved that."""
+        if self.path and owned.is_log(self._flags) and (disk := self._present_disk()):
+            position = max(self.tell() - len(data), 0)
+            if is_alone and len(data) > _MAX_HELD_BYTES:
+                logs.note(self.path, self.inode, position, len(data))
+            else:
+                is_exact = is_alone and not self.is_trace
+                logs.note_piece(self.path, Piece(0, disk, self.inode, position, bytes(data), is_exact))
 
     def _is_in_run(self, by: InputStream | None = None) -> bool:
         """A step's first append is not. It is synced at once, and so is the file's name."""
@@ -952,16 +975,18 @@ class Handle:
         if request.begin(size_bytes):
             is_done = self._was_appended(data, request.intent)
         try:
-            return int(request.carry_out(lambda: len(data) if is_done else write_now(), self._written))
+            written = functools.partial(self._written, of=data)
+            return int(request.carry_out(lambda: len(data) if is_done else write_now(), written))
         finally:
             if is_append:
                 append_marks.unmark(self.descriptor, writer)
 
-    def _written(self, count: int, end: int | None = None, *, by: InputStream | None = None) -> _Written:
+    def _written(self, count: int, end: int | None = None, *, by: InputStream | None = None, of: Any = b"") -> _Written:
         """A run goes on under the name that it has in the log, though another attempt opened the file anew."""
         last = self._last if self._is_in_run(by) else None
         token, total_bytes = last[1][:2] if last else (self._token, self._total_bytes)
-        written = _Written(token, total_bytes + count, count, end or self.tell(), self._present_disk(), self.inode)
+        place = end or self.tell(), self._present_disk(), self.inode
+        written = _Written(token, total_bytes + count, count, *place, count < len(of))
         self._last = _writer(by), written
         return written
 
@@ -1235,10 +1260,18 @@ class Handle:
         if self.await_file:
             self.await_file()
         if not self._is_real and self.path is not None and not (self._is_writable and disks.is_guarded):
-            if flags & os.O_CREAT and not disks.exists(self.path):
-                self._stand_in = self.path
+            is_made = bool(flags & os.O_CREAT) and not disks.exists(self.path)
             with unrecorded(), io.FileIO(open_for_real(self.path, self._flags & ~_CREATING | flags, 0o666)) as real:
+                if is_made or (self._is_writable and self._is_stand_in(real.fileno())):
+                    self._stand_in = self.path
+                    with contextlib.suppress(OSError):  # So that a later replay removes it, if this one dies.
+                        os.setxattr(real.fileno(), _STAND_IN, b"%x" % self._token)
                 self._take(real.fileno(), is_real=True)
+
+    def _is_stand_in(self, descriptor: int) -> bool:
+        with contextlib.suppress(OSError):
+            return os.getxattr(descriptor, _STAND_IN) == b"%x" % self._token
+        return False
 
     def follow_move(self, path: str | None) -> None:
         """If an earlier attempt made the move, this one may have opened another file under the old name."""
