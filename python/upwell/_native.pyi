@@ -512,7 +512,10 @@ class InputStream:
 class InputLog:
     """The inputs of an actor's thread that belongs to no step. `past` is all that earlier attempts took, in order."""
 
-    def __new__(cls, past: bytes = b"") -> InputLog: ...
+    def __new__(cls, past: bytes = b"", heading: bytes = b"") -> InputLog:
+        """Each of its entries among the actor's turns has the `heading`, and then the size of its inputs."""
+
+    def has_news(self) -> bool: ...
     def take(self) -> bytes:
         """What has been recorded since last time."""
 
@@ -1723,6 +1726,9 @@ class TaskContext:
     def receipt(self, step: bytes, index: int) -> ObjectRef[None]: ...
     def withdraw(self) -> None: ...
     def note_turn(self, entry: bytes, is_urgent: bool) -> None: ...
+    def note_inputs(self, input_log: InputLog) -> int:
+        """Adds its news to the turns, and returns the size of that entry."""
+
     def announce(self) -> None:
         """The call of a concurrent actor for which the thread acts is about to run."""
     @staticmethod

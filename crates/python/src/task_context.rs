@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use upwell_client as client;
 use upwell_protocol::{Digest, ObjectId, TaskId, watch::Remark};
-use upwell_recorder::{host::OrRaise, ids::id_bytes, nondeterminism, source::Source};
+use upwell_recorder::{host::OrRaise, ids::id_bytes, inputs::InputLog, nondeterminism, source::Source};
 
 use crate::refs::ObjectRef;
 use crate::session::Session;
@@ -119,6 +119,10 @@ impl TaskContext {
 
     fn note_turn(&self, entry: &[u8], is_urgent: bool) -> PyResult<()> {
         self.client().note_turn(entry, is_urgent).or_raise()
+    }
+
+    fn note_inputs(&self, input_log: &InputLog) -> PyResult<usize> {
+        self.client().note_inputs(&input_log.0).or_raise()
     }
 
     fn announce(&self) -> PyResult<()> {

@@ -165,14 +165,22 @@ impl<I: RecordedInputs> Session<I> {
         }
     }
 
-    /// Queues a request, after the blobs that it names, and returns its number.
-    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, blobs: Vec<Staged>) -> u64 {
-        self.send_inputs(within, &op);
-        if !self.work.turns.is_empty() {
-            // Whatever is sent may show what these have done.
+    pub fn has_unsent_turns(&self) -> bool {
+        !self.work.turns.is_empty()
+    }
+
+    pub fn send_turns(&mut self) {
+        if self.has_unsent_turns() {
             let turns = Op::Turns(mem::take(&mut self.work.turns).into());
             self.queue(None, turns);
         }
+    }
+
+    /// Queues a request, after the blobs that it names, and returns its number.
+    pub fn send(&mut self, within: Option<TaskId>, confirm: bool, op: Op, blobs: Vec<Staged>) -> u64 {
+        self.send_inputs(within, &op);
+        // Whatever is sent may show what these have done.
+        self.send_turns();
         self.requests.send(&mut self.outputs, within, confirm, op, blobs)
     }
 

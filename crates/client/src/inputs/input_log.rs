@@ -332,6 +332,10 @@ impl InputLog {
         self.changed.iter().any(|key| (with_native_clocks || key.0 != NATIVE) && *key != ANCHORS)
     }
 
+    pub fn may_have_pieces(&self) -> bool {
+        !(self.changed.is_empty() && self.bursts.is_empty())
+    }
+
     pub fn fresh_bytes(&self) -> usize {
         self.fresh_bytes
     }

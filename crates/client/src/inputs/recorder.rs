@@ -39,20 +39,44 @@ thread_local! {
 }
 
 /// The inputs of an actor's thread that belongs to no step. Whoever logs that thread's work logs these with it.
+///
+/// If that is among the actor's turns, each entry has a *heading*, the size of its inputs in four bytes, and those.
 #[derive(Clone, Default)]
-pub struct OwnInputLog(Arc<Mutex<StepInputs>>);
+pub struct OwnInputLog(Arc<Mutex<StepInputs>>, Bytes);
 
 impl OwnInputLog {
     /// `past` is all that was taken from earlier attempts' input logs, in order.
-    pub fn new(past: &[u8]) -> Self {
+    pub fn new(past: &[u8], heading: &[u8]) -> Self {
         let mut inputs = StepInputs::default();
         inputs.input_log.add_past(past);
         inputs.input_log.decode();
-        OwnInputLog(Arc::new(Mutex::new(inputs)))
+        OwnInputLog(Arc::new(Mutex::new(inputs)), Bytes::copy_from_slice(heading))
     }
 
     pub fn take(&self) -> Vec<u8> {
         self.0.lock().input_log.take_pieces().concat()
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.0.lock().input_log.may_have_pieces()
+    }
+
+    /// Returns the size of the entry. The session's lock keeps entries in order, whichever threads take them.
+    pub(crate) fn add_to_turns(&self, state: &mut Locked) -> usize {
+        let inputs = self.take();
+        if inputs.is_empty() || self.1.is_empty() {
+            return 0;
+        }
+        let entry = [&self.1[..], &(inputs.len() as u32).to_le_bytes(), &inputs].concat();
+        state.session.note_turn(&entry, false);
+        entry.len()
+    }
+
+    /// The calling thread's, if it has some for the turns. A signal's handler may have interrupted its use.
+    pub(crate) fn with_news(with_native_clocks: bool) -> Option<Self> {
+        let own = OWN_INPUT_LOG.try_with(|it| it.try_borrow().ok()?.clone()).ok()??;
+        let has_news = !own.1.is_empty() && own.0.try_lock()?.input_log.has_news(with_native_clocks);
+        has_news.then_some(own)
     }
 
     pub fn discard_past(&self) {

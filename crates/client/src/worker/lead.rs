@@ -13,7 +13,7 @@ use upwell_session::{self as session, Context};
 use crate::state::State;
 use crate::threads::exchange::Locked;
 use crate::threads::waiters::Want;
-use crate::{Error, Host, Plain, Recorder, Worker};
+use crate::{Error, Host, OwnInputLog, Plain, Recorder, Worker};
 
 /// While this much waits for a cut, each print takes that long. It cannot wait for good, since the cut may need its
 /// thread.
@@ -38,7 +38,16 @@ fn steps_with_news(state: &State, with_native_clocks: bool) -> impl Iterator<Ite
     state.session.inputs.with_news(with_native_clocks).filter(is_open)
 }
 
+/// The same, or among an actor's turns.
+fn has_news(state: &State, with_native_clocks: bool) -> bool {
+    steps_with_news(state, with_native_clocks).next().is_some()
+        || state.session.has_unsent_turns()
+        || OwnInputLog::with_news(with_native_clocks).is_some()
+}
+
 fn send_news(state: &mut Locked) {
+    OwnInputLog::with_news(true).map(|own| own.add_to_turns(state));
+    state.session.has_unsent_turns().then(|| state.speak().send_turns());
     let steps: Vec<_> = steps_with_news(state, true).collect();
     steps.into_iter().for_each(|step| _ = Recorder::send_input_log(state, step, None));
 }
@@ -101,8 +110,8 @@ impl<'a> Worker<'a> {
 
     /// A node that saves nothing still has the log for a worker that dies. So it need only be sent them.
     pub fn has_news_for_lone_node(self) -> bool {
-        let has_news = |state: Locked| !state.pool.is_suspended && steps_with_news(&state, true).next().is_some();
-        !self.0.submitter.saves && self.0.submitter.exchange.lock().is_ok_and(has_news)
+        let is_due = |state: Locked| !state.pool.is_suspended && has_news(&state, true);
+        !self.0.submitter.saves && self.0.submitter.exchange.lock().is_ok_and(is_due)
     }
 
     pub fn send_news(self) {
@@ -115,9 +124,8 @@ impl<'a> Worker<'a> {
 
     /// For any thread that is about to show something, in a way that nothing logs.
     pub fn has_unsaved_past(self, with_native_clocks: bool) -> bool {
-        self.behind_gate().is_some_and(|state| {
-            !state.session.is_past_confirmed() || steps_with_news(&state, with_native_clocks).next().is_some()
-        })
+        self.behind_gate()
+            .is_some_and(|state| !state.session.is_past_confirmed() || has_news(&state, with_native_clocks))
     }
 
     /// Returns once that is saved, with a cut if outputs wait for those.

@@ -8,7 +8,7 @@ use upwell_session::{Context, Urgency};
 use super::nudge;
 use crate::threads::waiters::Want;
 use crate::values::digest::Hash;
-use crate::{Error, Host, Outgoing, Ref, Session};
+use crate::{Error, Host, Outgoing, OwnInputLog, Ref, Session};
 
 #[derive(Clone, Copy)]
 pub struct TaskContext<'a>(pub &'a Session);
@@ -134,6 +134,11 @@ impl TaskContext<'_> {
     pub fn note_turn(self, entry: &[u8], is_urgent: bool) -> Result<(), Error> {
         self.0.submitter.exchange.open()?.session.note_turn(entry, is_urgent);
         Ok(())
+    }
+
+    /// The same for what a thread has read since last time. Returns the entry's size.
+    pub fn note_inputs(self, input_log: &OwnInputLog) -> Result<usize, Error> {
+        Ok(input_log.add_to_turns(&mut self.0.submitter.exchange.open()?))
     }
 
     /// The call of a concurrent actor for which the thread acts is about to run.

@@ -86,14 +86,18 @@ impl StepInputStream {
 }
 
 #[pyclass(frozen, module = "upwell._native")]
-pub struct InputLog(OwnInputLog);
+pub struct InputLog(pub OwnInputLog);
 
 #[pymethods]
 impl InputLog {
     #[new]
-    #[pyo3(signature = (past=&[][..]))]
-    fn new(past: &[u8]) -> Self {
-        InputLog(OwnInputLog::new(past))
+    #[pyo3(signature = (past=&[][..], heading=&[][..]))]
+    fn new(past: &[u8], heading: &[u8]) -> Self {
+        InputLog(OwnInputLog::new(past, heading))
+    }
+
+    fn has_news(&self) -> bool {
+        self.0.has_news()
     }
 
     fn take(&self) -> Vec<u8> {

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from upwell._native import InputLog, ProtectedMaps, Recorder
 from upwell._worker.concurrency import own_loops
 from upwell._worker.concurrency.positions import Trap
-from upwell._worker.concurrency.schedule import INPUTS, PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
+from upwell._worker.concurrency.schedule import PREEMPTION, READING, RETURN, TURN, Entry, Lane, Part, Point
 from upwell._worker.patching.user_code import users_frames
 from upwell._worker.replay.spawning import here
 from upwell._worker.replay.timeouts import TIMEOUT_S, WakingClock
@@ -66,7 +66,6 @@ class LogicalThread:
     blocked_at = 0.0
     input_log: InputLog | None = None
     """Has its inputs, unless it is a step, which has an input log of its own."""
-    _input_log_since: Point = 0, 0
 
     def __init__(self, turns: Turns, name: bytes, label: str, *, is_pooled: bool = False) -> None:
         self.turns = turns
@@ -129,15 +128,16 @@ class LogicalThread:
     def change_input_log(self) -> None:
         """If the next one has become due, as a turn begins."""
         while (since := next(iter(self.part.input_logs), None)) is not None and since <= self.point:
-            self.input_log, self._input_log_since = InputLog(bytes(self.part.input_logs.pop(since))), since
+            self.input_log = self.turns.script.input_log(self.name, since, bytes(self.part.input_logs.pop(since)))
         if self.is_background:
             Recorder.mount(self.input_log)
 
     def record_inputs(self) -> bool:
         """Before anything that it has done can be seen. Returns whether there were any."""
-        if inputs := self.input_log and self.input_log.take():
-            self.turns.script.record(INPUTS, self.name, self._input_log_since, inputs)
-        return bool(inputs)
+        if not (self.input_log and self.input_log.has_news()):
+            return False
+        self.turns.script.record_inputs(self.input_log)
+        return True
 
     def is_alone(self) -> bool:
         """Whether no other logical thread can come between two of its turns."""

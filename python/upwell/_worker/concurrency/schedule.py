@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from upwell._native import Nondeterminism, Recorder
+from upwell._native import InputLog, Nondeterminism, Recorder
 from upwell._worker.concurrency.precedence import BEGUN, CANCELLATION, UNWINDING, Mark, Precedence, is_call
 from upwell._worker.replay import escapes
 
@@ -72,7 +72,7 @@ class Part:
 class Script:
     def __init__(self, task_context: TaskContext, past: list[PastTurns], *, is_recorded: bool) -> None:
         self._is_recorded = is_recorded
-        self._note = task_context.note_turn
+        self._note, self._note_inputs = task_context.note_turn, task_context.note_inputs
         self.recorded_bytes = sum(len(piece) for order in past for piece in order.pieces)
         self.total_bytes = self.recorded_bytes
         """Whatever the checkpoints."""
@@ -166,6 +166,26 @@ class Script:
 
     def record(self, kind: int, logical_thread: bytes, point: Point, detail: Any = None) -> float:
         """Returns the time. The entry goes ahead of whatever the worker sends next."""
+        at = self._begin_entry()
+        if self._is_recorded:
+            self._note(encoded := marshal.dumps((kind, logical_thread, point, at, detail)), False)
+            self.recorded_bytes += len(encoded)
+            self.total_bytes += len(encoded)
+        return at
+
+    def input_log(self, logical_thread: bytes, since: Point, past: bytes) -> InputLog:
+        """The output gate adds its entries too, in a system call. So native code is given all that comes ahead of the
+        detail's size."""
+        heading = marshal.dumps((INPUTS, logical_thread, since, self.now(), b""), 2)[:-4]
+        return InputLog(past, heading if self._is_recorded else b"")
+
+    def record_inputs(self, input_log: InputLog) -> None:
+        self._begin_entry()
+        size_bytes = self._note_inputs(input_log)
+        self.recorded_bytes += size_bytes
+        self.total_bytes += size_bytes
+
+    def _begin_entry(self) -> float:
         if not self._is_anchored:
             self._is_anchored = True
             self.record(_ANCHOR, _TELLS_OF_STORES, (0, 0), Recorder.save_timeline())
@@ -176,10 +196,6 @@ class Script:
             if at - self._looked_at > _LOOK_GAP_S:
                 self._looked_at = at
                 escapes.look_at_replay()
-            encoded = marshal.dumps((kind, logical_thread, point, at, detail))
-            self._note(encoded, False)
-            self.recorded_bytes += len(encoded)
-            self.total_bytes += len(encoded)
         return at
 
     def note_stores(self) -> None:
