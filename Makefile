@@ -208,7 +208,7 @@ bench: build .venv-ray/tools
 
 .venv-ray/tools: .venv/build-tools
 	$(BIN)/python -m venv .venv-ray
-	.venv-ray/bin/pip install --quiet ray numpy psutil matplotlib
+	.venv-ray/bin/pip install --quiet --constraint $(PINS) ray==$(NEWEST_RAY) "gymnasium[mujoco]" psutil matplotlib
 	touch $@
 
 # See docs/scale.md. The small size takes minutes. `make scale SCALE=full` takes about an hour on eight cores, and 35 GB.

@@ -2,8 +2,8 @@
 
 Twelve MuJoCo cheetahs, each an actor with its own generators, search for a policy on four nodes of four CPUs, so the
 survivors have room for all. Half way, a node and its workers are killed, or with `--fault freeze` stopped, since a
-machine that loses power closes no connection. A death's cost is the time that it adds to an undisturbed run on the
-same engine. The run is right if it ends with the same weights, bit for bit.
+machine that loses power closes no connection. The pause is the longest iteration. The run is right if it ends with
+the weights of an undisturbed one, bit for bit.
 """
 
 import argparse
@@ -167,13 +167,12 @@ def main() -> None:
         {name: run_apart(pythons[way.engine], name, options) for name, way in ways.items()}
         for _ in range(options.rounds)
     ]
-    print(f"{'':24}{'seconds':>8}{'cost':>8}{'worst':>8}  right")
+    print(f"{'':24}{'seconds':>8}{'worst':>8}{'pause':>8}{'worst':>8}  right")
     for name, way in ways.items():
-        pairs = [(each[name], each[f"{way.engine}-undisturbed"]) for each in rounds]
-        seconds = statistics.median(run["seconds"] for run, _ in pairs)
-        costs = [run["seconds"] - calm["seconds"] for run, calm in pairs]
-        right = sum(run["weights"] == calm["weights"] for run, calm in pairs)
-        print(f"{name:24}{seconds:8.1f}{statistics.median(costs):8.1f}{max(costs):8.1f}  {right} of {len(pairs)}")
+        columns = ([each[name][figure] for each in rounds] for figure in ("seconds", "longest_iteration_s"))
+        cells = "".join(f"{statistics.median(column):8.1f}{max(column):8.1f}" for column in columns)
+        right = sum(each[name]["weights"] == each[f"{way.engine}-undisturbed"]["weights"] for each in rounds)
+        print(f"{name:24}{cells}  {right} of {len(rounds)}")
 
 
 if __name__ == "__main__":

@@ -34,7 +34,7 @@ One file for each decision: the problem, what was tried, and what failed. An ent
 **Scheduling.** [Who runs next](who-runs-next.md) · [idle cores](idle-cores.md) · [crowded nodes](crowded-nodes.md) · [who goes first there](favourites.md) · [full nodes](full-nodes.md) · [spreading again](spreading-again.md) · [machines that have left](departed-nodes.md) · [when a queue spills](spilling-by-expected-wait.md) · [what is brief](one-cost-model.md) · [bundles](bundles.md) · [blocked tasks](blocked-tasks.md) ·
 [backpressure](backpressure.md) · [a budget for memory](memory-budget.md) · [placement groups](placement-groups.md) · [GPUs](gpus.md)
 
-**Speed.** [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
+**Speed.** [One death, here and on Ray](one-death.md) · [The first version's figures](baseline.md) · the cost of [a task](cost-of-a-task.md), [a step](cost-of-a-step.md) and
 [a save](cost-of-a-save.md) · [what a step costs its workers](a-steps-way.md) · [appends without Python](appends-without-python.md) · [round trips](round-trips.md) · [blobs with their records](attachments.md) · [large values](large-values.md) · [cheap inputs](cheap-inputs.md) · [when to flush](one-flush-deadline.md) ·
 [a busy node](a-busy-node.md) · [the guided build](guided-build.md) · [the main job in turn](main-job-in-turn.md) · [blobs' files](reusing-blob-files.md) ·
 [other workloads](other-shapes.md) · [pickling](python-pickling.md) ·
