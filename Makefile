@@ -214,11 +214,11 @@ bench: build .venv-ray/tools
 # See docs/scale.md. The small size takes minutes. `make scale SCALE=full` takes about an hour on eight cores, and 35 GB.
 SCALE ?= small
 scale: .venv/plot-tools
-	$(BIN)/python -m benchmarks.simulated --size $(SCALE) --out $(if $(filter full,$(SCALE)),benchmarks/results/simulated,build/scale)
+	$(BIN)/python -m benchmarks.simulated --size $(SCALE) --out $(if $(filter full,$(SCALE)),journal/results/simulated,build/scale)
 	$(MAKE) --no-print-directory endurance
 
 # See docs/scale.md. Real nodes, for about five minutes. With SCALE=full it takes an hour and a quarter.
-ENDURE = $(BIN)/python -m benchmarks.endurance $(1) --out $(if $(filter full,$(SCALE)),benchmarks/results/endurance,build/long-runs) \
+ENDURE = $(BIN)/python -m benchmarks.endurance $(1) --out $(if $(filter full,$(SCALE)),journal/results/endurance,build/long-runs) \
 	$(if $(filter full,$(SCALE)),,$(2))
 endurance: build .venv/plot-tools
 	$(call ENDURE,ages,--calls 1000000 --calls-without 1000000)

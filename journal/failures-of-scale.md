@@ -6,19 +6,19 @@ the engine has no switches for it.
 
 ## One scheduler places every task
 
-![](../benchmarks/results/simulated/nodes.svg)
+![](results/simulated/nodes.svg)
 
 Its thread is saturated from 20 nodes on, but it does not fail there: requests come in larger batches, and the p99 overhead
 goes from 21 ms at 20 nodes to 114 at 200. At 2,000 its credit comes too late to be used, and 59 tasks a second
 are done of 1.5 million. (It shows as 117% busy because a turn is charged when it begins, and its turns are long.)
 
-![](../benchmarks/results/simulated/hot.svg)
+![](results/simulated/hot.svg)
 
 Without the two trees, the source's sends and the leader's messages both follow the number of nodes.
 
 ## Lineage is never cut, and nothing is rationed
 
-![](../benchmarks/results/simulated/disaster.svg)
+![](results/simulated/disaster.svg)
 
 The guess was that new work would collapse. It does not: a chain is recomputed one link at a time, and these machines have
 idle cores. What fails is whoever waits for the chain, at 8 ms a link, and large values, which queue behind the copies that
@@ -26,7 +26,7 @@ are being restored. [The recovery lane](recovery-lane.md) is for a cluster whose
 
 ## Actors have no checkpoints
 
-![](../benchmarks/results/simulated/old-actors.svg)
+![](results/simulated/old-actors.svg)
 
 This takes no edit, only an actor that cannot be pickled. Its whole log is moved and replayed, at 34 µs a call.
 

@@ -103,7 +103,7 @@ make bench BENCH_SECONDS=5
 
 The promise for each p99 is 5 ms. Ray's runs lost the most time to the host, so the last column is the fairer one.
 
-![Utilisation and p99 overheads of the main job on Ray and on Upwell](../benchmarks/results/versus/comparison.svg)
+![Utilisation and p99 overheads of the main job on Ray and on Upwell](results/versus/comparison.svg)
 
 With real MuJoCo simulators that cannot be pickled (`--mujoco`), nothing declared, one run on eight cores, at about `7ef8bbb3`, kept 51.1% where this job kept 58.4%. A node's
 death stalled a simulator for 2.5 s. [The journal](snapshots.md) has the rest.

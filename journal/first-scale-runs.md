@@ -17,10 +17,10 @@ checked, and none was wrong.
 
 ```sh
 make scale              # up to 80 nodes, into build/scale
-make scale SCALE=full   # some hours on eight cores, and about 40 GB, into benchmarks/results/simulated
+make scale SCALE=full   # some hours on eight cores, and about 40 GB, into journal/results/simulated
 ```
 
-Both then go on to [the long runs](long-runs.md), on real nodes. [The results folder](../benchmarks/results/simulated/README.md) has all the tables, and
+Both then go on to [the long runs](long-runs.md), on real nodes. [The results folder](results/simulated/README.md) has all the tables, and
 each figure is one run. For any other shape, see `cargo run --release -p upwell-scale -- steady --help`.
 
 ### What 2,000 machines of 64 cores would do
@@ -31,7 +31,7 @@ disk of 500 MB/s. The model then assumed that no thread waits for a core and tha
 overheads are floors, and say nothing of the promised 5 ms.**
 
 ```sh
-python -m benchmarks.simulated --size full --out benchmarks/results/simulated --only 'forecast*'   # 35 minutes on twelve cores
+python -m benchmarks.simulated --size full --out journal/results/simulated --only 'forecast*'   # 35 minutes on twelve cores
 ```
 
 | Simulated, with nothing declared | Even | Skewed |
@@ -83,7 +83,7 @@ and has no rewards, and every task reaches its node.
 
 ### Nothing sees every task
 
-![What a node pays](../benchmarks/results/simulated/nodes.svg)
+![What a node pays](results/simulated/nodes.svg)
 
 | | Target | At 2,000 nodes | Undefended |
 |---|---|---|---|
@@ -99,13 +99,13 @@ and has no rewards, and every task reaches its node.
 | A name that all look up: messages at the busiest node | | 75, as among 200 | |
 | One driver starts 40,000 actors | 60 s | 14 s | |
 
-![What everyone wants at once](../benchmarks/results/simulated/hot.svg)
+![What everyone wants at once](results/simulated/hot.svg)
 
 ### Fifty machines die together
 
 Each victim had 20 actors, 1 GB of stored values and eight chains 5,000 deep. Half of the chains are then read.
 
-![The disaster](../benchmarks/results/simulated/disaster.svg)
+![The disaster](results/simulated/disaster.svg)
 
 | | Target | At random | One rack | With the leader, a voter and ten schedulers | Undefended |
 |---|---|---|---|---|---|
@@ -123,7 +123,7 @@ Undefended it takes 2.0, 5.5 and 42 s.
 
 ### Old actors
 
-![Old actors](../benchmarks/results/simulated/old-actors.svg)
+![Old actors](results/simulated/old-actors.svg)
 
 An actor with ten thousand to ten million calls behind it answers 1.5 to 2.1 s after its machine dies. Its checkpoints are pickles. It replays at most
 20,000 calls, and how many is a matter of when its last checkpoint fell. Without checkpoints ten million take 343 s.

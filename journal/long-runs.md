@@ -16,7 +16,7 @@ in the runs of an hour: other work kept its load between 20 and 200, on 32 cores
 An actor has 1 MB of state. Its node and workers fall silent just after its last call, and the clock stops at its next
 answer, which is checked. About 1.5 s of each figure is the wait before a silent node is taken for dead.
 
-![Seconds until an actor answers, by its age](../benchmarks/results/endurance/ages.svg)
+![Seconds until an actor answers, by its age](results/endurance/ages.svg)
 
 | Calls behind it | 10,000 | 100,000 | 1,000,000 | 10,000,000 | `WHAT` |
 |---|---|---|---|---|---|
@@ -58,7 +58,7 @@ cargo run --release -p upwell-scale -- old-actors --nodes 8 --cores 128 --old-ac
 is never killed, so that restarts cannot hide a leak. Memory is that of all nodes, workers, object stores and the
 driver. A level is the mean over two minutes.
 
-![Memory and disk over time](../benchmarks/results/endurance/hour.svg)
+![Memory and disk over time](results/endurance/hour.svg)
 
 | Minute | 10 | 20 | 30 | 40 | 50 | 60 |
 |---|---|---|---|---|---|---|

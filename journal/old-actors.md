@@ -3,7 +3,7 @@
 **The failure, and its defence.** Without checkpoints an actor comes back in time proportional to its age. Measured on a
 busy machine, with `python -m benchmarks.endurance ages`; an earlier run, under a third of the load, is in brackets.
 
-![Both curves](../benchmarks/results/endurance/ages.svg)
+![Both curves](results/endurance/ages.svg)
 
 | Calls | 10,000 | 100,000 | 1,000,000 | 10,000,000 |
 |---|---|---|---|---|

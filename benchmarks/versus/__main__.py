@@ -16,8 +16,8 @@ import psutil
 from .chart import draw
 
 ROOT = Path(__file__).parents[2]
-FIGURES = ROOT / "benchmarks/results/versus/comparison.json"
-CHART = ROOT / "benchmarks/results/versus/comparison.svg"
+FIGURES = ROOT / "build/versus/comparison.json"
+CHART = ROOT / "build/versus/comparison.svg"
 
 
 def measure(python: str, flags: list[str]) -> dict:
@@ -64,6 +64,7 @@ def main() -> None:
     args = parser.parse_args()
     if args.upwell:
         figures = compare(os.path.abspath(args.upwell), args.nodes, args.seconds, args.rounds)
+        FIGURES.parent.mkdir(parents=True, exist_ok=True)
         FIGURES.write_text(json.dumps(figures, indent=1) + "\n")
     draw(json.loads(FIGURES.read_text()), CHART)
     print(f"The figures are in {FIGURES.relative_to(ROOT)}, and the chart is {CHART.relative_to(ROOT)}")
