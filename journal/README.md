@@ -339,6 +339,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [Early](bugs/early.md#a-re-run-was-told-that-it-had-moved-a-file-that-never-existed-and-stopped-its-nodes): a re-run was told that it had moved a file that never existed, and stopped its nodes.
 - [Early](bugs/early.md#a-re-run-tripped-on-its-own-lock-file-and-on-its-own-link): a re-run tripped on its own lock file, and on its own link.
 - [Early](bugs/early.md#writes-to-a-file-opened-with-r-were-lost-after-a-replay): writes to a file opened with `r+` were lost after a replay.
+- [B6701](bugs/B6701-file-shows-an-input-that-was-only-sent.md): a new file showed an input that had been sent, and not saved.
 
 ### identity: PIDs, hashes and addresses
 

@@ -1439,6 +1439,8 @@ class Recorder:
     @staticmethod
     def fetch(kept: str) -> bytes | None: ...
     @staticmethod
+    def has_unsaved_inputs() -> bool: ...
+    @staticmethod
     def usage() -> tuple[int, bool] | None:
         """How many bytes are yet to be logged, and whether there is a gap. None if the step has read nothing."""
 

@@ -230,6 +230,14 @@ impl<I: RecordedInputs> Session<I> {
         self.requests.is_replicated(self.lead.known.max(self.requests.last_inputs))
     }
 
+    /// Whether any have been sent that are not saved, and that [`Session::catch_up`] would not wait for. They may have
+    /// gone ahead of a print or a request for a cut, or be held for one.
+    pub fn has_unawaited_inputs(&self) -> bool {
+        let number = self.requests.last_inputs;
+        let is_awaited = number <= self.lead.known.max(self.lead.ahead).max(self.lead.answered) && !self.is_gated();
+        !self.gate.has_passed(number) || (self.may_await_save() && !is_awaited && !self.requests.is_replicated(number))
+    }
+
     fn await_save(&mut self, number: u64) -> Option<Want> {
         self.saves.then(|| self.ask_for_save_of(number))?
     }

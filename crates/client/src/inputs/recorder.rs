@@ -559,6 +559,12 @@ impl<'a> Recorder<'a> {
         Some(Usage { unlogged_bytes: input_log.fresh_bytes() + contents.unsent_bytes(), has_gap: input_log.has_gap })
     }
 
+    /// Whether a change could show an input that a recovery would not have.
+    pub fn has_unsaved_inputs(self) -> bool {
+        self.usage().is_none_or(|usage| usage.unlogged_bytes > 0)
+            || self.state().is_some_and(|state| state.session.has_unawaited_inputs())
+    }
+
     /// For a checkpoint.
     pub fn save_timeline() -> Bytes {
         codec::encode(&Anchor::now()).into()

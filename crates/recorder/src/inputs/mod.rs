@@ -373,6 +373,11 @@ impl Recorder {
     }
 
     #[staticmethod]
+    fn has_unsaved_inputs() -> bool {
+        recorder().is_none_or(|it| it.has_unsaved_inputs())
+    }
+
+    #[staticmethod]
     fn input_stream() -> Option<StepInputStream> {
         recorder()?
             .reader()

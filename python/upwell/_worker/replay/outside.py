@@ -430,7 +430,7 @@ def save_news(path: str | None = None, *, only_reads: bool = False) -> None:
         ProtectedMaps.note_change(path)
     if (
         (here.logical_thread and here.logical_thread.is_background)
-        or (Recorder.usage() or (1,))[0]
+        or Recorder.has_unsaved_inputs()
         or len(_askers) > 1
         or CoveredChanges.has_unlogged_reads()
         or (Nondeterminism.has_new_draw() and not only_reads)
