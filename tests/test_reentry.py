@@ -151,6 +151,17 @@ class Learner:
 update, items = Learner(), iter(range(50))
 elsewhere = lambda: update.remote(0)
 
+import io, queue, types
+from multiprocessing.pool import ThreadPool
+
+class Stream:
+    def remote(self): return iter((1, 2))
+
+def total(numbers, name="real"): return sum(getattr(it, name) for it in numbers)
+mail, file, stream = queue.SimpleQueue(), io.BufferedReader(io.BytesIO(b"a b c")), Stream()
+own, learners, table = types.SimpleNamespace(items=iter(range(4))), [update], types.SimpleNamespace(map=abs)
+for letter in "abcdefgh": mail.put(letter)
+
 def main():
     for number in 1, 2:
 """
@@ -174,6 +185,9 @@ def looping(body):
         "note([update.remote(it) for it in (1, 2)])\nnote([update.remote(it) for it in (1, 2)])",
         "while note(next(items)) % 3: note(update.remote(number))",
         "if note(update.remote(number)) == 1: note(update.remote(number))",
+        "note(mail.get(timeout=1))\nnote([mail.get() for _ in (1, 2)])",
+        "note(file.read())",
+        "step = 0\nnote(step := step + 1)",
         "for it in note([next(items)]): note(it)",
         "with opened(note(next(items))): note(0)",
         "note([update for update in (1, 2)])\nnote(update.remote(0))",
@@ -206,6 +220,17 @@ def test_nothing_is_done_twice_or_left_out_when_a_statement_has_half_run(retrier
         ("sum(it.rea for it in items)", "sum(it.real for it in items)", "would do so again"),
         ("list(map(lambda it: it.rea, items))", "list(map(lambda it: it.real, items))", "would do so again"),
         ("[it.rea for it in (1, 2)]", "[it.real for it in (1, 2)]", None),
+        ("learners[0].remote(number).rea", "learners[0].remote(number + 1).real", "Leave it as it was"),
+        ("list(map(update.remote, (1, 2))).cop()", "list(map(update.remote, (1, 2))).copy()", "would do so again"),
+        ("max((1, 2), key=lambda it: update.remote(it)).rea", "max((1, 2), key=lambda it: update.remote(it))", "again"),
+        ("total(stream.remote(), 'rea')", "total(stream.remote())", "would do so again"),
+        ("[it.rea for it in own.items]", "[it.real for it in own.items]", "would do so again"),
+        ("total(name='rea', numbers=own.items)", "total(numbers=own.items)", "would do so again"),
+        ("a, b = items", "[*a] = items", "would do so again"),
+        ("file.read(1).splt()", "file.read(1).split()", "would do so again"),
+        ("with ThreadPool(1) as pool: pool.map(id, 'a').rea", "with ThreadPool(1) as pool: pool.map(id, 'a')", "again"),
+        ("table.map(number).rea", "note(table.map(number).real)", None),
+        ("result = number\nabs(result).rea", "result = number\nnote(abs(result))", None),
     ],
 )
 def test_a_mended_statement_takes_what_it_had_or_is_refused(retrier, old, new, refusal):

@@ -1,13 +1,16 @@
 """Keeps a statement that is begun again from doing twice what it had done before it raised.
 
-As it runs, a statement lists each call that has returned, and each comprehension that has begun. With those that
-submit, wait or take an item it keeps the value, and they are not evaluated again. Any other may be what was mended.
+As it runs, a statement lists each call that has returned, each comprehension that has begun, and each function with
+an effect that it has handed to another. With those that submit, wait or take an item it keeps the value, and they are
+not evaluated again. Any other may be what was mended.
 """
 
 from __future__ import annotations
 
 import ast
+import contextlib
 import copy
+import inspect
 import io
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any, TypeVar
@@ -19,7 +22,14 @@ from upwell._core.pauses import Deed
 from upwell.exceptions import GetTimeoutError, RayTaskError
 
 DONE, LEFT = "_upwell_done", "_upwell_left"
-TAKERS = frozenset({"next", "pop", "popleft", "popitem", "heappop", "get_nowait", "readline"})
+TAKERS = frozenset({"next", "pop", "popleft", "popitem", "heappop", "get_nowait", "readline", "readlines", "recv"})
+_BARE_TAKERS = "get", "read"
+"""As methods with no positional argument, they are hardly a dictionary's or a parser's."""
+_FEEDERS = {*_BARE_TAKERS, "get_nowait_batch", "send", "submit", "imap", "imap_unordered"} | {
+    name + ending for name in ("apply", "map", "starmap") for ending in ("", "_async")
+}
+"""Many classes have such methods. They count if their object's is from one of the `_CHANNELS`."""
+_CHANNELS = {"upwell", "ray", "queue", "_queue", "multiprocessing", "concurrent", "_io", "socket"}
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 
 Entry = tuple[str] | tuple[str, Any]
@@ -56,19 +66,21 @@ class _Lister(ast.NodeTransformer):
 
     def visit(self, node: ast.AST) -> Any:
         if isinstance(node, ast.Lambda):
-            return node
+            return self._handed_over(node) if self._has_effect(node) else node
         if isinstance(node, ast.AnnAssign):
             node.value = node.value and self.visit(node.value)
             return node
-        if not isinstance(node, (ast.Call, *_COMPREHENSIONS)):
+        if not (isinstance(node, (ast.Call, *_COMPREHENSIONS)) or _counts_on(node)):
             return self.generic_visit(node)
         text, first = ast.unparse(node), len(self._kept)
         if isinstance(node, ast.Call):
-            is_kept, form = name_of(node) in self._keeps, f"(VALUE, {DONE}.append((TEXT,)))[0]"
+            is_kept, form = _is_kept(node, self._keeps), f"(VALUE, {DONE}.append((TEXT,)))[0]"
             value: ast.AST = self.generic_visit(node)
+            node.args = [self._handed_over(it) if _is_effect(it, self._keeps) else it for it in node.args]
+        elif isinstance(node, ast.NamedExpr):
+            is_kept, value = True, self.generic_visit(node)
         else:
-            has_effect = any(isinstance(it, ast.Call) and name_of(it) in self._keeps for it in ast.walk(node))
-            is_kept, form = has_effect and not isinstance(node, ast.GeneratorExp), "VALUE"
+            is_kept, form = self._has_effect(node) and not isinstance(node, ast.GeneratorExp), "VALUE"
             value = _filled(f"({DONE}.append((TEXT,)), VALUE)[1]", node, text, node)
         if is_kept:
             self._kept.append(text)
@@ -77,6 +89,29 @@ class _Lister(ast.NodeTransformer):
             texts = (*self._kept[first:], *([] if is_kept else [text]))
             form = f"{LEFT}.take({DONE}, {texts!r}) if {LEFT}.has(TEXT) else {form}"
         return _filled(form, node, text, value)
+
+    def _has_effect(self, node: ast.AST) -> bool:
+        return any(isinstance(it, ast.Call) and _is_kept(it, self._keeps) for it in ast.walk(node))
+
+    def _handed_over(self, function: ast.expr) -> Any:
+        return _filled(f"({DONE}.append((TEXT,)), VALUE)[1]", function, ast.unparse(function), function)
+
+
+def _is_kept(call: ast.Call, keeps: Collection[str]) -> bool:
+    is_bare_method = isinstance(call.func, ast.Attribute) and not call.args
+    return name_of(call) in keeps or (is_bare_method and name_of(call) in _BARE_TAKERS)
+
+
+def _is_effect(argument: ast.expr, effects: Collection[str]) -> bool:
+    """As in `map(simulate.remote, seeds)`."""
+    return isinstance(argument, ast.Name | ast.Attribute) and name_of(argument) in effects
+
+
+def _counts_on(node: ast.AST) -> bool:
+    """As `(step := step + 1)` does."""
+    if not isinstance(node, ast.NamedExpr):
+        return False
+    return any(isinstance(it, ast.Name) and it.id == node.target.id for it in ast.walk(node.value))
 
 
 def _filled(form: str, at: ast.AST, text: str, value: ast.AST) -> ast.AST:
@@ -119,28 +154,73 @@ def deeds_in(done: list[Entry], effects: Collection[str], variables: Mapping[str
             continue
         node = ast.parse(text, mode="eval").body
         parts = [node] if isinstance(node, ast.Call) else list(ast.walk(node))
-        words = [_callee(it) for it in parts if isinstance(it, ast.Call) and (value or name_of(it) in effects)]
-        sources = [name for it in parts if isinstance(it, ast.comprehension) for name in ast.walk(it.iter)]
-        words += [it.id for it in sources if isinstance(it, ast.Name) and isinstance(variables.get(it.id), Iterator)]
-        yield from (Deed(text, word, is_kept=bool(value)) for word in words)
+        calls = [it for it in parts if isinstance(it, ast.Call)]
+        words = [_callee(it.func) for it in calls if value or _is_kept(it, effects) or _feeds(it, variables)]
+        # A mere variable may have the name of a function with an effect.
+        if isinstance(node, ast.Name | ast.Attribute) and callable(_value_of(node, variables, unknown=callable)):
+            words.append(_callee(node))
+        sources = [each for it in parts if isinstance(it, ast.comprehension) for each in ast.walk(it.iter)]
+        words += [_name_in(it) for it in sources if isinstance(_value_of(it, variables), Iterator)]
+        # The statement may have read a part of it.
+        is_whole = bool(value) and not isinstance(value[0], Iterator)
+        yield from (Deed(text, word, is_kept=is_whole) for word in words)
 
 
 def iterators_given_by(statement: ast.stmt, done: list[Entry], variables: Mapping[str, Any]) -> Iterator[Deed]:
-    """A function may have read a part of one. A file is more likely written to."""
+    """A function or an unpacking may have read a part of one. A file that can be written to more likely was."""
     heading = [it for it in ast.iter_child_nodes(statement) if isinstance(it, ast.expr | ast.withitem)]
-    for call in (it for part in heading for it in ast.walk(part) if isinstance(it, ast.Call) and name_of(it) != "next"):
-        text = ast.unparse(call)
-        for name in (it.id for it in call.args if isinstance(it, ast.Name)):
-            is_read = isinstance(value := variables.get(name), Iterator) and not isinstance(value, io.IOBase)
+    readers: list[tuple[ast.expr, list[ast.expr]]] = []
+    if isinstance(statement, ast.Assign) and isinstance(statement.targets[0], ast.Tuple | ast.List):
+        readers.append((statement.value, [statement.value]))
+    for node in (it for part in heading for it in ast.walk(part)):
+        if isinstance(node, ast.Call) and name_of(node) != "next":
+            readers.append((node, [*node.args, *(it.value for it in node.keywords)]))
+        elif isinstance(node, ast.Starred) and isinstance(node.ctx, ast.Load):
+            readers.append((node, [node.value]))
+    for reader, given in readers:
+        text = ast.unparse(reader)
+        for source in given:
+            is_read = isinstance(value := _value_of(source, variables), Iterator) and not _is_output(value)
             if is_read and not any(text in it[0] for it in done if it[1:]):
-                yield Deed(text, name, is_kept=False)
+                yield Deed(text, _name_in(source), is_kept=False)
 
 
-def _callee(call: ast.Call) -> str:
-    target = call.func.value if isinstance(call.func, ast.Attribute) and call.func.attr == "remote" else call.func
+def _is_output(iterator: object) -> bool:
+    return isinstance(iterator, io.IOBase) and (iterator.closed or iterator.writable())
+
+
+def _feeds(call: ast.Call, variables: Mapping[str, Any]) -> bool:
+    """Whether it gives work to a pool, or takes from a queue or a file."""
+    if not (isinstance(call.func, ast.Attribute) and call.func.attr in _FEEDERS):
+        return False
+    kinds = type(channel := _value_of(call.func.value, variables)).__mro__
+    return isinstance(channel, Iterator) or any(it.__module__.partition(".")[0] in _CHANNELS for it in kinds)
+
+
+def _value_of(node: ast.AST, variables: Mapping[str, Any], unknown: object = None) -> Any:
+    """Of a variable, or of an attribute or an item of one, if that can be had without running the user's code."""
+    if isinstance(node, ast.Name):
+        return variables.get(node.id, unknown)
+    if isinstance(node, ast.Constant):
+        return node.value
+    if isinstance(node, ast.Attribute):
+        return inspect.getattr_static(_value_of(node.value, variables), node.attr, unknown)
+    if isinstance(node, ast.Subscript) and type(items := _value_of(node.value, variables)) in (list, tuple, dict):
+        with contextlib.suppress(LookupError, TypeError):
+            return items[_value_of(node.slice, variables)]
+    return unknown
+
+
+def _name_in(node: ast.AST) -> str:
+    assert isinstance(node, ast.expr)
+    return _name_in(node.value) if isinstance(node, ast.Subscript) else name_of(node)
+
+
+def _callee(function: ast.expr) -> str:
+    target = function.value if isinstance(function, ast.Attribute) and function.attr == "remote" else function
     if isinstance(target, ast.Call) and isinstance(target.func, ast.Attribute) and target.func.attr == "options":
         target = target.func.value
-    return name_of(target)
+    return _name_in(target)
 
 
 def obstacles_in(deeds: tuple[Deed, ...], after: list[ast.stmt], rest: list[ast.stmt]) -> Iterator[str]:
