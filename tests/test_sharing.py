@@ -233,6 +233,125 @@ def test_no_timeout_of_a_parked_job_runs_out(lab):
     lab.finish("timed")
 
 
+def test_nor_does_a_short_one_of_a_get_or_a_wait_in_any_thread_though_a_node_dies(lab):
+    source = """
+        import os, sys, time, ray
+        from concurrent.futures import ThreadPoolExecutor
+
+        @ray.remote(num_cpus=1)
+        class Simulator:
+            def step(self):
+                return 1
+
+        def get(simulator):
+            return ray.get(simulator.step.remote(), timeout=0.2)
+
+        def wait(simulator):
+            return len(ray.wait([simulator.step.remote()], timeout=0.2)[0])
+
+        def get_in_a_thread(simulator):
+            return ThreadPoolExecutor().submit(get, simulator).result()
+
+        gate, node = sys.argv[1:]
+
+        @ray.remote(num_cpus=0, max_retries=0, label_selector={"ray.io/node-id": node})
+        def drive(simulator, read):
+            print("ready")
+            while not os.path.exists(gate):
+                time.sleep(0.05)
+            print("reading")
+            return read(simulator)
+
+        ray.get((simulator := Simulator.remote()).step.remote())
+        print(ray.get([drive.remote(simulator, it) for it in (get, wait, get_in_a_thread)]))
+    """
+    spared, doomed, _ = (node["id"] for node in lab.cluster.nodes())
+    script = write_files(lab.folder, {"timed.py": source}) / "timed.py"
+    lab.cluster.command("submit", "--name", "timed", "--cpus", 3, script, lab.folder / "timed-go", spared)
+    until(lambda: lab.cluster.command("logs", "timed").count("ready") == 3)
+    lab.submit("urgent", 3, "--cpus", 3, "--priority", 1)
+    lab.await_progress("urgent")
+    (lab.folder / "timed-go").touch()
+    until(lambda: lab.cluster.command("logs", "timed").count("reading") == 3)
+    lab.cluster.kill(doomed)
+    lab.cluster.command("up")
+    until(lambda: len(lab.steps("urgent")) > 3 / 0.05)
+    lab.finish("urgent")
+    assert lab.cluster.command("wait", "timed") == "[1, 1, 1]\n"
+
+
+HOLDING = """
+    import os, sys, time, ray
+    from ray.util.placement_group import placement_group
+
+    name, kind, count = sys.argv[1], sys.argv[2], int(sys.argv[3])
+
+    def simulate(index):
+        for number in range(10**9):
+            if os.path.exists(f"{name}-gate"):
+                return number
+            with open(f"{name}-{index}", "a") as file:
+                print(number, file=file)
+            time.sleep(0.1)
+
+    @ray.remote(num_cpus=1, recovery="restart")
+    class Simulator:
+        def run(self, index):
+            return simulate(index)
+
+    actors = [Simulator.remote() for _ in range(count * (kind == "no history"))]
+    group = placement_group([{"CPU": 1}] * count) if kind == "group" else "default"
+    task = ray.remote(max_retries=0 if kind == "no retries" else 1, placement_group=group)(simulate)
+    runs = [(actors[index].run if actors else task).remote(index) for index in range(count)]
+    while not os.path.exists(f"{name}-more"):
+        time.sleep(0.05)
+    ray.get(ray.remote(num_cpus=int(kind != "group"))(lambda: None).remote())
+    print("served")
+    for index, steps in enumerate(ray.get(runs)):
+        assert open(f"{name}-{index}").read().split() == list(map(str, range(steps)))
+"""
+
+
+def submit_holder(lab, name, kind, count, *flags):
+    script = write_files(lab.folder, {"holding.py": HOLDING}) / "holding.py"
+    lab.cluster.command("submit", "--name", name, *flags, script, lab.folder / name, kind, count)
+    until(lambda: all((lab.folder / f"{name}-{index}").exists() for index in range(count)))
+
+
+@pytest.mark.parametrize("kind", ["tasks", "group"])
+def test_endless_tasks_are_parked_for_an_urgent_job_and_lose_nothing_though_a_node_dies(lab, kind):
+    submit_holder(lab, "patient", kind, 3, "--cpus", 3)
+    lab.submit("urgent", 3, "--cpus", 3, "--priority", 1)
+    lab.await_progress("urgent")
+    assert [row["state"] for row in lab.cluster.listed("tasks") if row["label"] == "simulate"] == ["suspended"] * 3
+    lab.cluster.kill(lab.cluster.job("patient")["driver"][:8])
+    lab.cluster.command("up")
+    lab.await_progress("urgent")
+    written = (path := lab.folder / "patient-0").read_text()
+    lab.finish("urgent")
+    until(lambda: len(path.read_text()) > len(written))
+    (lab.folder / "patient-more").touch()
+    lab.finish("patient")
+
+
+@pytest.mark.parametrize("kind", ["tasks", "no retries", "no history"])
+def test_two_jobs_are_parted_though_they_hold_their_cores_by_endless_tasks_or_keep_no_history(lab, kind):
+    submit_holder(lab, "elder", kind, 1)
+    submit_holder(lab, "younger", kind, 2)
+    write_files(lab.folder, {"elder-more": "", "younger-more": ""})
+    until(lambda: lab.states()["younger"] == "parked")
+    until(lambda: "served" in lab.cluster.command("logs", "elder"))
+    assert "is parked behind elder, since each held" in lab.cluster.command("explain", "younger")
+    if kind == "tasks":
+        lab.cluster.kill(lab.cluster.job("younger")["driver"][:8])
+        lab.cluster.command("up")
+    lab.finish("elder")
+    until(lambda: "served" in lab.cluster.command("logs", "younger"))
+    lab.finish("younger")
+    assert lab.submit("next", 3, "--cpus", 3) == ""
+    lab.await_progress("next")
+
+
 @pytest.mark.parametrize("flags", ["--cpus=-1", "--cpus=nan", "--gpus=all", "--priority=1", "--cpus=1 --priority=high"])
 def test_a_bad_claim_is_refused(shared_cluster, flags):
     done = shared_cluster.run("submit", *flags.split(), "train.py")

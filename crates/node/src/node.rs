@@ -319,8 +319,8 @@ impl Node {
     }
 
     /// The answer, encoded.
-    pub fn tell_of_jobs(&self, query: &JobQuery) -> Vec<u8> {
-        crate::shard::job_queries::answer(self.shards.iter(), query)
+    pub fn tell_of_jobs(&self, now: Time, query: &JobQuery) -> Vec<u8> {
+        crate::shard::job_queries::answer(now, self.shards.iter(), query)
     }
 
     fn id(&self) -> NodeId {

@@ -68,7 +68,7 @@ pub struct Claim {
 pub enum Standing {
     Queued,
     Running,
-    /// Its actors and groups are suspended, or about to be.
+    /// Its actors, tasks and groups are suspended, or about to be.
     Parked,
     /// It runs, since it would not let go of what it held.
     Unparkable,
@@ -99,10 +99,13 @@ pub struct Holdings {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holding {
+    /// By its actors and groups, and by the tasks that seem to be endless.
     pub lasting: Resources,
     pub by_tasks: Resources,
     /// One of its actors could not be brought back as it is.
     pub keeps_no_history: bool,
+    /// Some work that parking would leave running has more than cores to lend.
+    pub is_immovable: bool,
 }
 
 /// What a task, an actor or a group that could start is waiting for.

@@ -58,7 +58,7 @@ pub trait Core {
     fn status(&self) -> Status;
     fn account(&self, now: Time, query: &Query) -> Account;
 
-    fn tell_of_jobs(&self, _: &JobQuery) -> Vec<u8> {
+    fn tell_of_jobs(&self, _: Time, _: &JobQuery) -> Vec<u8> {
         Vec::new()
     }
 
@@ -108,8 +108,8 @@ impl Core for Node {
         Node::account(self, now, query)
     }
 
-    fn tell_of_jobs(&self, query: &JobQuery) -> Vec<u8> {
-        Node::tell_of_jobs(self, query)
+    fn tell_of_jobs(&self, now: Time, query: &JobQuery) -> Vec<u8> {
+        Node::tell_of_jobs(self, now, query)
     }
 
     fn heard_at(&self) -> Option<Time> {
@@ -495,7 +495,11 @@ impl<C: Core> EventLoop<C> {
                 self.sessions.close(session);
             }
             News::Inquired { session, ref inquiry } if let Inquiry::Jobs(query) = &**inquiry => {
-                self.sessions.send(session, NodeFrame::Finding(Ok(self.core.tell_of_jobs(query).into())), &self.blobs);
+                self.sessions.send(
+                    session,
+                    NodeFrame::Finding(Ok(self.core.tell_of_jobs(now, query).into())),
+                    &self.blobs,
+                );
                 self.sessions.close(session);
             }
             News::Inquired { session, inquiry } => {

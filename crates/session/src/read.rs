@@ -56,9 +56,10 @@ impl Wait {
         }
         let step = session.speak_for(context).map(|step| step.id);
         let op = Op::Wait { objects: objects.to_vec(), count: count as u32, timeout, until_error, fetches };
-        // A step's timeout is a choice too, so only the node may call it.
+        // A step's timeout is a choice too, and a parked job's does not run, so only a worker's node may call it.
         let least = if fetches { FETCH_ALLOWANCE } else { Duration::ZERO };
-        let deadline = timeout.filter(|_| step.is_none()).map(|timeout| now + timeout.max(least) + TIMEOUT_GRACE);
+        let deadline =
+            timeout.filter(|_| is_driver && step.is_none()).map(|timeout| now + timeout.max(least) + TIMEOUT_GRACE);
         let question = Question { deadline, ..Question::new(now, session, step, op) };
         let objects = if is_driver { objects.to_vec() } else { Vec::new() };
         Wait(Waiting::Asked { question, objects, count, until_error })

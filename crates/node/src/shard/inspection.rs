@@ -8,6 +8,7 @@ use upwell_store::tables::{Progress, Step, WorkItem};
 
 use super::execution::Executor;
 use super::log::ShardLog;
+use super::placement::parking::is_parked_task;
 use super::placement::suspension::Suspension;
 use super::sessions::Reads;
 use crate::blobs::Blobs;
@@ -173,9 +174,11 @@ impl Inspection<'_> {
             let blob = objects.value(**id).and_then(|(value, _)| value.blob());
             blob.is_some_and(|it| !self.blobs.is_present(it.id) && self.shard_log.is_waited_for(it.id.object()))
         };
+        let tables = self.shard_log.tables();
         match spec.needs.iter().find(|id| objects.is_pending(**id)) {
             Some(argument) => State::AwaitingArgument(*argument),
             None if spec.callee().is_some() => State::Behind(ahead),
+            None if tables.work_item(spec.id).is_some_and(|it| is_parked_task(tables, it)) => State::Suspended,
             None if self.executor.worker_pool.has_started(spec.id) => State::AwaitingWorker,
             None => match spec.needs.iter().find(is_being_fetched) {
                 Some(argument) => State::FetchingArgument(*argument),

@@ -1,15 +1,16 @@
 //! Tells a watcher of the jobs that a node's shards list, and of the metrics that they keep. It can only read.
 
 use upwell_protocol::jobs::{Holdings, JobQuery, JobReport, Listing, Page, Request};
-use upwell_protocol::{Bundle, CallerId, GroupSpec, Lsn, Placement, Resources, Strategy, codec};
+use upwell_protocol::{Bundle, CallerId, GroupSpec, Lsn, Placement, Resources, Strategy, Time, codec};
 use upwell_store::tables::{WorkItem, jobs};
 
 use super::Shard;
 use super::log::Mark;
+use super::placement::parking::{is_of_parked_job, is_parked_task, outlasts_parking};
 
 const MAX_REQUESTS: usize = 64;
 
-pub(crate) fn answer<'a>(shards: impl Iterator<Item = &'a Shard>, query: &JobQuery) -> Vec<u8> {
+pub(crate) fn answer<'a>(now: Time, shards: impl Iterator<Item = &'a Shard>, query: &JobQuery) -> Vec<u8> {
     // What it has inherited may yet be lost.
     let shards: Vec<_> = shards.filter(|shard| shard.is_saving()).collect();
     match *query {
@@ -37,7 +38,7 @@ pub(crate) fn answer<'a>(shards: impl Iterator<Item = &'a Shard>, query: &JobQue
         }
         JobQuery::Holdings => {
             let mut holdings = Holdings::default();
-            shards.iter().for_each(|shard| add_holdings(shard, &mut holdings));
+            shards.iter().for_each(|shard| add_holdings(now, shard, &mut holdings));
             codec::encode(&holdings)
         }
         JobQuery::Metrics => {
@@ -47,17 +48,26 @@ pub(crate) fn answer<'a>(shards: impl Iterator<Item = &'a Shard>, query: &JobQue
     }
 }
 
-fn add_holdings(shard: &Shard, holdings: &mut Holdings) {
+fn add_holdings(now: Time, shard: &Shard, holdings: &mut Holdings) {
     let (tables, executor) = (shard.shard_log.tables(), &shard.executor);
     let holder = |work_item: &WorkItem| (!work_item.is_detached).then_some(work_item.spec().driver);
     holdings.reserved.extend(tables.groups().reserved());
     holdings.owners.extend(tables.groups().planned().filter_map(|it| Some((it, holder(tables.work_item(it.task)?)))));
-    let tasks = executor.attempts.keys().filter(|id| !executor.instances.contains_key(id));
-    for work_item in executor.instances.keys().chain(tasks).filter_map(|id| tables.work_item(*id)) {
-        let (holding, is_actor) = (holdings.by_driver.entry(holder(work_item)).or_default(), work_item.actor.is_some());
-        holding.keeps_no_history |= is_actor && work_item.spec().keeps_no_history();
-        if work_item.spec().group().is_none() {
-            (if is_actor { &mut holding.lasting } else { &mut holding.by_tasks }).add(&work_item.demand().resources);
+    for work_item in executor.running_work_items().filter_map(|id| tables.work_item(id)) {
+        let (holding, spec) = (holdings.by_driver.entry(holder(work_item)).or_default(), work_item.spec());
+        let (mut held, task) = (
+            work_item.demand().resources.clone(),
+            executor.attempts.get(&spec.id).filter(|_| work_item.actor.is_none()),
+        );
+        let is_lasting = task.is_none_or(|it| executor.long_runs.seems_endless(spec.code(), now - it.started_at()));
+        let stays = outlasts_parking(work_item);
+        holding.keeps_no_history |= task.is_none() && stays;
+        holding.is_immovable |= is_lasting && stays && (spec.group().is_some() || !held.other.is_empty());
+        if task.is_some_and(|it| it.loan.is_blocked()) || (stays && is_of_parked_job(tables, work_item)) {
+            held.cpu = 0;
+        }
+        if spec.group().is_none() {
+            (if is_lasting { &mut holding.lasting } else { &mut holding.by_tasks }).add(&held);
         }
     }
 }
@@ -65,7 +75,8 @@ fn add_holdings(shard: &Shard, holdings: &mut Holdings) {
 /// What is in a group waits only for its own program, and so does what is suspended.
 fn request_of(shard: &Shard, work_item: &WorkItem) -> Option<Request> {
     let (tables, spec) = (shard.shard_log.tables(), work_item.spec());
-    if work_item.is_dead() || work_item.is_detached || spec.group().is_some() || tables.may_suspend(work_item) {
+    let may_rest = tables.may_suspend(work_item) || is_parked_task(tables, work_item);
+    if work_item.is_dead() || work_item.is_detached || spec.group().is_some() || may_rest {
         return None;
     }
     let (driver, group) = (spec.driver, spec.id.group());

@@ -330,7 +330,7 @@ impl Shard {
     }
 
     fn place(&mut self, cx: &mut Context, id: TaskId) {
-        if self.suspension.withholds(&self.shard_log, id) {
+        if self.suspension.withholds(cx.now, &self.shard_log, id) {
             return;
         }
         let Some(work_item) = self.shard_log.tables().work_item(id) else { return };
@@ -522,6 +522,7 @@ impl Shard {
         for step in self.suspension.poll(cx, &mut self.shard_log, &self.callers, &mut self.executor) {
             match step {
                 suspension::Step::Evict(actor, worker) => self.evict(cx, actor, worker),
+                suspension::Step::Stop(worker) => self.session_router().close(cx, worker),
                 suspension::Step::Pump(actor) => {
                     self.executor.pump(cx, &mut self.shard_log, &mut self.blob_replicator, actor)
                 }

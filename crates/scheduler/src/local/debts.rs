@@ -20,6 +20,28 @@ impl Local {
     /// An actor has given back all that it held.
     pub(super) fn settle_debts(&mut self, ended: TaskId) {
         self.debts.remove(&ended);
+        self.lent_by_actors.remove(&ended);
+        self.pay_debts();
+    }
+
+    /// The actor goes on without its cores, and is owed none.
+    pub fn lend_actors_cpu(&mut self, actor: TaskId) {
+        let Some(held) = self.taken_by(actor).map(|it| it.resources.cpu) else { return };
+        *self.lent_by_actors.entry(actor).or_default() += held + self.debts.remove(&actor).unwrap_or(0);
+        self.shares.add_cpu(actor, -held);
+        self.load.grow(&Resources { cpu: held, ..Resources::default() });
+        self.pay_debts();
+    }
+
+    /// What others still have of those cores is then owed to it.
+    pub fn take_back_actors_cpu(&mut self, actor: TaskId) {
+        if let Some(lent) = self.lent_by_actors.remove(&actor) {
+            self.debts.insert(actor, lent);
+            self.pay_debts();
+        }
+    }
+
+    fn pay_debts(&mut self) {
         self.debts.retain(|actor, owed| {
             let paid = Resources { cpu: (self.load.capacity.cpu - UNIT).clamp(0, *owed), ..Resources::default() };
             self.load.shrink(&paid);

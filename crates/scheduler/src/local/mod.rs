@@ -97,6 +97,8 @@ pub struct Local {
     shares: Shares,
     /// The CPU that is owed to each displaced actor.
     debts: BTreeMap<TaskId, i64>,
+    /// The same for a parked job's actors, once that goes on.
+    lent_by_actors: BTreeMap<TaskId, i64>,
     is_machine_missing: bool,
     claims: BTreeMap<Claimant, Claim>,
     /// The claims are not reviewed before this.
@@ -137,6 +139,7 @@ impl Local {
             queues,
             shares: Shares::default(),
             debts: BTreeMap::new(),
+            lent_by_actors: BTreeMap::new(),
             is_machine_missing: false,
             claims: BTreeMap::new(),
             look_at: Time(0),

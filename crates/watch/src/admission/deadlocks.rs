@@ -1,6 +1,6 @@
 //! Finds programs that each hold what another waits for, and chooses the jobs that are to yield.
 //!
-//! Only actors and groups count as holding, since tasks end by themselves. So does a program that waits for nothing.
+//! A task counts as holding only once it seems endless. A program that waits for nothing is taken to end by itself.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use upwell_protocol::{CallerId, NodeInfo, Resources};
 
 use super::{Scene, has_enough};
 
-/// A node that takes work, and what each program's actors and groups have of it.
+/// A node that takes work, and what each program has of it for good.
 pub(super) struct Site {
     pub info: NodeInfo,
     pub lasting: BTreeMap<Option<CallerId>, Resources>,
@@ -97,7 +97,7 @@ impl Scene {
     fn may_yield(&self, job: CallerId) -> bool {
         self.unended.contains_key(&job)
             && self.claimant(job).is_none_or(|it| it.standing == Standing::Running)
-            && self.loses_nothing(job)
+            && self.holdings.get(&Some(job)).is_none_or(|it| !it.is_immovable)
     }
 }
 

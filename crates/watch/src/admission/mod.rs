@@ -86,6 +86,7 @@ impl Scene {
                 holding.lasting.add(&more.lasting);
                 holding.by_tasks.add(&more.by_tasks);
                 holding.keeps_no_history |= more.keeps_no_history;
+                holding.is_immovable |= more.is_immovable;
             }
         }
         sites.sort_by_key(|site| site.info.peer.node);
@@ -125,8 +126,9 @@ impl Scene {
         self.claimants.iter().find(|it| it.driver == job)
     }
 
-    fn loses_nothing(&self, job: CallerId) -> bool {
-        self.holdings.get(&Some(job)).is_none_or(|it| !it.keeps_no_history)
+    /// An actor that keeps no history would go on computing beside the urgent job.
+    fn can_make_way(&self, job: CallerId) -> bool {
+        self.holdings.get(&Some(job)).is_none_or(|it| !it.keeps_no_history && !it.is_immovable)
     }
 
     /// What its tasks would keep even while they wait for one of its actors is included.
@@ -218,7 +220,7 @@ impl Scene {
     ) -> Option<Vec<&'a Claimant>> {
         let may_park = |job: &&Claimant| job.standing == Standing::Running && job.claim.priority < priority;
         let mut victims =
-            Vec::from_iter(running.iter().copied().filter(may_park).filter(|job| self.loses_nothing(job.driver)));
+            Vec::from_iter(running.iter().copied().filter(may_park).filter(|job| self.can_make_way(job.driver)));
         victims.iter().for_each(|job| room.add(&self.charge(job)));
         has_enough(&room, needs).then(|| {
             victims.retain(|job| {

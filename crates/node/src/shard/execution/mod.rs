@@ -16,6 +16,7 @@ mod interruptions;
 mod lateness;
 pub(crate) mod lead;
 mod lines;
+mod long_runs;
 pub(crate) mod losses;
 mod matcher;
 mod memory_kills;

@@ -6,11 +6,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::attempt::Attempt;
 use crate::shard::log::ShardLog;
-use crate::shard::placement::{LentRoom, is_pinned};
+use crate::shard::placement::{LentRoom, is_pinned, parking};
 
 pub(crate) struct WorkerPool {
     pub local: Local,
     pub lent_room: LentRoom,
+    /// Those whose turn has come while their job is parked, and that are to be placed again.
+    pub parked_tasks: Vec<TaskId>,
     pool: Pool,
     /// Started work items that lack only a worker.
     unstaffed: Vec<TaskId>,
@@ -41,6 +43,8 @@ pub(crate) struct CpuLoan {
     depth: u16,
     /// The last work item that was started on its CPU while it polled.
     borrower: Option<TaskId>,
+    /// Its job is parked, which counts as one more such read.
+    is_parked: bool,
 }
 
 impl CpuLoan {
@@ -54,6 +58,11 @@ impl CpuLoan {
 
     pub fn is_blocked(&self) -> bool {
         self.blocked_reads > 0
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_parked(&mut self, is_parked: bool) -> bool {
+        std::mem::replace(&mut self.is_parked, is_parked) != is_parked
     }
 
     /// Returns whether the read is the first that waits.
@@ -76,6 +85,7 @@ impl WorkerPool {
             pool: Pool::new((resources.cpu.max(0) as usize).div_ceil(UNIT as usize)),
             local: Local::new(resources),
             lent_room: LentRoom::default(),
+            parked_tasks: Vec::new(),
             unstaffed: Vec::new(),
             fetching: Map::default(),
             new_since: Map::default(),
@@ -123,11 +133,14 @@ impl WorkerPool {
     }
 
     fn turns_away(&mut self, shard_log: &ShardLog, id: TaskId) -> bool {
-        let work_item = shard_log
-            .tables()
-            .work_item(id)
-            .filter(|work_item| self.lent_room.turns_away(shard_log, &self.local, work_item));
-        work_item.inspect(|_| self.release(id)).is_some()
+        let Some(work_item) = shard_log.tables().work_item(id) else { return false };
+        if parking::is_parked_task(shard_log.tables(), work_item) {
+            self.parked_tasks.push(id);
+        } else if !self.lent_room.turns_away(shard_log, &self.local, work_item) {
+            return false;
+        }
+        self.release(id);
+        true
     }
 
     /// A task that has looked for a value in vain lends its CPU to one job at a time, which is to be staffed.

@@ -6,6 +6,7 @@ mod drain;
 mod intake;
 mod lent_room;
 mod outbound;
+pub(crate) mod parking;
 mod placer;
 mod planner;
 mod prospects;

@@ -12,6 +12,7 @@ use upwell_protocol::{CallerId, Duration, GroupId, Resources, SessionId, TaskId,
 use upwell_store::tables::{Decision, Record, WorkItem, orphan_sets};
 
 use super::lent_room::can_be_stopped;
+use super::parking::{Parking, is_parked_task};
 use crate::context::Context;
 use crate::shard::execution::Executor;
 use crate::shard::log::ShardLog;
@@ -32,8 +33,6 @@ const RECALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LENDERS_START: Duration = Duration::from_secs(3);
 /// A group gives up its bundles once no shard has said for this long that it has work in it.
 const GROUP_IDLE: Duration = Duration::from_secs(5);
-/// Longer than any timeout that is meant to run out.
-const PARKING_MEMORY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub(crate) struct Suspension {
@@ -59,6 +58,7 @@ pub(crate) struct Suspension {
     absent_drivers: BTreeMap<GroupId, CallerId>,
     /// For each driver, what has become of the room that its actors gave up on this node.
     loans: BTreeMap<CallerId, Loan>,
+    parking: Parking,
 }
 
 /// Waiting actors and groups may take the room of a driver's suspended ones, but must give it back when it returns.
@@ -131,6 +131,8 @@ fn running_in<'a>(shard_log: &'a ShardLog, executor: &Executor, group: GroupId) 
 pub(crate) enum Step {
     /// End this worker, take back its actor's resources, and place the actor again.
     Evict(TaskId, SessionId),
+    /// End this worker, whose task is then queued again.
+    Stop(SessionId),
     /// The actor's `is_suspending` has changed.
     Pump(TaskId),
     Place(TaskId),
@@ -146,10 +148,11 @@ impl Suspension {
     }
 
     /// Returns whether the work item, which is ready, is to stay suspended instead of being placed.
-    pub fn withholds(&mut self, shard_log: &ShardLog, id: TaskId) -> bool {
-        let Some(work_item) = shard_log.tables().work_item(id).filter(|work_item| work_item.actor.is_some()) else {
-            return false;
-        };
+    pub fn withholds(&mut self, now: Time, shard_log: &ShardLog, id: TaskId) -> bool {
+        let Some(work_item) = shard_log.tables().work_item(id) else { return false };
+        if work_item.actor.is_none() {
+            return self.parking.withholds(now, shard_log.tables(), work_item);
+        }
         let is_suspended = shard_log.tables().may_suspend(work_item)
             || (work_item.group().is_some() && self.is_suspended(id))
             || self.is_recalled(id);
@@ -198,11 +201,8 @@ impl Suspension {
         }
         self.look_at_loans(cx.now, shard_log, executor);
         let mut steps = self.look_at_actors(cx.now, shard_log, executor);
-        executor.parked_at.retain(|_, at| cx.now - *at < PARKING_MEMORY);
-        for driver in shard_log.tables().absences().drivers().filter(|it| shard_log.tables().is_parked(*it)) {
-            self.gone.insert(driver);
-            executor.parked_at.insert(driver, cx.now);
-        }
+        steps.extend(self.parking.look(cx.now, shard_log.tables(), executor));
+        self.gone.extend(shard_log.tables().absences().drivers().filter(|it| shard_log.tables().is_parked(*it)));
         self.loans.retain(|driver, _| !self.gone.contains(driver));
         self.gone.retain(|driver| shard_log.tables().absences().drivers().any(|it| it == *driver));
         self.look_at_groups(cx, shard_log, executor);
@@ -405,8 +405,8 @@ impl Suspension {
         let owned = groups.iter().copied().filter(|group| tables.work_item(group.task).is_some());
         self.needed_at = owned.map(|group| (group, before.get(&group).copied().unwrap_or(cx.now))).collect();
         let active = tables.open_work_items().filter(|work_item| {
-            !work_item.is_dead()
-                && (executor.instances.contains_key(&work_item.spec().id) || !tables.may_suspend(work_item))
+            let may_rest = tables.may_suspend(work_item) || is_parked_task(tables, work_item);
+            !work_item.is_dead() && (!may_rest || executor.worker_of(work_item.spec().id).is_some())
         });
         let needed: BTreeSet<_> =
             active.filter_map(|work_item| work_item.spec().group()).filter(|it| groups.contains(it)).collect();

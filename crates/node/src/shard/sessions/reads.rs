@@ -17,6 +17,7 @@ use super::read_ahead::ReadAhead;
 use crate::context::Context;
 use crate::shard::execution::{Asks, Executor, Question, Verdict, losses};
 use crate::shard::log::{Deferred, Lack, ShardLog, Visibility, Waiter};
+use crate::shard::placement::parking;
 
 /// A caller that is far ahead of the workers is held up this long at most, so that it cannot deadlock with them.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(1);
@@ -238,17 +239,19 @@ impl Reads {
 
     fn advance(&mut self, cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId) {
         let Some(read) = self.open.get_mut(&id) else { return };
-        // What a parked job gets cannot come, so the timeout counts from when the job goes on.
-        if let Kind::Wait {
-            lacking: 1.., timeout: Some(timeout), timeout_at: Some(at), fetch_until: Some(until), ..
-        } = &mut read.kind
+        // What a parked job waits for cannot come, so the timeout counts from when the job is back.
+        if let Kind::Wait { lacking: 1.., timeout: Some(timeout), timeout_at: Some(at), fetch_until, .. } =
+            &mut read.kind
             && *at <= cx.now
-            && let Some(later) = last_parked(shard_log, executor, read.reader).map(|it| it + *timeout)
+            && !timeout.is_zero()
+            && let Some(reader) = self.eviction.task_of(id).or_else(|| executor.work_item_on(id.session))
+            && let Some(begin) = parking::timeouts_begin_at(cx.now, shard_log.tables(), executor, reader)
+            && let later = begin + *timeout
             && later > cx.now
         {
             self.timeouts.remove(&(std::mem::replace(at, later), id));
             self.timeouts.insert((later, id));
-            *until = later.max(*until);
+            *fetch_until = fetch_until.map(|until| until.max(later));
         }
         if let Some(task) = self.eviction.task_of(id) {
             return if is_over_for_evicted(cx, shard_log, id, read, task) {
@@ -570,12 +573,6 @@ fn is_over_for_evicted(cx: &mut Context, shard_log: &mut ShardLog, id: ReadId, r
         shard_log.commit(cx, Record::Choose { by, ready });
     }
     true
-}
-
-fn last_parked(shard_log: &ShardLog, executor: &Executor, reader: Reader) -> Option<Time> {
-    let task = reader.task.filter(|_| !executor.parked_at.is_empty())?;
-    let work_item = executor.attempts.get(&task).map_or(task, |attempt| attempt.step.work_item);
-    executor.parked_at.get(&shard_log.tables().work_item(work_item)?.spec().driver).copied()
 }
 
 fn answer_wait(cx: &mut Context, shard_log: &mut ShardLog, executor: &mut Executor, id: ReadId, read: &Read) {

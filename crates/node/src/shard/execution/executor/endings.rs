@@ -29,6 +29,7 @@ impl Executor {
         let Some(step) = shard_log.tables().step(id) else { return };
         if let Some(code) = step.spec.code() {
             self.run_times.note(code, Duration::from_micros(finish.took_us.into()));
+            self.long_runs.note(code, cx.now - attempt.started_at());
             self.memory_kills.note_finish(code);
         }
         if task.caller.shard != shard_log.shard

@@ -24,6 +24,7 @@ use super::favourites::Favourites;
 use super::forgetting::EarlierChanges;
 use super::lateness::Lateness;
 use super::lines::Lines;
+use super::long_runs::LongRuns;
 use super::memory_kills::MemoryKills;
 use super::pooling::Pooling;
 use super::preparations::Preparations;
@@ -37,6 +38,7 @@ pub(crate) struct Executor {
     pub pooling: Pooling,
     pub worker_pool: WorkerPool,
     pub run_times: RunTimes,
+    pub long_runs: LongRuns,
     /// By the ID of the step's own spec, which is what a worker quotes.
     pub attempts: Map<TaskId, Attempt>,
     pub instances: Map<TaskId, ActorInstance>,
@@ -75,6 +77,7 @@ impl Executor {
             pooling: Pooling::default(),
             worker_pool: WorkerPool::new(resources),
             run_times: RunTimes::default(),
+            long_runs: LongRuns::default(),
             attempts: Map::default(),
             instances: Map::default(),
             workers: Workers::default(),
@@ -264,6 +267,28 @@ impl Executor {
         let Some(attempt) = self.attempts.get_mut(&task).filter(|attempt| attempt.session == session) else { return };
         if attempt.loan.unblock() && self.workers.assignment(session).actor().is_none() {
             self.worker_pool.unblock(attempt);
+        }
+    }
+
+    /// The actors and the tasks that have workers.
+    pub fn running_work_items(&self) -> impl Iterator<Item = TaskId> {
+        self.instances.keys().copied().chain(self.workers.running_tasks())
+    }
+
+    /// Lets others have the cores of a parked job's work item that goes on running, or takes them back.
+    pub fn set_lending(&mut self, work_item: TaskId, is_lending: bool) {
+        if !is_lending {
+            self.worker_pool.local.take_back_actors_cpu(work_item);
+        }
+        if self.instances.contains_key(&work_item) {
+            if is_lending {
+                self.worker_pool.local.lend_actors_cpu(work_item);
+            }
+        } else if let Some(attempt) = self.attempts.get_mut(&work_item)
+            && attempt.loan.set_parked(is_lending)
+        {
+            let session = attempt.session;
+            if is_lending { self.block(session, work_item) } else { self.unblock(session, work_item) }
         }
     }
 
