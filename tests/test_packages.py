@@ -174,6 +174,7 @@ def test_an_environment_that_is_passed_on_as_it_is_described_is_the_same(index):
         ({"pip": ["a"], "uv": ["a"]}, ValueError, "not both"),
         ({"pip": "no-such-file.txt"}, ValueError, "not a valid file"),
         ({"py_executable": ["python"]}, TypeError, "string"),
+        ({"py_executable": "python 'a"}, ValueError, "closing quotation"),
         ({"pip": ["a"], "config": {"setup_timeout_seconds": 0}}, ValueError, "above 0"),
     ],
 )
@@ -267,6 +268,14 @@ def test_a_py_executable_starts_the_workers(other_python, tmp_path):
     upwell.init(num_cpus=1, runtime_env={"py_executable": f"{wrapper} '{other_python}' -O"})
     assert upwell.get(found.remote(1)) == [(["1.0"], str(other_python), 1, "yes")] * 2
     assert versions_with({"pip": ["legs"]}, "arms", "legs") == [None, "1.0"]
+
+
+def test_a_py_executable_that_does_not_see_the_packages_is_told_of(other_python, capfd):
+    upwell.init(num_cpus=1)
+    assert versions_with({"pip": ["legs"], "py_executable": "python -O"}, "arms", "legs") == [None, "1.0"]
+    assert "sees none" not in capfd.readouterr().err
+    assert versions_with({"pip": ["legs"], "py_executable": f"'{other_python}'"}, "arms", "legs") == ["1.0", None]
+    until(lambda: "sees none" in capfd.readouterr().err)
 
 
 def test_uv_run_gives_workers_a_projects_packages(index, tmp_path):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import shlex
 import sys
 import zlib
 from collections.abc import Callable
@@ -47,6 +48,10 @@ def check(keyword: str, runtime_env: Any) -> None:
             raise TypeError(f"`{key}` must be a list of strings, got {entries!r}.")
     if not isinstance(command := given.get("py_executable", ""), str) or command.isspace():
         raise TypeError(f"`py_executable` must be a command, as a string, got {command!r}.")
+    try:
+        shlex.split(command)
+    except ValueError as error:
+        raise ValueError(f"`py_executable` must be a command, got {command!r}: {error}.") from None
     if not isinstance(config := given.get("config", {}), dict):
         raise TypeError(f"runtime_env['config'] must be a dict, got {config!r}.")
     timeout_s = config.get("setup_timeout_seconds", SETUP_TIMEOUT_S)

@@ -27,6 +27,10 @@ if TYPE_CHECKING:
 
 _FOLDER, _PREFIX = "UPWELL_ENVIRONMENT", "UPWELL_PYTHON_PREFIX"
 """A scout tells the workers where it has put their packages, and where their `py_executable` had its Python."""
+_UNSEEN = (
+    "The py_executable {!r} has packages of its own, and sees none of those that `pip` or `uv` names. To run with "
+    "those, start it as `python`."
+)
 _RETRY_S = 2.0
 _FAILURE_LIFETIME_S = 5.0
 """So long the tasks that follow one whose installation has failed are given its error."""
@@ -93,9 +97,13 @@ def scout(attachment: Attachment) -> Start:
         raise
     while True:
         try:
-            return _prepare(wanted, lock, session)[0]
+            start, path = _prepare(wanted, lock, session)
         except RuntimeEnvSetupError as error:
             text = f"On node {session.node_id}: {error}"
+        else:
+            if lock and program.sources and not any(it.startswith(f"{start.variables[_FOLDER]}/") for it in path):
+                session.warn_once(program.sources.driver, f"unseen:{wanted.command}", _UNSEEN.format(wanted.command))
+            return start
         if program.sources and (is_recovering or program.mark):  # A job's script may have no caller to raise it in.
             waits = "Work that is being recovered waits for its runtime_env, which is tried again. " * is_recovering
             session.warn_once(program.sources.driver, f"environment:{session.node_id}:{is_recovering}", waits + text)
