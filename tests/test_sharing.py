@@ -287,12 +287,15 @@ HOLDING = """
     name, kind, count = sys.argv[1], sys.argv[2], int(sys.argv[3])
 
     def simulate(index):
-        for number in range(10**9):
-            if os.path.exists(f"{name}-gate"):
-                return number
+        number = 0
+        while not os.path.exists(f"{name}-gate"):
+            if kind == "marked":  # Or its replay would sleep for a minute.
+                ray.savepoint()
             with open(f"{name}-{index}", "a") as file:
                 print(number, file=file)
+            number += 1
             time.sleep(0.1)
+        return number
 
     @ray.remote(num_cpus=1, recovery="restart")
     class Simulator:
@@ -334,7 +337,7 @@ def test_endless_tasks_are_parked_for_an_urgent_job_and_lose_nothing_though_a_no
     lab.finish("patient")
 
 
-@pytest.mark.parametrize("kind", ["tasks", "no retries", "no history"])
+@pytest.mark.parametrize("kind", ["marked", "no retries", "no history"])
 def test_two_jobs_are_parted_though_they_hold_their_cores_by_endless_tasks_or_keep_no_history(lab, kind):
     submit_holder(lab, "elder", kind, 1)
     submit_holder(lab, "younger", kind, 2)
@@ -342,7 +345,7 @@ def test_two_jobs_are_parted_though_they_hold_their_cores_by_endless_tasks_or_ke
     until(lambda: lab.states()["younger"] == "parked")
     until(lambda: "served" in lab.cluster.command("logs", "elder"))
     assert "is parked behind elder, since each held" in lab.cluster.command("explain", "younger")
-    if kind == "tasks":
+    if kind == "marked":
         lab.cluster.kill(lab.cluster.job("younger")["driver"][:8])
         lab.cluster.command("up")
     lab.finish("elder")
