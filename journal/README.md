@@ -517,6 +517,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [O1213](bugs/O1213-forget-all-needs-a-view.md): `upwell forget --all` failed while the cluster waited for a voter.
 - [R1214](bugs/R1214-loss-dooms-other-actors.md): a lost shard doomed healthy actors at their next recovery. **Still open, in whole or in part.**
 - [O1216](bugs/O1216-resume-ends-too-soon.md): `upwell resume` said that the cluster had gone on while it still waited.
+- [S6300](bugs/S6300-jobs-that-cannot-yield.md): two jobs that can give up nothing without loss hold each other up. **Still open, in whole or in part.**
 - [S4552](bugs/S4552-the-view-keeps-every-machine.md): the view keeps every machine that has ever joined. **Still open, in whole or in part.**
 - [N2203](bugs/N2203-lock-of-a-lost-shard.md): a file stays locked for an actor of a lost shard.
 - [O1707](bugs/O1707-node-exits-amid-its-drain.md): a node that was taken for dead during a drain exited with 0.

@@ -47,6 +47,7 @@ A first run gave 3 to 4 s for 20 packages, which looked like a node's timeout. I
 - `uv run SCRIPT` looks for its project beside the script, and so found Upwell's own. Workers are given `UV_PROJECT=.`.
 - uv reads none of pip's settings. With `pip`, a private index in `pip.conf` would have been passed over for the public one, so those settings are handed on.
 - A lock's `legs==1.0` also matches `1.0+cu128`, and uv prefers that. So a second machine had another build once the index had gained one. Pins are now `===`.
+- With both `pip` and a `py_executable` that has packages of its own, the packages were installed and silently unseen. To put them on its path would mix two sets of versions, and an inherited `pip` is no mistake, so it now warns.
 
 ## Left
 

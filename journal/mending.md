@@ -59,6 +59,17 @@ Refused are a comprehension that has submitted or read an iterator in part, a fu
 
 The same reading found three faults of the handover. An inner function took over the `with` of the one around it, which then never exited. A second handover lost `self` for `super()`. A generator stayed open after an error had left its loop.
 
+A second reader found more that was silently done twice, since effects were known only by the name of a call:
+
+| The statement | What was lost or repeated | Now |
+|---|---|---|
+| `queue.get()["rewrd"]`, `file.read().splt()`, `(step := step + 1)` | An item; all of the text; a step | Kept |
+| `list(map(f.remote, seeds))`, a lambda that submits, `pool.map(f, seeds)` | Every task | Refused |
+| `report(actor.stream.remote())`, which raises halfway | The kept stream lacked the items that had been read | Refused |
+| An iterator in an attribute, given by keyword, or unpacked; a file given to `pickle.load` | The items that had been read | Refused |
+
+It is still a list of names and kinds. A counter of submissions around each call would be exact for those, but the rewritten code may name nothing of Upwell's, and no counter sees a queue or a file. A helper of the user's that takes an item under another name is run again.
+
 **Left out.** A function that calls the one which has raised keeps its code, so an edit to it is refused. So is an edit to the script's loop while it is a *call* that has paused. A library that would have caught the error, as one that retries does, is not seen, and the job pauses in vain.
 
 ## What its first user met

@@ -12,7 +12,7 @@
 Only the last was built. Every node asks itself once a second whether a job waits in its shards. The one that lists the first waiting job makes the plan, and does nothing while a shard or a node is silent. Two may both take themselves for that one, so a plan must hold for two looks. Should both still act, two jobs run that do not fit, as any two could before.
 
 **Queueing.** The script's actor takes a *ticket* as its argument. The job's shard makes that object, and seals it when told, so the queue is as durable as any call.
-The order is strict, since filling gaps needs run times that nobody knows. Tasks are not counted against a claim: they give their cores back, and programs share them evenly.
+The order is strict, since filling gaps needs run times that nobody knows. Short tasks are not counted against a claim: they give their cores back, and programs share them evenly.
 
 **Parking** is the suspension that an absent driver's idle actors already had. A parked job is announced as absent, and its actors leave as at a drain, busy or not. One that is still in a call after 15 s loses its worker, and is replayed later. So parking loses what a death would, and a [known issue](../docs/known-issues.md) of recovery is one of parking.
 The urgent job starts only once the room is free. A parked job's task might wait for a suspended actor while it holds a GPU or a bundle, so a job that holds anything after a minute goes on, and is not asked again.
@@ -38,8 +38,24 @@ Of those left, the fewest juniors yield that let the most senior go on: seniorit
 
 A job that has yielded goes on when the other is gone, or when third parties and new machines leave the two more room than they had. To release it once its request fits by the sum was rejected on paper: where room is in pieces, it would be let go at once, and hold the other up again.
 
-Only actors and groups count as holding. Two jobs whose tasks loop for ever, or that both have actors which keep no history, can still stop each other. So can a job that needs a named actor of the one that has yielded to it.
+## Tasks, and work with no history
 
-**Timeouts.** A task with `get(timeout=20)` on a parked actor raised, and so parking ended its job. Now the node counts such a timeout from when it last saw the job parked.
+At first only actors and groups counted as holding, and a parked job's tasks ran on. So simulators that were endless tasks kept their cores from an urgent job for good, and two such jobs were never parted.
+
+| Option | Why not |
+|---|---|
+| Count every running task as holding | Two sweeps always hold and wait, and the junior would be parked in vain |
+| Stop only a parked job's long tasks | Its backlog would begin each of the rest, to be stopped 30 s later |
+| **Count a task that has run for 30 s and twice its function's longest run; withhold all of a parked job's tasks** | Chosen |
+
+Two sweeps of long tasks that begin together are still taken for a deadlock, and then run one after the other. Running tasks get 15 s. One that is blocked and holds only cores keeps its process, since a replay is the greater risk. What a detached actor has submitted, and what is recomputed, may be for another program, and runs.
+
+An actor with no history, and a task with no retries or a GPU, cannot be stopped without loss. But a core is only a number, so they run on and *lend* theirs, as a blocked task does. Afterwards those are owed to the actor, as to one that has lost its machine. What is more than cores cannot be lent: see [S6300](bugs/S6300-jobs-that-cannot-yield.md).
+
+## Timeouts
+
+A task with `get(timeout=20)` on a parked actor raised, and so parking ended its job. The first cure counted a `get`'s timeout from when the node last saw the job parked. That missed four cases: the node looks once a second, so shorter ones ran out; `wait` was left out; a task's own threads kept time in the worker; and the job's actors take seconds to come back.
+
+Now all count from 30 s after the job has gone on. To know when its last actor is back would take a poll of every shard, and was not built. So a restore that takes longer can still outlast a timeout, as after a death, and in those 30 s a `wait(timeout=0.1)` for something that never comes holds up its caller. A timeout of 0 only asks how things stand, and is answered at once.
 
 **Not done.** A claim is not packed into nodes, so six free CPUs on three machines admit a job whose actor needs four. There are no quotas, and anyone with the key may give any priority.
