@@ -289,8 +289,6 @@ HOLDING = """
     def simulate(index):
         number = 0
         while not os.path.exists(f"{name}-gate"):
-            if kind == "marked":  # Or its replay would sleep for a minute.
-                ray.savepoint()
             with open(f"{name}-{index}", "a") as file:
                 print(number, file=file)
             number += 1
@@ -337,15 +335,15 @@ def test_endless_tasks_are_parked_for_an_urgent_job_and_lose_nothing_though_a_no
     lab.finish("patient")
 
 
-@pytest.mark.parametrize("kind", ["marked", "no retries", "no history"])
+@pytest.mark.parametrize("kind", ["tasks", "no retries", "no history"])
 def test_two_jobs_are_parted_though_they_hold_their_cores_by_endless_tasks_or_keep_no_history(lab, kind):
-    submit_holder(lab, "elder", kind, 1)
-    submit_holder(lab, "younger", kind, 2)
+    for name, count in ("elder", 1), ("younger", 2):  # With no savepoint, a replay would sleep for a minute.
+        submit_holder(lab, name, kind, count, "--env", "UPWELL_SNAPSHOT_INTERVAL_S=2")
     write_files(lab.folder, {"elder-more": "", "younger-more": ""})
     until(lambda: lab.states()["younger"] == "parked")
     until(lambda: "served" in lab.cluster.command("logs", "elder"))
     assert "is parked behind elder, since each held" in lab.cluster.command("explain", "younger")
-    if kind == "marked":
+    if kind == "tasks":
         lab.cluster.kill(lab.cluster.job("younger")["driver"][:8])
         lab.cluster.command("up")
     lab.finish("elder")
