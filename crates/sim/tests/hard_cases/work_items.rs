@@ -98,6 +98,24 @@ fn a_half_read_stream_goes_on_where_it_was_unless_it_differs_and_has_not_asked_t
 }
 
 #[test]
+fn a_generator_that_is_saved_as_it_repeats_its_items_mixes_no_two_runs() {
+    for capture_percent in [10, 20, 30, 40] {
+        let write = |library: &mut Library| {
+            library.capture_percent = capture_percent;
+            extra_options::long_stream(library, Flow::Paced, false, None, GO_AWAY)
+        };
+        stage(write, |sim, generator| {
+            assert!(sim.run_until(TIMEOUT, |sim| sim.oracle().values_shown() >= 6)?);
+            sim.strike(destroy(AWAY));
+            run_until_started(sim, generator, 2)?;
+            sim.run_for(Duration::from_millis(90))?;
+            sim.strike(destroy(sim.oracle().starts_of(generator)[1]));
+            finish_work(sim)
+        });
+    }
+}
+
+#[test]
 fn a_rerun_meets_the_error_that_the_first_run_met_first() {
     stage(
         |library| extra_options::racing_errors(library, GO_AWAY),

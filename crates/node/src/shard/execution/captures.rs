@@ -48,8 +48,8 @@ fn amid_step(
 ) -> Option<(StepId, Option<Prefix>)> {
     let attempt = executor.attempt(worker, task)?;
     let (id, work_item) = (attempt.step, shard_log.tables().work_item(attempt.step.work_item)?);
-    let step = work_item.step(id.index).filter(|step| !step.spec.deterministic && work_item.is_open(id.index))?;
-    let has_caught_up = !attempt.has_more_to_replay(step);
+    work_item.step(id.index).filter(|step| !step.spec.deterministic && work_item.is_open(id.index))?;
+    let has_caught_up = !attempt.is_behind_history(work_item);
     let instance = executor.instances.get(&id.work_item);
     let is_running = instance.is_none_or(|it| it.running() == Some(id) && it.has_background_caught_up());
     (has_caught_up && is_running).then(|| (id, work_item.prefix(id.index)))
