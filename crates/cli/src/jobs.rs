@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::os::unix::{ffi::OsStrExt, process::CommandExt};
 use std::process::{self, Command, Stdio};
-use std::{fs, path::PathBuf, thread, time::Duration};
+use std::{path::PathBuf, thread, time::Duration};
 
 use serde_json::json;
 use upwell_client::Viewing;
@@ -45,7 +45,7 @@ fn clock_of(target: &Target) -> Option<String> {
     let (endpoints, key) = target.contacts().ok()?;
     let answers = upwell_client::survey(endpoints, &Tls::new(&key), Viewing::Always, CLOCK_TIMEOUT);
     let founder = answers.into_iter().find_map(|(_, answer)| answer.ok()?.status.view)?.cluster_config.boot?;
-    let (own, id) = (boot::this_boot(), fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?);
+    let (own, id) = (boot::this_boot(), upwell_proc::boot_id().ok()?);
     (own.id != founder.id).then(|| format!("{} {}", id.trim(), own.wall_ns.saturating_sub(founder.wall_ns)))
 }
 

@@ -39,21 +39,18 @@ struct Stat {
 }
 
 fn stat(pid: u32) -> Option<Stat> {
-    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // The command's name comes first, and may contain anything. The numbers below are those of proc_pid_stat(5).
-    let fields: Vec<&str> = text.rsplit_once(')')?.1.split_whitespace().collect();
-    let field = |number: usize| fields.get(number - 3).copied();
-    let state = match field(3)? {
+    let stat = upwell_proc::Stat::of(pid).ok()?;
+    let state = match stat.state() {
         // The first thread shows as a zombie while others still hold the process's ports and locks.
-        "Z" | "X" if field(20)?.parse::<u32>().ok()? <= 1 => State::Gone,
-        "T" => State::Frozen,
+        _ if stat.is_gone() => State::Gone,
+        'T' => State::Frozen,
         _ => State::Running,
     };
-    Some(Stat { state, parent: field(4)?.parse().ok()?, started_ticks: field(22)?.parse().ok()? })
+    Some(Stat { state, parent: stat.parent().cast_unsigned(), started_ticks: stat.started_ticks() })
 }
 
 fn boot() -> String {
-    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().to_owned()
+    upwell_proc::boot_id().unwrap_or_default().trim().to_owned()
 }
 
 impl Process {
@@ -116,8 +113,7 @@ pub fn end(roots: &[Process]) -> Result<(), Error> {
 }
 
 fn with_descendants(roots: &[Process]) -> Vec<Process> {
-    let pids =
-        fs::read_dir("/proc").into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let pids = upwell_proc::processes().map(i32::cast_unsigned);
     let mut children: HashMap<u32, Vec<Process>> = HashMap::new();
     let boot = boot();
     for (pid, Stat { parent, started_ticks, .. }) in pids.filter_map(|pid| Some((pid, stat(pid)?))) {

@@ -1,8 +1,7 @@
 //! Finds what has changed in a work item's files. It keeps a digest of each block, and none of their bytes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -143,8 +142,6 @@ fn is_hole(file: &File, start: u64, end: u64) -> bool {
 }
 
 fn writable_maps() -> io::Result<BTreeSet<PathBuf>> {
-    let table = fs::read("/proc/self/maps")?;
-    let shared = table.split(|byte| *byte == b'\n').filter(|line| line.split(|it| *it == b' ').nth(1) == Some(b"rw-s"));
-    let paths = shared.filter_map(|line| Some(&line[line.iter().position(|byte| *byte == b'/')?..]));
-    Ok(paths.map(|path| OsStr::from_bytes(path).into()).collect())
+    let table = upwell_proc::maps::read("self")?;
+    Ok(upwell_proc::maps::lines(&table).filter_map(|line| line.written_path()).map(PathBuf::from).collect())
 }

@@ -160,19 +160,15 @@ pub fn mark_command(child: Pid, number: u64) {
 }
 
 pub(crate) fn children_of(pid: Pid) -> impl Iterator<Item = Pid> {
-    let threads = fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
-    let lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
-    lists.flat_map(|list| list.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)).collect::<Vec<_>>())
+    upwell_proc::children(pid.as_raw_pid()).filter_map(Pid::from_raw)
 }
 
 pub(crate) fn parent_of(pid: Pid) -> Option<Pid> {
-    Pid::from_raw(stat_of(pid).split_whitespace().nth(1)?.parse().ok()?)
+    Pid::from_raw(stat_of(pid)?.parent())
 }
 
-/// The fields that follow its name.
-fn stat_of(pid: Pid) -> String {
-    let stat = fs::read(format!("/proc/{}/stat", pid.as_raw_pid())).unwrap_or_default();
-    String::from_utf8_lossy(&stat).rsplit(')').next().unwrap_or_default().into()
+fn stat_of(pid: Pid) -> Option<upwell_proc::Stat> {
+    upwell_proc::Stat::of(pid.as_raw_pid()).ok()
 }
 
 /// Kills every leftover on this machine, and waits for them. The workers of the `doomed` process group count as dead.
@@ -202,9 +198,7 @@ fn repeat(mut act: impl FnMut(Pid, Mark) -> bool) {
 fn repeat_for_all(mut act: impl FnMut(Pid) -> bool) {
     let began = Instant::now();
     loop {
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
-        let count = pids.filter(|pid| act(*pid)).count();
+        let count = upwell_proc::processes().filter_map(Pid::from_raw).filter(|pid| act(*pid)).count();
         if count == 0 || began.elapsed() > TIMEOUT {
             return;
         }
@@ -214,15 +208,12 @@ fn repeat_for_all(mut act: impl FnMut(Pid) -> bool) {
 
 /// A process whose main thread has ended looks like a zombie while its other threads run.
 pub(crate) fn is_running(pid: Pid) -> bool {
-    const THREADS_AFTER_STATE: usize = 16;
-    let stat = stat_of(pid);
-    let mut fields = stat.split_whitespace();
-    fields.next().is_some_and(|state| !["Z", "X"].contains(&state) || fields.nth(THREADS_AFTER_STATE) != Some("1"))
+    stat_of(pid).is_some_and(|stat| !stat.has_ended() || stat.threads() != 1)
 }
 
 /// By a signal.
 pub(crate) fn is_stopped(pid: Pid) -> bool {
-    stat_of(pid).split_whitespace().next() == Some("T")
+    stat_of(pid).is_some_and(|stat| stat.state() == 'T')
 }
 
 fn is_in_this_namespace(pid: Pid) -> bool {

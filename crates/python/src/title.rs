@@ -10,8 +10,6 @@ use upwell_client::Order;
 use upwell_protocol::Kind;
 
 const IDLE: &str = "idle";
-/// In `/proc/self/stat`, counted from the field after the program's name.
-const ARGUMENTS_END_FIELD: usize = 46;
 
 static TITLE: Mutex<Option<Title>> = Mutex::new(None);
 
@@ -27,10 +25,9 @@ pub fn begin() {
 }
 
 fn room() -> Option<&'static mut [u8]> {
-    let (arguments, status) = (fs::read("/proc/self/cmdline").ok()?, fs::read_to_string("/proc/self/stat").ok()?);
+    let (arguments, stat) = (fs::read("/proc/self/cmdline").ok()?, upwell_proc::Stat::of("self").ok()?);
     let last = arguments.strip_suffix(b"\0")?.rsplit(|byte| *byte == 0).next()?;
-    let end: usize = status.rsplit(')').next()?.split_whitespace().nth(ARGUMENTS_END_FIELD)?.parse().ok()?;
-    let start = end.checked_sub(last.len() + 1).filter(|_| last.iter().all(|byte| *byte == b' '))?;
+    let start = stat.arguments_end().checked_sub(last.len() + 1).filter(|_| last.iter().all(|byte| *byte == b' '))?;
     // SAFETY: the arguments are on the main thread's stack for the life of the process, and Python has made its own
     // copy.
     Some(unsafe { std::slice::from_raw_parts_mut(std::ptr::with_exposed_provenance_mut(start), last.len()) })

@@ -4,17 +4,14 @@
 //!
 //! All of this runs in a signal's handler, before the interrupted thread can see a child's end, and allocates nothing.
 
-use std::fmt::Arguments;
-use std::io::{Cursor, Write};
-use std::mem::{self, MaybeUninit};
-use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{ffi::CStr, ptr};
+use std::{mem, ptr};
 
 use pyo3::prelude::*;
-use rustix::fs::{Mode, OFlags, RawDir};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, getpid, kill_process, waitid};
 use rustix::time::{ClockId, clock_gettime};
+use upwell_proc::Stat;
+use upwell_proc::in_place::{for_each_number, read_line};
 
 const PEEK: WaitIdOptions = WaitIdOptions::EXITED.union(WaitIdOptions::NOHANG).union(WaitIdOptions::NOWAIT);
 /// Slurm signals the processes of a job within this time of each other.
@@ -87,34 +84,26 @@ fn has_long_ended(pid: u32) -> bool {
 #[pyfunction]
 pub fn die_with_children(signal: libc::c_int) {
     let has_children = waitid(WaitId::All, PEEK).is_ok();
-    if has_children && spares_all_children(signal) != Some(true) {
+    if has_children && !spares_all_children(signal) {
         _ = kill_process(getpid(), Signal::KILL);
     }
 }
 
-fn spares_all_children(signal: libc::c_int) -> Option<bool> {
-    let (mut entries, mut list, mut count) = ([MaybeUninit::uninit(); 1024], [0; 256], 0);
-    let mut threads = RawDir::new(open(format_args!("/proc/self/task"))?, &mut entries);
-    while let Some(thread) = threads.next() {
-        let Ok(thread) = thread.ok()?.file_name().to_str().ok()?.parse::<u32>() else { continue };
-        for child in read(format_args!("/proc/self/task/{thread}/children"), &mut list)?.split_whitespace() {
-            count += 1;
-            if !spares(signal, child)? {
-                return Some(false);
-            }
-        }
-    }
-    Some(count > 0) // Or else another thread has just seen one end.
+fn spares_all_children(signal: libc::c_int) -> bool {
+    let (mut list, mut count, mut are_spared) = ([0; 256], 0, true);
+    let visit = |thread, _| {
+        let children = read_line(format_args!("/proc/self/task/{thread}/children"), &mut list);
+        let mut is_spared = |child| (count += 1, spares(signal, child) == Some(true)).1;
+        are_spared = are_spared && children.is_some_and(|it| it.split_whitespace().all(&mut is_spared));
+    };
+    // If there is none, another thread has just seen one end.
+    for_each_number(c"/proc/self/task", visit).is_ok() && are_spared && count > 0
 }
 
 /// It ignores the signal, as `multiprocessing`'s resource tracker does, or has ended earlier or for another reason.
 fn spares(signal: libc::c_int, pid: &str) -> Option<bool> {
-    const IGNORED_AFTER_NAME: usize = 30;
-    let mut buffer = [0; 1024];
-    let (_, fields) = read(format_args!("/proc/{pid}/stat"), &mut buffer)?.rsplit_once(')')?;
-    let mut masks = fields.split_whitespace().skip(IGNORED_AFTER_NAME);
-    let mut has_it = || Some(masks.next()?.parse::<u64>().ok()? & bit_of(signal) != 0);
-    let (ignores, handles) = (has_it()?, has_it()?);
+    let stat = Stat::parse(read_line(format_args!("/proc/{pid}/stat"), &mut [0; 1024])?.as_bytes());
+    let [ignores, handles] = [stat.ignored_signals(), stat.handled_signals()].map(|it| it & bit_of(signal) != 0);
     // One with a handler may have just answered the signal by exiting, with any status.
     let ended = match waitid(WaitId::Pid(Pid::from_raw(pid.parse().ok()?)?), PEEK) {
         Err(rustix::io::Errno::CHILD) => return Some(true), // It is the engine's, as an image's writer is.
@@ -124,16 +113,4 @@ fn spares(signal: libc::c_int, pid: &str) -> Option<bool> {
     let is_by_it =
         |end: WaitIdStatus| end.terminating_signal() == Some(signal) || end.exit_status() == Some(128 + signal);
     Some(ignores || is_old || ended.is_some_and(|end| !handles && !is_by_it(end)))
-}
-
-/// `None` unless all of it fits.
-fn read<'a>(path: Arguments, buffer: &'a mut [u8]) -> Option<&'a str> {
-    let length = rustix::io::read(open(path)?, &mut *buffer).ok().filter(|length| *length < buffer.len())?;
-    str::from_utf8(&buffer[..length]).ok()
-}
-
-fn open(path: Arguments) -> Option<OwnedFd> {
-    let mut name = Cursor::new([0; 64]);
-    name.write_fmt(path).ok()?;
-    rustix::fs::open(CStr::from_bytes_until_nul(name.get_ref()).ok()?, OFlags::CLOEXEC, Mode::empty()).ok()
 }

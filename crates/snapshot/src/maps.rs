@@ -1,12 +1,13 @@
-//! Reads `/proc/PID/maps` and `smaps`.
+//! A process's mappings, from its `maps` or its `smaps`.
 
 use std::ffi::OsStr;
+use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::{fs, io, str};
 
 use rustix::mm::ProtFlags;
+use upwell_proc::maps::{self, Line};
 
 use crate::cut::arena;
 
@@ -64,7 +65,7 @@ impl Mapping {
 }
 
 pub fn own() -> io::Result<Vec<Mapping>> {
-    parse(&fs::read("/proc/thread-self/maps")?)
+    parse(&maps::read("thread-self")?)
 }
 
 pub fn vdso(mappings: &[Mapping]) -> Range<usize> {
@@ -98,19 +99,16 @@ pub fn parse(text: &[u8]) -> io::Result<Vec<Mapping>> {
 }
 
 fn parse_line(line: &[u8]) -> Option<Mapping> {
-    let mut fields = line.splitn(6, |&byte| byte == b' ');
-    let mut next = || str::from_utf8(fields.next()?).ok();
-    let ((start, end), access, offset, device, inode) = (next()?.split_once('-')?, next()?, next()?, next()?, next()?);
-    let (major, minor) = device.split_once(':')?;
+    let line @ Line { access, offset, device, inode, name, .. } = Line::parse(line)?;
     let rights = [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)];
     Some(Mapping {
-        range: usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?,
+        is_shared: line.is_shared(),
+        range: line.range,
         protection: rights.into_iter().filter(|(letter, _)| access.contains(*letter)).map(|(_, right)| right).collect(),
-        is_shared: access.ends_with('s'),
-        offset: u64::from_str_radix(offset, 16).ok()?,
-        device: libc::makedev(u32::from_str_radix(major, 16).ok()?, u32::from_str_radix(minor, 16).ok()?),
-        inode: inode.parse().ok()?,
-        name: fields.next().unwrap_or_default().trim_ascii_start().to_vec(),
+        offset,
+        device,
+        inode,
+        name: name.to_vec(),
         has_own_pages: false,
         flags: String::new(),
     })

@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
+use upwell_proc::Stat;
 
 use crate::Options;
 use crate::posix_timers::OwnTimers;
@@ -87,33 +88,6 @@ impl Settings {
     }
 }
 
-/// A `stat` file of `/proc`.
-pub struct Stat {
-    fields: Vec<u64>,
-    /// Its thread has.
-    pub has_ended: bool,
-    pub is_runnable: bool,
-}
-
-impl Stat {
-    pub fn read(path: &str) -> io::Result<Self> {
-        let text = fs::read(path)?;
-        let after_name = String::from_utf8_lossy(text.rsplit(|&byte| byte == b')').next().unwrap_or_default());
-        let fields = after_name.split_whitespace().map(|field| field.parse::<i128>().unwrap_or(0) as u64).collect();
-        let state = after_name.trim_start();
-        Ok(Stat { fields, has_ended: state.starts_with(['Z', 'X']), is_runnable: state.starts_with('R') })
-    }
-
-    /// By its number in the manual, where the first after the name is the third.
-    pub fn field(&self, number: usize) -> u64 {
-        self.fields.get(number - 3).copied().unwrap_or(0)
-    }
-
-    pub fn is_ending(&self) -> bool {
-        self.field(9) & libc::PF_EXITING as u64 != 0
-    }
-}
-
 /// Where the kernel takes the heap, the stack and the arguments to be: its `prctl_mm_map`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[repr(C)]
@@ -130,7 +104,7 @@ pub struct Bounds {
 impl Bounds {
     /// The end of the heap moves with allocations, so the caller says where it was.
     pub fn read(heap_end: usize) -> io::Result<Self> {
-        Ok(Bounds::of(&Stat::read("/proc/thread-self/stat")?, heap_end))
+        Ok(Bounds::of(&Stat::of("thread-self")?, heap_end))
     }
 
     /// Where the program's own begins.

@@ -1,13 +1,15 @@
 //! System calls that the libraries lack. None of these allocates, so they serve while other threads are stopped.
 
-use std::ffi::{CStr, c_long};
+use std::ffi::c_long;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{BorrowedFd, RawFd};
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
-use std::{io, ptr, str};
+use std::{io, ptr};
 
-use rustix::fs::{Mode, OFlags, RawDir, open};
+use rustix::fs::OFlags;
+pub use upwell_proc::in_place::{for_each_number, read_into, read_line};
+pub use upwell_proc::{field, hex_field};
 
 pub const PAGE_BYTES: usize = 4096;
 /// All signals but `SIGSYS`. A thread whose system calls are trapped is killed if it makes one with that blocked.
@@ -125,19 +127,6 @@ pub fn pending_signals() -> u64 {
     pending
 }
 
-/// Visits the entries of a folder of `/proc` that are named by numbers, and tells each visit the folder's descriptor.
-pub fn for_each_number(folder: &CStr, mut visit: impl FnMut(i32, RawFd)) -> io::Result<()> {
-    let folder = open(folder, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-    let mut buffer = [MaybeUninit::uninit(); 2048];
-    let mut entries = RawDir::new(&folder, &mut buffer);
-    while let Some(entry) = entries.next() {
-        if let Some(number) = entry?.file_name().to_str().ok().and_then(|name| name.parse().ok()) {
-            visit(number, folder.as_raw_fd());
-        }
-    }
-    Ok(())
-}
-
 pub fn open_descriptors() -> io::Result<Vec<RawFd>> {
     let mut numbers = Vec::new();
     for_each_number(c"/proc/thread-self/fd", |number, own| numbers.extend((number != own).then_some(number)))?;
@@ -155,25 +144,6 @@ pub unsafe fn close(number: RawFd) {
 pub fn borrow(number: RawFd) -> BorrowedFd<'static> {
     // SAFETY: if it has been closed meanwhile, the question fails or its answer is found not to match.
     unsafe { BorrowedFd::borrow_raw(number) }
-}
-
-/// Fails if the file does not fit in the buffer.
-pub fn read_into<'a>(path: &CStr, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-    let (file, mut filled) = (open(path, OFlags::CLOEXEC, Mode::empty())?, 0);
-    while filled < buffer.len() {
-        match rustix::io::read(&file, &mut buffer[filled..])? {
-            0 => return Ok(&buffer[..filled]),
-            count => filled += count,
-        }
-    }
-    Err(io::ErrorKind::FileTooLarge.into())
-}
-
-/// A small file of `/proc`, such as `/proc/self/task/12/comm`, less its last newline.
-pub fn read_line<'a>(path: std::fmt::Arguments, buffer: &'a mut [u8]) -> Option<&'a str> {
-    let mut name = [0; 64];
-    io::Write::write_fmt(&mut &mut name[..63], path).ok()?;
-    str::from_utf8(read_into(CStr::from_bytes_until_nul(&name).ok()?, buffer).ok()?).ok().map(str::trim_end)
 }
 
 pub fn monotonic_ns() -> i64 {
@@ -206,13 +176,4 @@ pub fn die_with(parent: rustix::process::Pid) {
 /// How a child ended, given its status.
 pub fn describe_end(status: i32) -> String {
     <std::process::ExitStatus as std::os::unix::process::ExitStatusExt>::from_raw(status).to_string()
-}
-
-/// The value that follows a key in a file of `/proc`.
-pub fn field<'a>(info: &'a str, key: &str) -> Option<&'a str> {
-    info.split_once(key)?.1.split_whitespace().next()
-}
-
-pub fn hex_field(info: &str, key: &str) -> Option<u64> {
-    u64::from_str_radix(field(info, key)?, 16).ok()
 }

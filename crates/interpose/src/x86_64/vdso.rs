@@ -6,11 +6,12 @@
 //! other.
 
 use std::ops::Range;
-use std::{fs, io, ptr, slice};
+use std::{io, ptr, slice};
 
 use object::Endianness;
 use object::elf::{FileHeader64, SHT_DYNSYM, STT_FUNC};
 use object::read::elf::{FileHeader, Sym};
+use upwell_proc::maps;
 
 use super::sys::{self, PAGE_BYTES, call, checked};
 
@@ -26,10 +27,10 @@ const GETRANDOM: [u8; TABLE_ENTRY_BYTES] =
 /// For a process that has one thread. `divert` is given each function's name and new address, and says where to go
 /// instead.
 pub fn divert(mut divert: impl FnMut(&[u8], usize) -> usize) -> io::Result<()> {
-    let maps = fs::read_to_string("/proc/self/maps")?;
-    let named = |prefix: &'static str| maps.lines().filter(move |it| it.contains(prefix)).filter_map(range_of);
-    let vdso = named(" [vdso]").next().ok_or_else(|| io::Error::other("the kernel gives no vDSO"))?;
-    let parts: Vec<_> = named(" [vvar").chain([vdso.clone()]).collect();
+    let table = maps::read("self")?;
+    let named = |prefix: &'static [u8]| maps::lines(&table).filter(|it| it.name.starts_with(prefix)).map(|it| it.range);
+    let vdso = named(b"[vdso]").next().ok_or_else(|| io::Error::other("the kernel gives no vDSO"))?;
+    let parts: Vec<_> = named(b"[vvar").chain([vdso.clone()]).collect();
     let start = parts[0].start;
     if start == vdso.start || parts.windows(2).any(|pair| pair[0].end != pair[1].start) {
         return Err(io::Error::other("the vDSO's data do not lie just before it"));
@@ -64,11 +65,6 @@ unsafe fn move_to(old: Range<usize>, new: usize) -> io::Result<()> {
     let flags = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
     // SAFETY: the caller's promise.
     checked(unsafe { call(libc::SYS_mremap, [old.start, old.len(), old.len(), flags, new]) }).map(drop)
-}
-
-fn range_of(line: &str) -> Option<Range<usize>> {
-    let (start, end) = line.split_once(' ')?.0.split_once('-')?;
-    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
 }
 
 /// Each with its offset.

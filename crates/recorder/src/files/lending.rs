@@ -2,7 +2,7 @@
 //! That waiting thread is then made to [lend](loans) the interpreter out. So is one that computes with it for long.
 
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicUsize, Ordering::SeqCst};
-use std::{fs, thread};
+use std::thread;
 
 use libc::{FUTEX_CMD_MASK, FUTEX_PRIVATE_FLAG, FUTEX_WAIT, FUTEX_WAKE, SYS_futex};
 use rustix::thread::gettid;
@@ -72,11 +72,10 @@ pub fn watch() -> impl FnMut() {
 
 /// It is running, or else was the last to wait.
 fn prompt_holder() {
-    for entry in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-        let (id, status) = (entry.file_name().to_string_lossy().parse(), fs::read(entry.path().join("stat")));
-        let is_running = status.is_ok_and(|it| memchr::memmem::find(&it, b") R ").is_some());
-        let is_other = |id: &i32| *id != gettid().as_raw_pid() && (is_running || *id == WAITER.load(SeqCst));
-        id.into_iter().filter(is_other).for_each(upwell_interpose::prompt);
+    for id in upwell_proc::threads("self").filter(|id| *id != gettid().as_raw_pid()) {
+        if upwell_proc::Stat::of_thread("self", id).is_ok_and(|it| it.state() == 'R') || id == WAITER.load(SeqCst) {
+            upwell_interpose::prompt(id);
+        }
     }
 }
 

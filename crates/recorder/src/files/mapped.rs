@@ -79,7 +79,7 @@ pub fn note_change(path: &Path) -> Option<()> {
 
 fn is_any_still_mapped(is_meant: impl Fn(&ReadMap) -> bool) -> bool {
     HAS_READ_MAPS.load(SeqCst) && READ_MAPS.lock().iter().any(&is_meant) && {
-        let table = upwell_interpose::exempt(|| std::fs::read("/proc/self/maps")).unwrap_or_default();
+        let table = upwell_interpose::exempt(|| upwell_proc::maps::read("self")).unwrap_or_default();
         let mut maps = READ_MAPS.lock();
         maps.retain(|it| !is_meant(it) || it.is_in(&table));
         HAS_READ_MAPS.store(!maps.is_empty(), SeqCst);

@@ -1,8 +1,8 @@
 //! Robust mutexes in a file that processes map, such as LMDB's lock for writers. They die with their holder as file
 //! locks do, so a restored process takes them again. The kernel knows of them by a list that each thread keeps.
 
+use std::ptr;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
-use std::{fs, ptr};
 
 use rustix::thread::{Pid, gettid};
 use upwell_interpose::read_memory;
@@ -19,8 +19,7 @@ pub struct Held {
 }
 
 pub fn held() -> impl Iterator<Item = Held> {
-    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    threads.filter_map(|entry| Held::by(entry.file_name().to_str()?.parse().ok()?))
+    upwell_proc::threads("self").filter_map(|id| Held::by(id.cast_unsigned()))
 }
 
 pub fn is_any_held_here() -> bool {

@@ -3,10 +3,10 @@
 use std::fs::{self, Metadata};
 use std::os::fd::{BorrowedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 
 use rustix::fs::{OFlags, fcntl_getfl};
 use upwell_files::entries::Stamp;
+pub use upwell_proc::link_to;
 
 pub fn borrow(descriptor: RawFd) -> BorrowedFd<'static> {
     // SAFETY: it is used only during a call that was given it.
@@ -20,10 +20,6 @@ pub fn is_log(descriptor: RawFd) -> bool {
 
 pub fn stamp_of(metadata: &Metadata) -> Stamp {
     (metadata.len(), metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec()))
-}
-
-pub fn link_to(descriptor: RawFd) -> PathBuf {
-    format!("/proc/thread-self/fd/{descriptor}").into()
 }
 
 pub fn stamp_at(descriptor: RawFd) -> Option<Stamp> {

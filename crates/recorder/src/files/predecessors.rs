@@ -24,7 +24,7 @@ type Holder = [u64; 3];
 fn this_worker() -> Option<Holder> {
     let work_item = reservations::own_work_item()?.to_bytes();
     let (boot, namespace) =
-        (fs::read("/proc/sys/kernel/random/boot_id").ok()?, fs::metadata("/proc/self/ns/pid").ok()?);
+        (upwell_proc::boot_id().map(String::into_bytes).ok()?, fs::metadata("/proc/self/ns/pid").ok()?);
     let pid = fs::read_link("/proc/self").ok()?.to_str()?.parse().ok()?;
     Some([Site::of(&work_item).0, Site::of(&(boot, namespace.ino())).0, pid])
 }

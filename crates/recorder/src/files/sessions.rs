@@ -83,7 +83,7 @@ fn boot() -> u64 {
     static READER: AtomicU32 = AtomicU32::new(0);
     static BOOT: AtomicU64 = AtomicU64::new(0);
     if READER.load(SeqCst) != process::id() {
-        BOOT.store(Site::of(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()).0, SeqCst);
+        BOOT.store(Site::of(&upwell_proc::boot_id().map(String::into_bytes).unwrap_or_default()).0, SeqCst);
         READER.store(process::id(), SeqCst);
     }
     BOOT.load(SeqCst)

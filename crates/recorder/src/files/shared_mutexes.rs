@@ -6,10 +6,10 @@
 use std::arch::naked_asm;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
+use std::mem;
 use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::{fs, mem};
 
 use libc::{EOWNERDEAD, pthread_mutex_t};
 use upwell_interpose::exempt;
@@ -67,15 +67,10 @@ fn place_of(mutex: *mut pthread_mutex_t) -> Option<(RawFd, Scope)> {
 }
 
 fn find(address: usize, tables: &BTreeSet<RawFd>) -> Option<(RawFd, u64)> {
-    let number = |digits| u64::from_str_radix(digits, 16).ok();
-    String::from_utf8_lossy(&fs::read("/proc/self/maps").ok()?).lines().find_map(|line| {
-        let [span, _, offset, _, inode, ..] = Vec::from_iter(line.split(' '))[..] else { return None };
-        let (start, end) = span.split_once('-').and_then(|(start, end)| number(start).zip(number(end)))?;
-        (start..end).contains(&(address as u64)).then_some(())?;
-        let is_mapped =
-            |it: &&RawFd| rustix::fs::fstat(opened::borrow(**it)).is_ok_and(|it| inode.parse() == Ok(it.st_ino));
-        Some((*tables.iter().find(is_mapped)?, number(offset)? + address as u64 - start))
-    })
+    let table = upwell_proc::maps::read("self").ok()?;
+    let line = upwell_proc::maps::lines(&table).find(|it| it.range.contains(&address))?;
+    let is_mapped = |it: &&RawFd| rustix::fs::fstat(opened::borrow(**it)).is_ok_and(|it| it.st_ino == line.inode);
+    Some((*tables.iter().find(is_mapped)?, line.offset + (address - line.range.start) as u64))
 }
 
 // SAFETY: none of these functions has a fourth argument of its own, and the stack is left as it is.

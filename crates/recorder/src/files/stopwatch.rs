@@ -34,7 +34,9 @@ impl Stopwatch {
             Some((thread, Duration::from_nanos(delay_ns)))
         };
         let threads = || processes.iter().flat_map(|it| threads_of(*it));
-        let awaits_disk = |thread: PathBuf| fs::read_to_string(thread.join("stat")).is_ok_and(|it| it.contains(") D "));
+        let awaits_disk = |thread: PathBuf| {
+            fs::read(thread.join("stat")).is_ok_and(|it| upwell_proc::Stat::parse(&it).state() == 'D')
+        };
         let (delays, now) = (BTreeMap::from_iter(threads().filter_map(delay_of)), Instant::now());
         let delay = delays.iter().filter_map(|(thread, it)| it.checked_sub(*self.delays.get(thread)?)).max();
         let (first, last) = self.readings.unwrap_or((now, now));
@@ -50,6 +52,6 @@ impl Stopwatch {
     }
 }
 
-pub fn threads_of(process: i32) -> impl Iterator<Item = PathBuf> {
-    fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten().map(|it| it.path())
+fn threads_of(process: i32) -> impl Iterator<Item = PathBuf> {
+    upwell_proc::threads(process).map(move |thread| format!("/proc/{process}/task/{thread}").into())
 }

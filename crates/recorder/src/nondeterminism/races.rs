@@ -38,8 +38,7 @@ fn time_at_rest(thread: libc::pthread_t) -> Option<CpuTime> {
     // SAFETY: the thread has not ended, since it is still listed.
     (unsafe { libc::pthread_getcpuclockid(thread, &mut clock) } == 0).then_some(())?;
     // One that has been woken may have had no time yet. The kernel names a thread's clock by its ID.
-    let status = std::fs::read(format!("/proc/self/task/{}/stat", !clock >> 3)).ok()?;
-    status.rsplit(|byte| *byte == b')').next().filter(|rest| rest.starts_with(b" S"))?;
+    upwell_proc::Stat::of_thread("self", !clock >> 3).ok().filter(|it| it.state() == 'S')?;
     // SAFETY: only `time` is written to.
     (unsafe { libc::clock_gettime(clock, &mut time) } == 0).then_some((time.tv_sec, time.tv_nsec))
 }

@@ -75,7 +75,7 @@ impl Appends {
     pub fn start(node: NodeId, mailbox: Mailbox) -> io::Result<Self> {
         let writer = ChoreThread::start("appends", Priority::Urgent)?;
         let syncer = ChoreThread::start("syncs", Priority::Normal)?;
-        let files = Files(Arc::default(), fs::read("/proc/sys/kernel/random/boot_id").ok().map(|it| xxh3_64(&it)));
+        let files = Files(Arc::default(), upwell_proc::boot_id().map(String::into_bytes).ok().map(|it| xxh3_64(&it)));
         Ok(Appends { node, files, writer, syncer, mailbox, view_version: 0 })
     }
 

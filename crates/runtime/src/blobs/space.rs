@@ -39,7 +39,7 @@ pub struct Space {
 
 impl Space {
     pub fn new(folder: PathBuf) -> io::Result<Self> {
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let boot = upwell_proc::boot_id().map(String::into_bytes).unwrap_or_default();
         let disk = xxh3_64_with_seed(&boot, fs::metadata(&folder)?.dev());
         let memory = upwell_link::memory::is_in_memory(&folder)?.then(PeakUsage::default);
         Ok(Space { folder, disk, memory, queued_bytes: AtomicU64::default(), is_tight: AtomicBool::default() })

@@ -1,7 +1,6 @@
 //! Finds the segments of shared memory that a drain would part from some of their users.
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use upwell_link::leftovers;
 
@@ -17,12 +16,11 @@ fn is_made_here(path: &str) -> bool {
 
 /// A line for each that this node's work has made, and that a process outside the node has attached.
 pub fn shared_with_outsiders() -> String {
-    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let pids = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
     let mut lines = BTreeSet::new();
-    for pid in pids.filter(|it| !leftovers::is_descendant(*it)) {
-        let maps = String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/maps")).unwrap_or_default()).into_owned();
-        let paths = maps.lines().filter_map(|line| line.find("/dev/shm/").map(|at| &line[at..]));
+    for pid in upwell_proc::processes().filter(|it| !leftovers::is_descendant(*it)) {
+        let table = upwell_proc::maps::read(pid).unwrap_or_default();
+        let names = upwell_proc::maps::lines(&table).filter_map(|line| str::from_utf8(line.name).ok());
+        let paths = names.filter_map(|name| name.find("/dev/shm/").map(|at| &name[at..]));
         lines.extend(paths.filter(|it| is_made_here(it)).map(|path| format!("process {pid} has attached {path}\n")));
     }
     lines.into_iter().collect()

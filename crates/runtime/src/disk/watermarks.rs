@@ -29,7 +29,7 @@ impl WatermarkFile {
         let folder = folder()?;
         private::open_folder(&folder)?;
         // In a chroot the folder may be on a disk, and so outlast the boot, or come back with an old image.
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let boot = upwell_proc::boot_id().unwrap_or_default();
         let (path, mut left) = (folder.join(format!("{cluster}-{}-{node}", boot.trim())), Vec::new());
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // A copy of the node may be running.

@@ -36,16 +36,12 @@ impl Process {
 
     /// The one on which its main thread has last run.
     pub fn core(&self) -> Option<usize> {
-        const FIELD_AFTER_NAME: usize = 36;
-        let status = fs::read(format!("/proc/{}/stat", self.pid())).ok()?;
-        let fields = str::from_utf8(status.rsplit(|byte| *byte == b')').next()?).ok()?;
-        fields.split_whitespace().nth(FIELD_AFTER_NAME)?.parse().ok()
+        Some(upwell_proc::Stat::of(self.pid()).ok()?.core())
     }
 
     /// Of every thread, as far as this user may.
     pub fn set_niceness(&self, niceness: i32) {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.1.as_raw_nonzero())).into_iter().flatten().flatten();
-        for thread in threads.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)) {
+        for thread in upwell_proc::threads(self.pid()).filter_map(Pid::from_raw) {
             let _ = setpriority_process(Some(thread), niceness);
         }
     }
@@ -75,16 +71,14 @@ impl Process {
 
     /// Kills each descendant that has files on a disk mapped for writing, and returns those.
     pub fn kill_descendants_with_maps(&self) -> BTreeSet<PathBuf> {
-        let file_of =
-            |line: &str| line.split_once(" rw-s ").and_then(|(_, rest)| Some(PathBuf::from(&rest[rest.find('/')?..])));
         let mut files = BTreeSet::new();
         for child in self.children() {
             files.extend(child.kill_descendants_with_maps());
-            let maps = fs::read(format!("/proc/{}/maps", child.pid())).unwrap_or_default();
-            for file in String::from_utf8_lossy(&maps).lines().filter_map(file_of) {
+            let table = upwell_proc::maps::read(child.pid()).unwrap_or_default();
+            for file in upwell_proc::maps::lines(&table).filter_map(|line| line.written_path()) {
                 if file.is_file() && !file.starts_with("/dev") {
                     child.kill();
-                    files.insert(file);
+                    files.insert(file.into());
                 }
             }
         }
@@ -92,9 +86,8 @@ impl Process {
     }
 
     pub fn children(&self) -> Vec<Process> {
-        let threads = fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten().flatten();
-        let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
-        lists.split_whitespace().filter_map(|pid| Process::open(pid.parse().ok()?).ok()).collect()
+        let pids = upwell_proc::children(self.pid().cast_signed());
+        pids.filter_map(|pid| Process::open(pid.cast_unsigned()).ok()).collect()
     }
 
     /// Those in its process group, but for any that cleans up after it. The rest are left to the sweep that follows its

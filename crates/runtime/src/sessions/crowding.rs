@@ -5,7 +5,6 @@
 //! full, when the kernel would soon kill one, and its task be run twice in any case.
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use rustix::process::{Resource, getrlimit};
 use upwell_link::memory;
@@ -48,15 +47,14 @@ fn room(sessions: u64, limit: Option<u64>, memory: Option<(u64, u64)>) -> Room {
 
 /// Whether the worker has native code that is neither its fork server's nor the standard library's.
 fn has_extensions(worker: u32) -> Option<bool> {
-    let status = fs::read_to_string(format!("/proc/{worker}/status")).ok()?;
-    let fork_server = status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()?;
+    let fork_server = upwell_proc::Stat::of(worker).ok()?.parent().cast_unsigned();
     Some(libraries(worker)?.difference(&libraries(fork_server)?).any(|path| !path.contains("/lib-dynload/")))
 }
 
 fn libraries(pid: u32) -> Option<BTreeSet<String>> {
-    let regions = fs::read_to_string(format!("/proc/{pid}/maps")).ok()?;
-    let code = regions.lines().filter(|line| line.contains(" r-xp "));
-    Some(code.filter_map(|line| Some(line[line.find('/')?..].to_owned())).collect())
+    let table = upwell_proc::maps::read(pid).ok()?;
+    let code = upwell_proc::maps::lines(&table).filter(|line| line.access == "r-xp");
+    Some(code.filter_map(|line| Some(line.path()?.to_string_lossy().into())).collect())
 }
 
 #[cfg(test)]

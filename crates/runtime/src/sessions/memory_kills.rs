@@ -1,7 +1,7 @@
 //! Tells a worker that was killed for its memory from one that was killed for another reason.
 
+use std::io;
 use std::os::unix::process::ExitStatusExt;
-use std::{fs, io};
 
 use upwell_link::memory;
 use upwell_node::MemoryKill;
@@ -62,5 +62,5 @@ impl KillCounter {
 }
 
 pub(super) fn own_bytes(pid: u32) -> Option<u64> {
-    memory::field(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "RssAnon:").map(|kib| kib << 10)
+    memory::field(&upwell_proc::text_of(pid, "status").ok()?, "RssAnon:").map(|kib| kib << 10)
 }

@@ -199,7 +199,7 @@ fn fork_tree(options: &Options, own: [RawFd; 3]) -> Result<Forked, Declined> {
         let tree = Tree::stop(options)?;
         let mut descriptors = Inventory::take(options, &own, Some(&tree))?;
         descriptors.refresh()?;
-        let (shared, listing) = (PrivatelyShared::default(), std::fs::read("/proc/thread-self/maps")?);
+        let (shared, listing) = (PrivatelyShared::default(), upwell_proc::maps::read("thread-self")?);
         let work_item = WorkItem::new(options, &descriptors, &shared, &listing, moment, own);
         let started = Copies::of(&tree)
             .and_then(|copies| arena::shown_to_forks(|| WorkItem { copies: Some(&copies), ..work_item }.start()));

@@ -106,7 +106,7 @@ fn fingerprint() -> io::Result<Vec<u8>> {
         // SAFETY: it is a `procmap_query`, which asks for no name.
         match unsafe { syscall(libc::SYS_ioctl, [list.as_raw_fd() as usize, PROCMAP_QUERY, address_mut(&mut query)]) } {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(fingerprint),
-            Err(_) => return fs::read("/proc/thread-self/maps"),
+            Err(_) => return upwell_proc::maps::read("thread-self"),
             Ok(_) => address = query[4],
         }
         if !arena::ADDRESSES.contains(&(query[3] as usize)) {

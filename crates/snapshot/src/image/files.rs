@@ -78,7 +78,7 @@ impl Stamp {
 
 /// Tells this machine, until it restarts, from every other.
 pub fn boot() -> io::Result<Digest> {
-    Ok(digest(&std::fs::read("/proc/sys/kernel/random/boot_id")?))
+    Ok(digest(upwell_proc::boot_id()?.as_bytes()))
 }
 
 /// If something else has taken the path, such as a named pipe, opening it must not wait.

@@ -131,7 +131,7 @@ enum Aim<'a> {
 
 /// A thread that has been joined is listed until the kernel has finished with it.
 fn await_sole_thread() -> Result<(), Refused> {
-    let is_living = |id| process::Stat::read(&format!("/proc/self/task/{id}/stat")).is_ok_and(|it| !it.is_ending());
+    let is_living = |id| upwell_proc::Stat::of_thread("self", id).is_ok_and(|it| !it.is_ending());
     loop {
         let (mut listed, mut living) = (0, 0);
         sys::for_each_number(c"/proc/self/task", |id, _| {

@@ -1,9 +1,9 @@
 //! Finds for how long a member's thread had been waiting. No system call says, but the scheduler knows when it last ran.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use upwell_proc::Stat;
 
 use super::status;
-use crate::process::Stat;
 
 /// What the scheduler said of a thread just before it was asked to stop.
 #[derive(Clone, Copy)]
@@ -19,7 +19,7 @@ impl LastRun {
         let text = status::text_of(thread, "sched").ok()?;
         // A time is in milliseconds, with six decimals.
         let number = |key| text.split_once(key)?.1.split_whitespace().nth(1)?.replace('.', "").parse().ok();
-        let core = Stat::read(&format!("/proc/{thread}/task/{thread}/stat")).ok()?.field(39) as usize;
+        let core = Stat::of_thread(thread, thread).ok()?.core();
         let at_ns = number("\nse.exec_start").filter(|at_ns| *at_ns != 0)?;
         Some(LastRun { core, at_ns, sleeps: number("\nnr_voluntary_switches")? })
     }

@@ -3,7 +3,9 @@
 use std::ffi::CString;
 use std::{fs, io};
 
-use crate::process::Stat;
+use upwell_proc::Stat;
+pub use upwell_proc::text_of;
+
 use crate::sys;
 
 pub struct Status {
@@ -22,10 +24,10 @@ pub struct Status {
 
 impl Status {
     pub fn of(id: i32) -> io::Result<Self> {
-        let stat = Stat::read(&format!("/proc/{id}/stat"))?;
-        let [parent, group, session, niceness, threads, signal, ending] =
-            [4, 5, 6, 19, 20, 38, 52].map(|number| stat.field(number) as i32);
-        let (started_ticks, ending) = (stat.field(22), (stat.has_ended && threads <= 1).then_some(ending));
+        let stat = Stat::of(id)?;
+        let [parent, group, session, niceness, signal, ending] =
+            [4, 5, 6, 19, 38, 52].map(|number| stat.field(number) as i32);
+        let (started_ticks, ending) = (stat.started_ticks(), stat.is_gone().then_some(ending));
         Ok(Status { id, parent, group, session, niceness, started_ticks, is_seen: signal != 0, ending, stat })
     }
 }
@@ -46,8 +48,4 @@ pub fn children_of(id: i32) -> io::Result<Vec<Status>> {
         }
     }
     Ok(children)
-}
-
-pub fn text_of(id: i32, file: &str) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&fs::read(format!("/proc/{id}/{file}"))?).into())
 }

@@ -212,7 +212,7 @@ fn ask(id: i32) -> Result<Threads, Declined> {
         return Err(Declined::Holds("a child process with a seccomp filter of its own".into()));
     }
     let main = Tracee::seize(id).map_err(|error| match Status::of(id) {
-        Ok(status) if !status.stat.has_ended && !status.stat.is_ending() => {
+        Ok(status) if !status.stat.has_ended() && !status.stat.is_ending() => {
             Declined::Holds(format!("a child process that it may not trace ({error})"))
         }
         _ => error.into(),

@@ -6,12 +6,13 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use std::{io, mem, slice, thread};
 
+use upwell_proc::Stat;
+
 use super::sequels::{self, Unfinished};
 use super::sleeps::LastRun;
 use super::supervisor::{self, SUPERVISOR};
 use crate::arch::{self, Registers};
 use crate::maps::{self, Mapping};
-use crate::process::Stat;
 use crate::sys::{address, address_mut, syscall};
 
 const GET_SIGNAL_MASK: c_uint = 0x420a;
@@ -43,7 +44,7 @@ pub struct Memory {
 impl Memory {
     pub fn of(id: i32) -> io::Result<Self> {
         let file = Self::open(id)?;
-        let mappings = maps::parse(&std::fs::read(format!("/proc/{id}/maps"))?)?;
+        let mappings = maps::parse(&upwell_proc::maps::read(id)?)?;
         let vdso = maps::vdso(&mappings);
         let mut memory = Memory { file, mappings, call_address: vdso.start };
         let found = memory.read(vdso.start, vdso.len())?.windows(2).position(|it| it == arch::CALL_INSTRUCTION);
@@ -110,7 +111,7 @@ impl Tracee {
 
     /// Waits until it has stopped. From then on no signal reaches it.
     pub fn settle(&mut self) -> io::Result<()> {
-        let may_be_held = || !self.stat().is_ok_and(|it| it.is_runnable);
+        let may_be_held = || !self.stat().is_ok_and(|it| it.state() == 'R');
         let hasten = || _ = SUPERVISOR.get().filter(|_| may_be_held()).inspect(|it| it.restart_call_of(self.id));
         let stop = loop {
             match self.await_stop(hasten)? {
@@ -341,7 +342,7 @@ impl Tracee {
             match self.look_for(libc::WSTOPPED)? {
                 Some(stop) => return Ok(stop),
                 None if looks < QUICK_LOOKS => std::hint::spin_loop(),
-                None if looks.is_multiple_of(LOOKS_PER_CHECK) && self.stat()?.has_ended => break,
+                None if looks.is_multiple_of(LOOKS_PER_CHECK) && self.stat()?.has_ended() => break,
                 None => {
                     hasten();
                     thread::sleep(LOOK_GAP.saturating_mul(1 + looks - QUICK_LOOKS).min(MAX_LOOK_GAP));
@@ -352,7 +353,7 @@ impl Tracee {
     }
 
     fn stat(&self) -> io::Result<Stat> {
-        Stat::read(&format!("/proc/{}/stat", self.id))
+        Stat::of(self.id)
     }
 
     /// Its parent cannot wait for it until its tracer has, unless they are one.

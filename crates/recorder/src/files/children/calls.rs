@@ -293,8 +293,8 @@ pub struct WriteCall {
 impl WriteCall {
     pub fn of(call: &HeldCall) -> Option<Self> {
         let descriptor = call.arguments[WRITERS.iter().find(|(number, _)| *number == call.number)?.1] as c_int;
-        let about = fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", call.thread)).ok()?;
-        let field = |key, radix| u64::from_str_radix(about.split_once(key)?.1.split_whitespace().next()?, radix).ok();
+        let about = upwell_proc::text_of(call.thread, &format!("fdinfo/{descriptor}")).ok()?;
+        let field = |key, radix| u64::from_str_radix(upwell_proc::field(&about, key)?, radix).ok();
         let [_, second, third, fourth, fifth, sixth] = call.arguments;
         let (is_log, position) = (field("flags:", 8)? as c_int & O_APPEND != 0, field("pos:", 10)?);
         let (is_append, offset) = match call.number {

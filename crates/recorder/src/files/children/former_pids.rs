@@ -1,7 +1,6 @@
 //! A command may be given the PID that its worker had before a recovery. That stands for the worker, unless some process
 //! has it now. It may then mean either, so no call is made by it.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -27,10 +26,9 @@ fn meaning_of(pid: i32) -> Meaning {
     let (own, mut present) = (std::process::id() as i32, pid as usize);
     crate::nondeterminism::former_pids::translate_pid(&mut present);
     let present = if told().contains(&pid) { own } else { present as i32 };
-    let has_ended = |stat: String| stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with(['Z', 'X']));
     match present {
         _ if present == pid => Meaning::Itself,
-        _ if fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, has_ended) => Meaning::Present(present),
+        _ if upwell_proc::Stat::of(pid).map_or(true, |it| it.has_ended()) => Meaning::Present(present),
         _ if upwell_link::leftovers::is_descendant(pid) => Meaning::Itself,
         _ => Meaning::Either,
     }

@@ -3,17 +3,11 @@
 
 #![allow(non_upper_case_globals, reason = "they are the C library's names")]
 
-use std::fs;
-
 use libc::*;
 use upwell_link::supervisor::HeldCall;
+use upwell_proc::number_in;
 
 use crate::traps;
-
-pub fn number_in(file: String, field: &str) -> Option<pid_t> {
-    let text = fs::read(file).ok()?;
-    String::from_utf8_lossy(&text).lines().find_map(|line| line.strip_prefix(field)?.trim().parse().ok())
-}
 
 /// The one that this call sends to this process.
 pub fn for_worker(call: &HeldCall) -> Option<c_int> {
@@ -22,7 +16,7 @@ pub fn for_worker(call: &HeldCall) -> Option<c_int> {
     // SAFETY: it touches no memory.
     let group_of = |process| unsafe { getpgid(process) };
     let is_for_worker = match call.number {
-        SYS_pidfd_send_signal => number_in(format!("/proc/{}/fdinfo/{target}", call.thread), "Pid:") == Some(own),
+        SYS_pidfd_send_signal => number_in(call.thread, &format!("fdinfo/{target}"), "Pid:") == Some(own),
         SYS_kill if target == 0 => group_of(call.thread) == group_of(0),
         _ => target == own || target == -group_of(0),
     };
@@ -32,8 +26,7 @@ pub fn for_worker(call: &HeldCall) -> Option<c_int> {
 /// Just before that is made. `before_end` is called if it will end the process.
 pub fn expect(call: &HeldCall, signal: c_int, before_end: impl FnOnce()) {
     const HARMLESS: [c_int; 8] = [SIGCHLD, SIGURG, SIGWINCH, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
-    number_in(format!("/proc/{}/status", call.thread), "Tgid:")
-        .inspect(|sender| traps::note_own_sender(signal, *sender));
+    number_in(call.thread, "status", "Tgid:").inspect(|sender| traps::note_own_sender(signal, *sender));
     let is_harmless = HARMLESS.contains(&signal) || traps::is_interrupt(signal);
     let is_by_default = !is_harmless && !traps::is_script() && traps::has_default_action(signal);
     if is_by_default || [SIGKILL, SIGSEGV, SIGABRT, SIGBUS, SIGILL, SIGFPE].contains(&signal) {

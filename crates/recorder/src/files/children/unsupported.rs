@@ -29,7 +29,7 @@ pub mod maps {
     }
 
     pub fn table() -> io::Result<Vec<u8>> {
-        std::fs::read("/proc/self/maps")
+        upwell_proc::maps::read("self")
     }
 
     pub fn capture<T>(options: &Options, take: impl FnOnce(&Options) -> T) -> T {

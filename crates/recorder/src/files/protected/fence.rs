@@ -6,7 +6,7 @@
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
-use std::{fs, mem, ptr, thread};
+use std::{mem, ptr, thread};
 
 use upwell_client::write_lease;
 use upwell_link::write_lease::{UNLIMITED, now_us};
@@ -33,7 +33,7 @@ impl Fence {
     pub fn renew(&mut self) -> bool {
         let until_us = write_lease::until_us();
         if until_us != self.until_us {
-            let threads = threads().filter(|_| until_us != UNLIMITED);
+            let threads = upwell_proc::threads("self").filter(|_| until_us != UNLIMITED);
             let timers = threads.filter_map(|it| start_timer(it, self.signal, until_us)).collect();
             self.remove();
             (self.timers, self.until_us) = (timers, until_us);
@@ -70,17 +70,12 @@ fn catch_in_fork() -> c_int {
     libc::SIGRTMIN() + SIGNAL
 }
 
-fn threads() -> impl Iterator<Item = c_int> {
-    let entries = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    entries.filter_map(|it| it.file_name().to_str()?.parse().ok())
-}
-
 /// For a thread of a fork that has all signals blocked. The others stand still meanwhile.
 pub fn hold_fork(work: impl FnOnce()) {
     HOLDERS.fetch_add(1, SeqCst);
     let signal = catch_in_fork();
     // SAFETY: the signal has a handler.
-    threads().for_each(|thread| _ = unsafe { libc::syscall(libc::SYS_tkill, thread, signal) });
+    upwell_proc::threads("self").for_each(|thread| _ = unsafe { libc::syscall(libc::SYS_tkill, thread, signal) });
     thread::sleep(TICK);
     work();
     HOLDERS.fetch_sub(1, SeqCst);

@@ -114,7 +114,6 @@ pub fn borrow(file: &MappedFile) {
 
 /// The fork may have closed the map, and have other memory there by now.
 fn is_still_mapped(address: usize) -> bool {
-    let (table, start) = (std::fs::read("/proc/self/maps").unwrap_or_default(), format!("{address:x}-"));
-    let mut lines = table.split(|byte| *byte == b'\n').filter(|line| line.starts_with(start.as_bytes()));
-    lines.any(|line| line.split(|byte| *byte == b' ').nth(1).is_some_and(|access| access.ends_with(b"s")))
+    let table = upwell_proc::maps::read("self").unwrap_or_default();
+    upwell_proc::maps::lines(&table).any(|line| line.range.start == address && line.is_shared())
 }

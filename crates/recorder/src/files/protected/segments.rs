@@ -52,9 +52,7 @@ fn write(path: &Path, name: &str, time_ns: i64) {
 
 /// Its PID, and part of the time at which it began.
 fn sign_of(pid: u32) -> Option<i64> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let mut fields = stat.rsplit_once(") ")?.1.split(' ');
-    let began_ticks: u64 = fields.next().filter(|state| *state != "Z").and(fields.nth(18))?.parse().ok()?;
+    let began_ticks = upwell_proc::Stat::of(pid).ok().filter(|it| it.state() != 'Z')?.started_ticks();
     Some((began_ticks << u32::BITS | u64::from(pid)) as i64)
 }
 

@@ -27,7 +27,7 @@ pub use self::own_maps::table;
 pub use self::views::{go_ahead_of, go_on, has_any_of, has_views, publish};
 use super::changes::is_work_items;
 use crate::files::input_log::InputLog;
-use crate::files::stopwatch::{Stopwatch, threads_of};
+use crate::files::stopwatch::Stopwatch;
 use crate::files::{cutting, held, protected, repeats};
 
 const PAGE_BYTES: usize = 4 << 10;
@@ -153,10 +153,12 @@ pub fn permitted(call: &HeldCall) -> Option<Answer> {
             permit.address = Some(view.map_for(call)?);
         }
         // A fork that runs Python has a fence of its own.
-        let is_fence = |it: PathBuf| fs::read(it.join("comm")).is_ok_and(|it| it == b"upwell-maps\n");
+        let is_fence = |it| upwell_proc::text_of(it, "comm").is_ok_and(|it| it == "upwell-maps\n");
         let [_, length, .., offset] = call.arguments;
-        if let Some(file) = file.filter(|_| (length > 0 || offset > 0) && !threads_of(call.thread).any(is_fence)) {
-            super::signals::number_in(format!("/proc/{}/status", call.thread), "Tgid:").inspect(|it| file.fence(*it));
+        if let Some(file) =
+            file.filter(|_| (length > 0 || offset > 0) && !upwell_proc::threads(call.thread).any(is_fence))
+        {
+            upwell_proc::number_in(call.thread, "status", "Tgid:").inspect(|it| file.fence(*it));
         }
         Some(permit.address.map_or(Answer::Pass, |it| Answer::Return(it as i64)))
     })

@@ -6,7 +6,7 @@ use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
-use std::{fs, io, ptr, str};
+use std::{io, ptr};
 
 use super::PAGE_BYTES;
 
@@ -105,21 +105,16 @@ pub struct Listed {
 }
 
 pub fn list(process: &str) -> Vec<Listed> {
-    let parse = |line: &[u8]| {
-        let fields = Vec::from_iter(line.splitn(6, |byte| *byte == b' '));
-        let (start, end) = str::from_utf8(fields[0]).ok()?.split_once('-')?;
-        let (head, tail) = line.split_at(fields.get(..3)?.iter().map(|it| it.len() + 1).sum());
-        Some(Listed {
-            span: usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?,
-            is_shared: fields[1].ends_with(b"s"),
-            is_writable: fields[1].contains(&b'w'),
-            inode: str::from_utf8(fields.get(4)?).ok()?.parse().ok()?,
-            path: OsStr::from_bytes(fields.get(5)?.trim_ascii_start()).into(),
-            head: head.into(),
-            tail: tail.into(),
-        })
+    let keep = |line: upwell_proc::maps::Line| Listed {
+        is_shared: line.is_shared(),
+        is_writable: line.access.contains('w'),
+        span: line.range,
+        inode: line.inode,
+        path: OsStr::from_bytes(line.name).into(),
+        head: line.halves.0.into(),
+        tail: line.halves.1.into(),
     };
-    fs::read(format!("/proc/{process}/maps")).unwrap_or_default().split(|it| *it == b'\n').filter_map(parse).collect()
+    upwell_proc::maps::lines(&upwell_proc::maps::read(process).unwrap_or_default()).map(keep).collect()
 }
 
 /// The inodes that this process may store to.
@@ -142,7 +137,7 @@ pub fn writable_in(fork: i32) -> Vec<PathBuf> {
 /// The kernel's list for this process, as it would be without these and without views.
 pub fn table() -> io::Result<Vec<u8>> {
     if !super::has_any() {
-        return fs::read("/proc/self/maps");
+        return upwell_proc::maps::read("self");
     }
     Ok(super::with_state(|state| {
         let (listed, own) = (list("self"), spans().clone());

@@ -11,7 +11,7 @@ use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use rustix::fs::{MemfdFlags, fstat, ftruncate, memfd_create};
 use upwell_interpose::Syscall;
@@ -22,7 +22,7 @@ use upwell_snapshot::{Declined, Options, incarnation};
 use super::own_maps::{self, OwnMap};
 use super::{MappedFile, PAGE_BYTES, STATE, State, THREAD, has_any, with_state};
 use crate::files::calls::{self, ByDescriptor};
-use crate::files::stopwatch::{Stopwatch, threads_of};
+use crate::files::stopwatch::Stopwatch;
 use crate::files::{cutting, opened, protected, repeats};
 
 const NAME: &str = "/memfd:view-of-map";
@@ -48,9 +48,7 @@ pub struct View {
 fn descendants() -> Vec<i32> {
     let (mut found, mut next) = ([vec![std::process::id() as i32], upwell_link::leftovers::orphans()].concat(), 0);
     while let Some(parent) = found.get(next).copied() {
-        for children in threads_of(parent).filter_map(|it| fs::read_to_string(it.join("children")).ok()) {
-            found.extend(children.split_whitespace().filter_map(|it| it.parse::<i32>().ok()));
-        }
+        found.extend(upwell_proc::children(parent));
         next += 1;
     }
     found.split_off(1)
