@@ -15,7 +15,7 @@ PINS := tests/requirements.txt
 SOURCES := Cargo.toml Cargo.lock pyproject.toml deploy/guided/upwell.profdata $(shell find crates \( -path crates/sim -o -path crates/scale \) -prune -o -print)
 EXTENSION := python/upwell/_native*.so
 
-.PHONY: build profile test test-short test-last test-long test-tools lint lint-imports test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
+.PHONY: build profile test test-short test-last test-long test-tools lint lint-source lint-imports lint-stub test-rust test-worker test-together test-heavy test-alone test-deployment test-wheel chaos ordinary sweeps
 .PHONY: first-release second-release third-release python-tools test-pythons test-matrix demo bench bench-libraries scale endurance advisories formats fuzz wheel site pins rust-tools system-tools micromamba check-arm64
 
 # Bytecode is compiled as pip would. Where PYTHONDONTWRITEBYTECODE is set, every worker would compile all of it again.
@@ -60,13 +60,20 @@ check-arm64: .venv/build-tools micromamba
 		PYO3_CROSS_PYTHON_VERSION=3.11 cargo check --locked --quiet -Zbuild-std \
 		--target aarch64-unknown-linux-gnu --target-dir target/arm64 --package upwell-python
 
-lint: .venv/short-tools lint-imports
+lint: lint-source lint-imports lint-stub
+
+lint-source: .venv/short-tools
 	cargo fmt --all --check
 	cargo clippy --locked --target-dir target/clippy --workspace --all-targets -- -D warnings
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/python deploy/notices.py
+
+# Compares `_native.pyi` with the library. It may be stricter about which arguments have keywords.
+lint-stub: build .venv/short-tools
+	$(BIN)/stubtest upwell._native --mypy-config-file pyproject.toml --allowlist tests/imports/stub-allowlist.txt \
+		--concise --ignore-positional-only --ignore-disjoint-bases --ignore-unused-allowlist
 
 # The linter stays out of .venv, where libraries under test would find its `rich` and use it.
 lint-imports: build/import-linter/.done

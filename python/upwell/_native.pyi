@@ -105,6 +105,7 @@ class JobNotes:
     ) -> None:
         """For the node's own shard: see `upwell_protocol::metrics::Measures`. `needs_cut` is None for a driver."""
 
+@final
 class Leftovers:
     """A worker has a mark, which all that it starts inherits. A process whose mark is no living worker's is killed."""
 
@@ -182,10 +183,10 @@ def digest(payload: Outgoing) -> bytes:
 def stand_in(payload: Outgoing) -> bytes:
     """In a pickle, a call of any function with these bytes and one more argument has the digest of this payload."""
 
-def set_layout(members: set[Any] | frozenset[Any], /) -> tuple[list[Any], bytes]:
+def set_layout(set: set[Any] | frozenset[Any], /) -> tuple[list[Any], bytes]:
     """Its members in order, and all else that decides their order, now or later."""
 
-def lay_out_set(target: set[Any] | frozenset[Any], members: list[Any], layout: bytes, /) -> bool:
+def lay_out_set(set: set[Any] | frozenset[Any], members: list[Any], layout: bytes, /) -> bool:
     """Makes it what `set_layout` saw, unless the members' hashes have changed. Returns whether it did."""
 
 def address_of(exporter: Any, /) -> int:
@@ -194,6 +195,7 @@ def address_of(exporter: Any, /) -> int:
 def past_scalars(spot: Callable[[Any], Any], /) -> Callable[[Any], Any]:
     """The same, but it gives None at once for a number or a short string."""
 
+@final
 class Spotter:
     """Its `spot` is a pickler's `persistent_id`."""
 
@@ -292,14 +294,14 @@ class ObjectRef(Generic[_T_co]):
     def _on_completed(self, callback: Callable[[Any], None]) -> None: ...
     def __copy__(self) -> ObjectRef[_T_co]: ...
     def __deepcopy__(self, memo: object) -> ObjectRef[_T_co]: ...
-    def __class_getitem__(cls, item: object) -> Any: ...
+    def __class_getitem__(cls, key: object) -> Any: ...
     def __hash__(self) -> int: ...
     def __eq__(self, other: object) -> bool: ...
 
 class Batch:
     """Calls the session's `begin_batch` and `end_batch`. No interruption can come between either and the block."""
 
-    def __init__(self, session: Session) -> None: ...
+    def __new__(cls, session: Session) -> Batch: ...
     def __enter__(self) -> None: ...
     def __exit__(self, *_exception: object) -> None: ...
 
@@ -369,7 +371,7 @@ class Recipe:
     def with_extra_options(
         self,
         *,
-        manner: bytes = b"",
+        manner: bytes = ...,
         is_paced: bool | None = None,
         is_concurrent: bool = False,
         max_restarts: int | None = None,
@@ -512,7 +514,7 @@ class InputStream:
 class InputLog:
     """The inputs of an actor's thread that belongs to no step. `past` is all that earlier attempts took, in order."""
 
-    def __new__(cls, past: bytes = b"", heading: bytes = b"") -> InputLog:
+    def __new__(cls, past: bytes = ..., heading: bytes = ...) -> InputLog:
         """Each of its entries among the actor's turns has the `heading`, and then the size of its inputs."""
 
     def has_news(self) -> bool: ...
@@ -822,7 +824,7 @@ class OwnFiles:
     @staticmethod
     def end_task() -> None: ...
     @staticmethod
-    def set_displaced(displaced: dict[str, str]) -> None:
+    def set_displaced(paths: dict[str, str]) -> None:
         """Has native code's uses of these paths lead to the others, while those exist, if the net is up."""
 
     @staticmethod
@@ -1237,6 +1239,7 @@ class LockOrder:
     def follow(self, real: Any, is_lock: bool) -> Any:
         """What is to take the place of a type's `real` method."""
 
+@final
 class LastingIds:
     @staticmethod
     def keep(by_address: list[tuple[int, int]]) -> None:
@@ -1245,6 +1248,7 @@ class LastingIds:
     @staticmethod
     def by_address() -> list[tuple[int, int]]: ...
 
+@final
 class Variables:
     @staticmethod
     def divert_lookups(table: type) -> None:
@@ -1267,6 +1271,7 @@ class Variables:
     @staticmethod
     def note_change(name: bytes, is_programs: bool) -> None: ...
 
+@final
 class Recorder:
     """Each call is for the calling thread's step and input stream, or its input log. With none, nothing is recalled or
     recorded.
@@ -1374,7 +1379,7 @@ class Recorder:
         entry: tuple[int, bytes, bytes, bool] | None,
         descriptor: int,
         path: bytes,
-        data: bytes,
+        bytes: bytes,
         will_sync: bool,
     ) -> tuple[int, int, bytes] | int | None:
         """Saves the `entry`, and has the node make the append. Returns its position, its size and a receipt.
@@ -1482,6 +1487,8 @@ class GeneratorGuard:
     """Calls `claim` unless that has called `mark` in this thread's present stint. As a context it also takes `lock`."""
 
     def __new__(cls, claim: Callable[[], None], lock: Any) -> GeneratorGuard: ...
+    def __enter__(self) -> None: ...
+    def __exit__(self, _kind: object, _error: object, _trace: object) -> None: ...
     def ensure(self) -> None: ...
     def mark(self) -> None: ...
     def unmark(self) -> None: ...
@@ -1492,7 +1499,7 @@ class Sites:
     """Remembers what `work_out` has made of a frame's place in the code, of `what`, and of the depth."""
 
     def __new__(cls, work_out: Callable[[Any, tuple[object, ...], int], int]) -> Sites: ...
-    def at(self, frame: Any, *what: object, depth: int = 5) -> int:
+    def at(self, frame: Any, *what: object, depth: int = ...) -> int:
         """The default reaches from `os.urandom`, through `secrets` and `random`, to the code that wanted it."""
 
 @final
@@ -2086,7 +2093,7 @@ class Cutter:
         It may be a sibling's. Given more than the index of a whole one, the first delta has differences from it.
         """
 
-    def cut(self, attachment: bytes = b"", **options: Any) -> Delta | Resumed:
+    def cut(self, attachment: bytes = ..., *, gated: Any = None, **options: Any) -> Delta | Resumed:
         """Finds what has changed since the last. It returns again in each process that is restored from that.
 
         The options are those of `capture_image`. `unchanged_ranges` are `copy_ranges` that it need not read again.
@@ -2110,7 +2117,8 @@ def unseal(node: str, label: bytes, sealed: Buffer, contents: Buffer) -> bool:
 def capture_image(
     out_fd: int,
     *,
-    earlier: Sequence[Buffer] = (),
+    earlier: Sequence[Buffer] = ...,
+    gated: Any = None,
     **options: Any,
 ) -> ImageWriter | Resumed:
     """Starts writing an image of this process to an empty file. It returns again in each process restored from that.
@@ -2164,7 +2172,7 @@ def read_without_yielding(path: str) -> bytes:
 def birth_ns(fd: int) -> int | None: ...
 def inode_of(descriptor: int) -> int | None: ...
 def image_index(image: Buffer) -> Written: ...
-def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ()) -> list[str]:
+def image_lacks(requirements: bytes, substitutes: Sequence[tuple[str, str]] = ...) -> list[str]:
     """Names each thing that this machine would need in order to restore the image, and has not."""
 
 def image_libraries(requirements: bytes) -> list[os.PathLike[str]]:
@@ -2176,14 +2184,14 @@ def is_library_of_image(requirements: bytes, library: os.PathLike[str], copy: os
 def cache_libraries(requirements: bytes) -> None:
     """Copies the image's libraries, so that this machine can still restore it once they have been upgraded."""
 
-def try_image(images: Sequence[Buffer], deltas: Sequence[Buffer] = (), *, is_on_disk: bool = False) -> float:
+def try_image(images: Sequence[Buffer], deltas: Sequence[Buffer] = ..., *, is_on_disk: bool = False) -> float:
     """Restores the first image in a fork, which ends before its own code would run. Gives the CPU seconds taken."""
 
 def restore_image(
     images: Sequence[Buffer],
-    note: bytes = b"",
-    pass_fds: Sequence[int] = (),
-    substitutes: Sequence[tuple[str, str]] = (),
-    deltas: Sequence[Buffer] = (),
+    note: bytes = ...,
+    pass_fds: Sequence[int] = ...,
+    substitutes: Sequence[tuple[str, str]] = ...,
+    deltas: Sequence[Buffer] = ...,
 ) -> NoReturn:
     """Turns this process, which must have one thread, into that of the first image. The rest are its `needs`."""
