@@ -25,7 +25,7 @@ from typing import IO, TYPE_CHECKING, Any, NamedTuple, NoReturn
 import upwell
 from upwell._commands import submitted_folders
 from upwell._commands.script_output import Output
-from upwell._core import heritage, measures, names
+from upwell._core import heritage, measures, names, procfs
 from upwell._core.errors import user_traceback
 from upwell._core.high_descriptors import FIRST_OF_ENGINE
 from upwell._core.process import attached, process, thread
@@ -390,7 +390,7 @@ def _is_called_by_engine() -> bool:
 @unrecorded()
 def _open_descriptors() -> set[int]:
     # One of those that are listed was the listing's own.
-    return {int(name) for name in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{name}")}
+    return {number for number in procfs.descriptors() if os.path.lexists(procfs.link_to(number))}
 
 
 def _note_handlers() -> None:

@@ -11,9 +11,9 @@ import os
 import sys
 import weakref
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any, NamedTuple
 
+from upwell._core import procfs
 from upwell._core.process import address_for_child, attached, process
 from upwell._core.recording import unrecorded
 from upwell._native import Nondeterminism, Recorder, Session, locate
@@ -108,9 +108,9 @@ def _look_at(segment: Any) -> bool:
 
 def _keep_if_alone(aside: str) -> None:
     """Its maker has ended. If nobody else can store there, it is this worker's own, and with no name it is carried."""
-    for table in Path("/proc").glob("[0-9]*/maps"):
+    for pid in procfs.processes():
         with contextlib.suppress(OSError):
-            if table.parent.name != str(os.getpid()) and os.fsencode(aside) + b"\n" in table.read_bytes():
+            if pid != os.getpid() and os.fsencode(aside) + b"\n" in procfs.read("maps", pid):
                 return
     with contextlib.suppress(FileNotFoundError):
         os.remove(aside)

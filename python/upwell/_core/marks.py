@@ -10,7 +10,7 @@ import os
 import resource
 import signal
 
-from upwell._core import child_notes
+from upwell._core import child_notes, procfs
 from upwell._core.process import process
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Failure, JobNotes, Session, SessionLost
@@ -87,8 +87,7 @@ def kill_leftovers(mark: int) -> bool:
     """For a task. Ends what the workers with that mark have started on its node. Returns whether there was any."""
     killed: set[int] = set()
     for _ in range(_MAX_SWEEPS):  # One may have forked meanwhile.
-        pids = map(int, filter(str.isdigit, os.listdir("/proc")))
-        if not (found := {pid for pid in pids if _is_leftover(pid, mark)}):
+        if not (found := {pid for pid in procfs.processes() if _is_leftover(pid, mark)}):
             break
         for pid in found:
             with contextlib.suppress(OSError):
@@ -101,9 +100,8 @@ def _is_leftover(pid: int, mark: int) -> bool:
     """One that has left the workers' process group is meant to last. A worker's parent is in it, and has no mark."""
     with contextlib.suppress(OSError):
         if os.getpgid(pid) == os.getpgrp() and _has(pid, mark):
-            with open(f"/proc/{pid}/stat", "rb") as file:
-                state, parent, *_ = file.read().rpartition(b")")[2].split()
-            return state != b"Z" and (os.getpgid(int(parent)) != os.getpgrp() or _has(int(parent), mark))
+            state, parent, _ = procfs.Stat.of(pid)
+            return state != b"Z" and (os.getpgid(parent) != os.getpgrp() or _has(parent, mark))
     return False
 
 

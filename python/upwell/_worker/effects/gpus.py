@@ -6,6 +6,7 @@ import contextlib
 import os
 from collections.abc import Callable, Container
 
+from upwell._core import procfs
 from upwell._core.process import attached, process
 from upwell._core.recording import site_of, unrecorded
 from upwell._core.switches import is_on
@@ -103,8 +104,8 @@ def note_call(run: Run, class_name: str, cure: Callable[[], str]) -> None:
 
 def _is_device_open() -> bool:
     with unrecorded():
-        for descriptor in os.listdir("/proc/self/fd"):
+        for descriptor in procfs.descriptors():
             with contextlib.suppress(OSError):  # It has been closed since.
-                if os.readlink(f"/proc/self/fd/{descriptor}").startswith(_DEVICE_FILES):
+                if os.readlink(procfs.link_to(descriptor)).startswith(_DEVICE_FILES):
                     return True
     return False

@@ -11,6 +11,7 @@ import os
 import sys
 from typing import Any
 
+from upwell._core import procfs
 from upwell._core.recording import site_of
 from upwell._native import Recorder
 from upwell._worker.patching.import_hooks import when_imported
@@ -40,15 +41,12 @@ def _address_of(function: Any) -> bytes:
 
 def _redirect(module: Any) -> None:
     path = os.path.realpath(getattr(module, "__file__", None) or "")
-    with open("/proc/self/maps", "rb") as maps:
-        mappings = [line.split()[:2] for line in maps if line.rstrip().endswith(b" " + os.fsencode(path))]
-    for span, access in mappings:
-        if access not in (b"r--p", b"rw-p"):
+    for start, end, access, *_, name in procfs.regions(path):
+        if name != path or access not in ("r--p", "rw-p"):
             continue
-        start, end = (int(address, 16) for address in span.split(b"-"))
         offset = ctypes.string_at(start, end - start).find(_address_of(_libc.time))
         if offset >= 0 and offset % _WORD_BYTES == 0:
             page = ctypes.c_void_p(start + offset - offset % mmap.PAGESIZE), ctypes.c_size_t(mmap.PAGESIZE)
             if _libc.mprotect(*page, mmap.PROT_READ | mmap.PROT_WRITE) == 0:
                 ctypes.memmove(start + offset, _address_of(_time), _WORD_BYTES)
-                _libc.mprotect(*page, mmap.PROT_READ | (mmap.PROT_WRITE if b"w" in access else 0))
+                _libc.mprotect(*page, mmap.PROT_READ | (mmap.PROT_WRITE if "w" in access else 0))

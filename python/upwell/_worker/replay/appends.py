@@ -17,6 +17,7 @@ from collections.abc import Callable
 from os import fstat, lseek, write
 from typing import TYPE_CHECKING, Any
 
+from upwell._core import procfs
 from upwell._core.process import process
 from upwell._core.recording import Excuse, unrecorded
 from upwell._native import CoveredChanges, Nondeterminism, Recorder
@@ -122,7 +123,7 @@ def _count_in(descriptor: int, name: str) -> int:
 def _find(descriptor: int, data: Any, position: int) -> int:
     with (
         contextlib.suppress(OSError, ValueError),
-        io.FileIO(f"/proc/self/fd/{descriptor}") as file,
+        io.FileIO(procfs.link_to(descriptor)) as file,
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as contents,
     ):
         return contents.find(data, position)

@@ -7,6 +7,7 @@ import os
 import weakref
 from typing import Any
 
+from upwell._core import procfs
 from upwell._core.recording import unrecorded
 from upwell._native import Recorder, read_without_yielding
 from upwell._worker.replay.spawning import here
@@ -28,17 +29,11 @@ def has_children() -> bool:
 
 @unrecorded()
 def has_any_mapped(inode: int) -> bool:
-    for thread in os.listdir("/proc/self/task"):
-        for child in _read(f"/proc/self/task/{thread}/children").split():
-            if b" %d " % inode in _read(f"/proc/{int(child)}/maps"):
+    for child in procfs.children():
+        with contextlib.suppress(OSError):  # It has ended.
+            if b" %d " % inode in read_without_yielding(f"/proc/{child}/maps"):
                 return True
     return False
-
-
-def _read(path: str) -> bytes:
-    with contextlib.suppress(OSError):  # It has ended.
-        return read_without_yielding(path)
-    return b""
 
 
 def has_helpers() -> bool:

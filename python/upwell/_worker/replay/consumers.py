@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+from upwell._core import procfs
 from upwell._core.recording import unrecorded
 from upwell._native import read_without_yielding
 from upwell._worker.replay import children
@@ -55,21 +56,20 @@ def finish(commands: list[Any]) -> None:
 def _tree(pid: int) -> Iterator[int]:
     yield pid
     with contextlib.suppress(OSError):  # It has ended.
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            for child in read_without_yielding(f"/proc/{pid}/task/{thread}/children").split():
-                yield from _tree(int(child))
+        for child in procfs.children(pid):
+            yield from _tree(child)
 
 
 def _is_running(pid: int) -> bool:
     with contextlib.suppress(OSError):
-        return read_without_yielding(f"/proc/{pid}/stat").rpartition(b")")[2].split()[0] in b"RD"
+        return procfs.Stat.parse(read_without_yielding(f"/proc/{pid}/stat")).state in b"RD"
     return False
 
 
 def _is_writing(pid: int) -> bool:
     """It has a file open for that."""
     with contextlib.suppress(OSError):
-        links = (f"/proc/{pid}/fd/{number}" for number in os.listdir(f"/proc/{pid}/fd"))
+        links = (f"/proc/{pid}/fd/{number}" for number in procfs.descriptors(pid))
         return any(os.lstat(it).st_mode & stat.S_IWUSR and _is_named_file(os.stat(it)) for it in links)
     return False
 

@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
-from upwell._core import upcalls
+from upwell._core import procfs, upcalls
 from upwell._core.errors import value_of
 from upwell._core.objects import get
 from upwell._core.recording import unrecorded
@@ -129,4 +129,4 @@ def reopen(path: str, contents: Contents, flags: int) -> int:
         raise pickle.UnpicklingError(f"{path} has been replaced since it was opened")
     with io.BufferedWriter(io.FileIO(memory_file("stand-in"), "w")) as draft:
         draft.write(get(contents.copy) if isinstance(contents.copy, ObjectRef) else contents.copy)
-        return os.open(f"/proc/self/fd/{draft.fileno()}", flags)
+        return os.open(procfs.link_to(draft.fileno()), flags)

@@ -10,7 +10,6 @@ import contextlib
 import errno
 import functools
 import os
-import re
 import shutil
 import time
 import zlib
@@ -20,9 +19,10 @@ from os import open as open_for_real
 from pathlib import PurePath
 from stat import S_ISDIR, S_ISREG
 
+from upwell._core import procfs
 from upwell._core.process import process
 from upwell._core.recording import excused, recall, record, site_of, unrecorded
-from upwell._native import Recorder, birth_ns, read_without_yielding
+from upwell._native import Recorder, birth_ns
 from upwell._worker.replay import native_reads
 
 Disk = tuple[int, ...]
@@ -37,7 +37,6 @@ REPLAY_VARIABLE = "UPWELL_REPLAY"
 
 _MOVABLE = "ext2", "ext3", "ext4", "btrfs", "zfs", "f2fs"
 """Such a volume keeps its ID on another machine. But so does a clone of it."""
-_ESCAPE = re.compile(rb"\\([0-7]{3})")
 _LOCAL = *_MOVABLE, "xfs", "tmpfs", "ramfs", "overlay", "rootfs", "vfat", "exfat", "bcachefs"
 _TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 _MAX_CREATIONS = 4096
@@ -112,8 +111,8 @@ def _renew_labels(point: str) -> list[int]:
 
 
 def _whereabouts() -> tuple[int, int]:
-    with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id", "rb") as file:
-        return zlib.crc32(file.read()), zlib.crc32(os.uname().nodename.encode())
+    with contextlib.suppress(OSError):
+        return zlib.crc32(procfs.boot_id().encode()), zlib.crc32(os.uname().nodename.encode())
     return 0, 0
 
 
@@ -121,7 +120,7 @@ def _whereabouts() -> tuple[int, int]:
 def _sources() -> dict[str, int]:
     """By mount point, what tells a bind mount from those of other folders at the same path. It is 0 for any other."""
     found = {}
-    for root, point, kind in _mount_table():
+    for _, root, point, kind in _mount_table():
         shown, at = list(PurePath(root).parts), list(PurePath(point).parts)
         is_bound = kind in _LOCAL and root != os.sep and is_folder(point)
         while shown and at and shown[-1] == at[-1]:
@@ -130,26 +129,15 @@ def _sources() -> dict[str, int]:
     return found
 
 
-def _mount_table() -> list[tuple[str, str, str]]:
-    """The root, the mount point and the kind of each."""
+def _mount_table() -> list[procfs.Mount]:
     with unrecorded(), native_reads.unseen():
-        return _parse_mounts(read_without_yielding("/proc/self/mountinfo"))
-
-
-@functools.lru_cache(1)
-def _parse_mounts(table: bytes) -> list[tuple[str, str, str]]:
-    def unescape(field: bytes) -> str:
-        return os.fsdecode(_ESCAPE.sub(lambda it: bytes([int(it[1], 8)]), field))
-
-    rows = [(line.split(), line.partition(b" - ")[2].split()[0]) for line in table.splitlines()]
-    return [(unescape(fields[3]), unescape(fields[4]), os.fsdecode(kind)) for fields, kind in rows]
+        return procfs.mounts()
 
 
 @functools.lru_cache(256)
 def _disk(device: int, number: int) -> Disk:
     with unrecorded(), native_reads.unseen():
-        with open("/proc/self/mountinfo", errors="replace") as table:
-            mounts = {line.split()[2]: line.partition(" - ")[2].split()[0] for line in table}
+        mounts = {mount.device: mount.kind for mount in procfs.mounts()}
         with contextlib.suppress(OSError):
             kind = mounts.get(f"{os.major(device)}:{os.minor(device)}", "btrfs")  # Its subvolumes are not listed.
             if kind not in _LOCAL:
@@ -159,7 +147,7 @@ def _disk(device: int, number: int) -> Disk:
                 return (number,)
             seen = number or device, *_whereabouts()
             # A container that replaces another may have its name, and show the ID of the disk beneath.
-            points = (it for _, it, other in _mount_table() if other == kind == "overlay" and _device_of(it) == device)
+            points = (it for *_, it, other in _mount_table() if other == kind == "overlay" and _device_of(it) == device)
             return (*seen, 0, born_ns) if (born_ns := birth_of(next(points, ""))) else seen
     return (number,)
 
@@ -173,7 +161,7 @@ def _device_of(path: str) -> int | None:
 def mounts() -> dict[str, Disk]:
     """By mount point. One that is not local is not asked about, since its server may not answer."""
     found: dict[str, Disk] = {}
-    for _, point, kind in _mount_table():
+    for *_, point, kind in _mount_table():
         found[point] = ()
         if kind in _LOCAL:
             with unrecorded(), contextlib.suppress(OSError):

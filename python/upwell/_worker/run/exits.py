@@ -12,6 +12,7 @@ import posix
 import signal
 from typing import Any, NoReturn
 
+from upwell._core import procfs
 from upwell._core.process import process
 from upwell._core.recording import unrecorded
 from upwell._native import Recorder, TaskContext, die_with_children, trap_warnings
@@ -116,8 +117,8 @@ def has_users_handler(number: int) -> bool:
 
 @unrecorded()
 def _stands_for(descriptor: int, pid: int) -> bool:
-    with open(f"/proc/self/fdinfo/{descriptor}") as info:
-        return f"Pid:\t{pid}\n" in info or os.path.samestat(os.fstat(descriptor), os.stat("/proc/self"))
+    info = procfs.read(f"fdinfo/{descriptor}")
+    return b"\nPid:\t%d\n" % pid in info or os.path.samestat(os.fstat(descriptor), os.stat("/proc/self"))
 
 
 def _to_oneself(number: int) -> Any:

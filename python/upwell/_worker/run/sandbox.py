@@ -15,6 +15,7 @@ import sys
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
+from upwell._core import procfs
 from upwell._worker.checkpoint.image import restoring
 from upwell._worker.replay import disks
 
@@ -59,8 +60,7 @@ def _cover_everything() -> None:
             with open(f"/proc/self/{name}", "w") as file:
                 file.write(text)
     _mount("", "/", "", _RECURSIVE | _PRIVATE)
-    with open("/proc/self/mountinfo", errors="surrogateescape") as table:
-        points = {re.sub(r"\\(\d{3})", lambda code: chr(int(code[1], 8)), line.split()[4]) for line in table}
+    points = {mount.point for mount in procfs.mounts()}
     for point in filter(_holds_files, points):
         try:
             flags = os.statvfs(point).f_flag

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 import upwell
+from upwell._core import procfs
 from upwell._core.directories import planters
 from upwell._core.errors import value_of
 from upwell._core.high_descriptors import out_of_the_way
@@ -152,8 +153,7 @@ def installed_files() -> list[str]:
     """Those that this process has mapped or open, and that another node would install before it restored an image."""
     if not (held and (folder := held.wanted.folder)):
         return []
-    with open("/proc/self/maps", errors="surrogateescape") as maps:
-        paths = {line.split(maxsplit=5)[-1].rstrip("\n") for line in maps}
+    paths = {region.name for region in procfs.regions(f"{folder}/")}
     return sorted(it for it in paths if it.startswith(f"{folder}/"))
 
 

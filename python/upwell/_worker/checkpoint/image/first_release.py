@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from upwell import _native
+from upwell._core import procfs
 from upwell._worker import own_source
 
 _OURS = os.path.dirname(os.path.dirname(own_source.__file__))
@@ -84,4 +85,4 @@ def _in_memory(library: Path) -> str:
     descriptor = _native.memory_file("stand-in")
     with open(library, "rb") as original, open(descriptor, "wb", closefd=False) as copy:
         shutil.copyfileobj(original, copy)
-    return f"/proc/self/fd/{descriptor}"
+    return procfs.link_to(descriptor)

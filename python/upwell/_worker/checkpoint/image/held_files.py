@@ -17,7 +17,7 @@ import struct
 from collections.abc import Callable, Collection, Iterator
 from typing import Any, NamedTuple
 
-from upwell._core import script_files
+from upwell._core import procfs, script_files
 from upwell._core.process import process
 from upwell._native import (
     ChildMaps,
@@ -105,7 +105,7 @@ class Expected(NamedTuple):
 @functools.cache
 def _blank_file() -> str:
     os.ftruncate(descriptor := memory_file(_BLANK), _BLANK_BYTES)
-    return f"/proc/self/fd/{descriptor}"
+    return procfs.link_to(descriptor)
 
 
 def _are_alike(one: Identity | None, other: Identity | None) -> bool:

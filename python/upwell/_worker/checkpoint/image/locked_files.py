@@ -26,6 +26,7 @@ from collections.abc import Callable, Iterator, Mapping
 from os import stat as real_stat
 from typing import TYPE_CHECKING, NamedTuple
 
+from upwell._core import procfs
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import (
@@ -178,7 +179,7 @@ def _unrecorded_files() -> list[File]:
                 and stat.S_ISREG((status := os.fstat(descriptor)).st_mode)
                 and status.st_nlink
             ):
-                path, flags = os.readlink(f"/proc/self/fd/{descriptor}"), fcntl.fcntl(descriptor, fcntl.F_GETFL)
+                path, flags = os.readlink(procfs.link_to(descriptor)), fcntl.fcntl(descriptor, fcntl.F_GETFL)
                 position, is_inheritable = os.lseek(descriptor, 0, os.SEEK_CUR), os.get_inheritable(descriptor)
                 files.append(File(descriptor, path, status, flags, position, is_inheritable, locks_of(descriptor)))
     databases = [it.path for it in files if it.is_updated and is_database(it.descriptor)]
@@ -218,7 +219,7 @@ def _holdable_now() -> list[File]:
 
 
 def _count_descriptors() -> int:
-    return real_stat("/proc/self/fd").st_size or len(os.listdir("/proc/self/fd"))  # Older kernels give no size.
+    return real_stat("/proc/self/fd").st_size or len(procfs.descriptors())  # Older kernels give no size.
 
 
 class LockedFiles:
@@ -378,8 +379,7 @@ def _claimable(files: list[File]) -> list[File]:
 
 def hide_map(file: File) -> bool:
     """Has this process read a file that it maps without leaving a date. Returns whether any other would leave one."""
-    with io.FileIO("/proc/self/maps") as table:
-        is_mapped = re.search(rb" rw-s .* %s$" % re.escape(os.fsencode(file.path)), table.readall(), re.MULTILINE)
+    is_mapped = any(it.access == "rw-s" and it.name == file.path for it in procfs.regions(file.path))
     with contextlib.suppress(OSError):  # It is another user's.
         if is_mapped and not os.statvfs(file.descriptor).f_flag & os.ST_NOATIME:
             fcntl.fcntl(file.descriptor, fcntl.F_SETFL, file.flags | os.O_NOATIME)
@@ -445,7 +445,7 @@ def _opened_for_update(file: File) -> Iterator[int]:
     if file.is_updated:
         yield file.descriptor
     else:
-        with io.FileIO(f"/proc/self/fd/{file.descriptor}", "r+") as again:
+        with io.FileIO(procfs.link_to(file.descriptor), "r+") as again:
             yield again.fileno()
         for lock in file.locks:
             lock.try_to_take(file.descriptor)

@@ -5,10 +5,10 @@ from __future__ import annotations
 import contextlib
 import os
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
 from upwell import _native
+from upwell._core import procfs
 from upwell._native import ChildChanges, Nondeterminism, SnapshotDeclined
 from upwell._worker.replay import notices
 
@@ -66,18 +66,10 @@ def _leave_out(refusal: SnapshotDeclined, number: int, target: str, options: dic
         return _add(options, "leave_fds", number)
     is_about_children = number >= 0 or "child" in str(refusal) or "descendant" in str(refusal)
     if is_about_children:
-        Nondeterminism.note_left_children(_children())
+        Nondeterminism.note_left_children(procfs.children())
     were_carried = is_about_children and options.pop("carries_children", False)
     may_go = is_about_children or not refusal.is_passing or " on its way " in str(refusal)
     return may_go and (_set(options, "is_last_resort") or were_carried)
-
-
-def _children() -> list[int]:
-    children: list[int] = []
-    for path in Path("/proc/self/task").glob("*/children"):
-        with contextlib.suppress(OSError):  # That thread has ended.
-            children += map(int, path.read_text().split())
-    return children
 
 
 def _set(options: dict[str, Any], name: str) -> bool:

@@ -16,7 +16,7 @@ import re
 import stat
 from typing import NamedTuple
 
-from upwell._core import script_files
+from upwell._core import procfs, script_files
 from upwell._core.process import process, thread
 from upwell._core.recording import unrecorded
 from upwell._native import ChildMaps, ProtectedMaps, Recorder, open_descriptors
@@ -94,7 +94,7 @@ def _opened(access: int) -> list[_File]:
         with contextlib.suppress(OSError):
             flags, status = fcntl.fcntl(descriptor, fcntl.F_GETFL), os.fstat(descriptor)
             if descriptor > 2 and flags & os.O_ACCMODE == access and stat.S_ISREG(status.st_mode):
-                path, position = os.readlink(f"/proc/self/fd/{descriptor}"), os.lseek(descriptor, 0, os.SEEK_CUR)
+                path, position = os.readlink(procfs.link_to(descriptor)), os.lseek(descriptor, 0, os.SEEK_CUR)
                 flags &= os.O_ACCMODE | os.O_APPEND | os.O_SYNC
                 files.append(_File(descriptor, path, status, flags, position, os.get_inheritable(descriptor)))
     return [it for it in files if not script_files.is_one(it.path)]  # A script's `Output` sees to those.
@@ -120,9 +120,8 @@ def _sort() -> tuple[list[_File], list[_File]]:
 
 def _can_be_held(file: _File, openings: int) -> bool:
     try:
-        with io.FileIO(f"/proc/self/fdinfo/{file.descriptor}") as about:
-            if b"\nlock:" in about.readall():
-                return False
+        if b"\nlock:" in procfs.read(f"fdinfo/{file.descriptor}"):
+            return False
     except FileNotFoundError:  # Another thread has closed it.
         return False
     if file.status.st_nlink and is_database(file.descriptor):

@@ -13,6 +13,7 @@ import stat
 from pathlib import PurePath
 from typing import TYPE_CHECKING, NamedTuple
 
+from upwell._core import procfs
 from upwell._core.recording import recall, record, site_of, unrecorded
 from upwell._native import Nondeterminism, OwnFiles, Recorder
 from upwell._worker.replay import disks, input_streams, native_reads
@@ -61,7 +62,7 @@ class Candidates:
         paths = filter(disks.exists, [*disks.creations_of(run.id), *native][-_MAX_CANDIDATES:])
         by_place = {place: path for path in paths if not _is_within(place := _place_of(path), self.doomed)}
         # An image sees to a file that is open. To close it here would give up the process's locks on it.
-        opened = {os.path.realpath(f"/proc/self/fd/{descriptor}") for descriptor in os.listdir("/proc/self/fd")}
+        opened = procfs.open_paths()
         room_bytes, self._copies = _MAX_COPIED_BYTES, {}
         for place, path in reversed(by_place.items()):
             if place not in opened and (copy := _copy_of(path, room_bytes)):

@@ -14,6 +14,7 @@ import sys
 import time
 from typing import NamedTuple
 
+from upwell._core import procfs
 from upwell._core.process import process, thread
 from upwell._native import birth_ns, claim_file, has_only_changes_of, take_brief_locks
 from upwell._worker.checkpoint.image import locked_files
@@ -88,7 +89,7 @@ class SharedFiles:
             self._closed[path] = b"FLOCK" if is_flock else b"POSIX"
         if not self._closed:
             return []
-        opened = {os.path.realpath(f"/proc/self/fd/{number}") for number in os.listdir("/proc/self/fd")}
+        opened = procfs.open_paths()
         groups: list[list[_Copy]] = []
         for path, kind in reversed(list(self._closed.items())):
             copy, room_bytes = None, MAX_CARRIED_BYTES - sum(it.status.st_size for (it,) in groups)

@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+from upwell._core import procfs
 from upwell._core.attached_segments import Maker, machine_of
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import unrecorded
@@ -91,7 +92,7 @@ class Wanted(NamedTuple):
 
 @functools.cache
 def _empty_file(_path: str = "") -> str:
-    return f"/proc/self/fd/{memory_file(_MISSING)}"
+    return procfs.link_to(memory_file(_MISSING))
 
 
 def _find_near(path: str, identity: Identity) -> str | None:
@@ -162,10 +163,9 @@ def _large_inputs() -> Iterator[_Input]:
     for descriptor, path in paths.items():
         if (handle := handles.find(descriptor)) and handle.has_only_recorded_reads():
             status = os.fstat(descriptor)
-            if status.st_nlink and status.st_size > MAX_CARRIED_BYTES and list(paths.values()).count(path) == 1:
-                with io.FileIO("/proc/self/maps") as table:
-                    if os.fsencode(path) not in table.readall():
-                        yield _Input(handle, path, handle.tell(), handles.likeness(descriptor))
+            is_large = status.st_nlink and status.st_size > MAX_CARRIED_BYTES
+            if is_large and list(paths.values()).count(path) == 1 and os.fsencode(path) not in procfs.read("maps"):
+                yield _Input(handle, path, handle.tell(), handles.likeness(descriptor))
 
 
 def wanted(maps: dict[str, Identity | None], inputs: list[str], mapped: Iterable[str]) -> Wanted:

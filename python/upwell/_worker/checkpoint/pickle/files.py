@@ -19,6 +19,7 @@ import types
 import weakref
 from typing import Any, NamedTuple, NoReturn
 
+from upwell._core import procfs
 from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, address_of, digest
 from upwell._worker.checkpoint.pickle.raw_descriptors import move_back
@@ -52,7 +53,7 @@ def reduce_binary(file: Any, *, keeps_number: bool = False) -> tuple[Any, ...]:
         return _closed, (file.name, file.mode)
     saved, descriptor = _leave_copy(file), handles.real_fileno(file)
     number = (descriptor,) if keeps_number else ()
-    status, link = os.fstat(descriptor), f"/proc/self/fd/{descriptor}"
+    status, link = os.fstat(descriptor), procfs.link_to(descriptor)
     path, flags = os.readlink(link), fcntl.fcntl(descriptor, fcntl.F_GETFL) & _KEPT_FLAGS
     if not stat.S_ISREG(status.st_mode) and path != os.devnull:
         raise pickle.PicklingError(f"it has {path} open, which is not a file")
@@ -133,7 +134,7 @@ def _temporary(data: bytes, mode: str, flags: int, position: int, number: int | 
     with tempfile.TemporaryFile() as draft:
         draft.write(data)
         draft.flush()
-        file = io.FileIO(move_back(os.open(f"/proc/self/fd/{draft.fileno()}", flags), number), mode)
+        file = io.FileIO(move_back(os.open(procfs.link_to(draft.fileno()), flags), number), mode)
     file.seek(position)
     return file
 
@@ -232,15 +233,10 @@ def mapping_of(memory: mmap.mmap) -> Mapping:
     if memory not in _mappings:
         address = address_of(memory)
         address = next((alias for start, _, alias in ProtectedMaps.all() if start == address), address)
-        with io.FileIO("/proc/self/maps") as regions:
-            for line in os.fsdecode(regions.readall()).splitlines():
-                span, permissions, offset, device, inode, *path = line.split(maxsplit=5)
-                start, end = (int(bound, 16) for bound in span.split("-"))
-                if start <= address < end:
-                    name = path[0] if inode != "0" else None
-                    place = int(offset, 16) + address - start
-                    identity = os.makedev(*(int(part, 16) for part in device.split(":"))), int(inode)
-                    _mappings[memory] = Mapping(name, place, "w" in permissions, "s" in permissions, identity)
+        for start, end, access, offset, device, inode, name in procfs.regions():
+            if start <= address < end:
+                path, place = name if inode else None, offset + address - start
+                _mappings[memory] = Mapping(path, place, "w" in access, "s" in access, (device, inode))
     found = _mappings[memory]
     return found if found.path and _leads_to(found.path, *found.identity) else found._replace(path=None)
 

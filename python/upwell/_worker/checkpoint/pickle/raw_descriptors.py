@@ -9,6 +9,7 @@ import posix
 from collections.abc import Iterable
 from typing import Any
 
+from upwell._core import procfs
 from upwell._native import open_descriptors
 from upwell._worker.checkpoint.pickle import cleanups
 from upwell._worker.effects.files import descriptors, handles
@@ -26,7 +27,7 @@ def refuse_own(numbers: list[int], pickled: Iterable[Any]) -> None:
     files = {handles.real_fileno(it) for it in pickled if type(it) is io.FileIO and not it.closed}
     for number in descriptors.still_open().intersection(numbers) - files:
         if not ((handle := handles.find(number)) and handle.has_object):
-            path = os.readlink(f"/proc/self/fd/{number}")
+            path = os.readlink(procfs.link_to(number))
             raise pickle.PicklingError(f"it has {path} open by a file descriptor: keep os.fdopen() of it")
 
 

@@ -13,6 +13,7 @@ import weakref
 from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
+from upwell._core import procfs
 from upwell._core.process import process
 from upwell._worker.checkpoint.pickle import instances, origins
 from upwell._worker.checkpoint.pickle.fingerprints import fingerprint
@@ -40,7 +41,7 @@ def refuse_descriptors(obj: Any) -> Any:
         items = value.values() if type(value) is dict else value if type(value) in (list, tuple, set) else ()
         if bare and any(type(it) is int and it in bare for it in items):
             raise pickle.PicklingError(f"{type(obj).__name__}.{name} has a file descriptor: keep os.fdopen() of it")
-        if descriptors.is_open_in(obj, value) or (is_handle(name, value) and os.path.lexists(f"/proc/self/fd/{value}")):
+        if descriptors.is_open_in(obj, value) or (is_handle(name, value) and os.path.lexists(procfs.link_to(value))):
             raise pickle.PicklingError(f"{type(obj).__name__}.{name} is a file descriptor: keep os.fdopen() of it")
     return instances.reduce_plain(obj)
 
@@ -139,7 +140,7 @@ def ask_needed_hooks(obj: Any, actor_class: type) -> Any:
 def _isolate(pipe: int) -> None:
     nowhere = os.open(os.devnull, os.O_RDWR)
     sys.addaudithook(_forbid_changes)
-    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {pipe}:
+    for descriptor in set(procfs.descriptors()) - {pipe}:
         os.dup2(nowhere, descriptor)
 
 

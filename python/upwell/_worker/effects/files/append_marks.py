@@ -14,6 +14,7 @@ from os import fstat
 from os import write as write_for_real
 from typing import Any
 
+from upwell._core import procfs
 from upwell._native import OwnFiles
 
 _MARK = struct.Struct("<QQB")
@@ -46,7 +47,7 @@ def unmark_logged(path: str, writer: int, end: int) -> None:
 
 def find(descriptor: int, writer: int, logged_bytes: int, data: bytes) -> int | None:
     """Where the append is, unless it was not made. It is looked for even if it was, for fear of a power cut."""
-    found, path = _read(descriptor, writer), f"/proc/self/fd/{descriptor}"
+    found, path = _read(descriptor, writer), procfs.link_to(descriptor)
     if not found or found[0] != logged_bytes:
         return OwnFiles.find_append(path, logged_bytes, data)
     _, size_bytes, stage = found

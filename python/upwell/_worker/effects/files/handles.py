@@ -25,6 +25,7 @@ from os import close, dup2, fstat, ftruncate, lseek, pread, pwrite, read, write
 from os import open as open_for_real
 from typing import Any, NamedTuple
 
+from upwell._core import procfs
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import excused, recall, record, site_of, unrecorded, with_excused_methods
 from upwell._native import (
@@ -1411,8 +1412,8 @@ def likeness(descriptor: int) -> tuple[int, bytes]:
 
 
 def _is_mapped(inode: int) -> bool:
-    with unrecorded(), io.FileIO("/proc/self/maps") as regions:
-        text = regions.readall()
+    with unrecorded():
+        text = procfs.read("maps")
     outside.touch(len(text))
     return b" %d " % inode in text
 

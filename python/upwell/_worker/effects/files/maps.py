@@ -24,6 +24,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from upwell._core import procfs
 from upwell._core.process import attached, process, thread
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded, with_excused_methods
 from upwell._native import ChildMaps, Nondeterminism, ProtectedMaps, Recorder, Session, TaskContext, memory_file
@@ -269,7 +270,7 @@ def end_protection() -> None:
 
 def _is_any_open() -> bool:
     with unrecorded():
-        return any(os.path.realpath(f"/proc/self/fd/{number}") in paths for number in os.listdir("/proc/self/fd"))
+        return not procfs.open_paths().isdisjoint(paths)
 
 
 def begin_call() -> None:

@@ -17,6 +17,7 @@ from os import open as open_for_real
 from types import FrameType
 from typing import Any, NamedTuple
 
+from upwell._core import procfs
 from upwell._core.recording import excused, replayed, site_of, unrecorded
 from upwell._native import Nondeterminism, Recorder, Shim, birth_ns
 from upwell._worker.effects.files import (
@@ -424,7 +425,7 @@ def _private_copy(path: str, flags: int) -> int:
     """What a work item adds to a file that it also reads rests on the lost file, and so belongs in no other."""
     descriptor = handles.placeholder()
     with contextlib.suppress(FileNotFoundError):
-        shutil.copyfile(path, f"/proc/self/fd/{descriptor}")
+        shutil.copyfile(path, procfs.link_to(descriptor))
     fcntl.fcntl(descriptor, fcntl.F_SETFL, flags & os.O_APPEND)
     return descriptor
 

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from os import getpid, kill
 from typing import Any
 
+from upwell._core import procfs
 from upwell._core.process import process, thread
 from upwell._core.recording import site_of, unrecorded
 from upwell._native import Recorder, scratch_folder
@@ -83,10 +84,8 @@ def _leave_note(name: str) -> None:
 
 def _identity(pid: int) -> str | None:
     """Its PID, and all that tells it from any other process that has had that."""
-    with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb") as status:
-        started = int(status.read().rpartition(b")")[2].split()[19])
-        with open("/proc/sys/kernel/random/boot_id") as boot:
-            return f"{pid} {started} {os.readlink(f'/proc/{pid}/ns/pid')} {boot.read()}"
+    with contextlib.suppress(OSError):
+        return f"{pid} {procfs.Stat.of(pid).started_ticks} {os.readlink(f'/proc/{pid}/ns/pid')} {procfs.boot_id()}"
     return None
 
 

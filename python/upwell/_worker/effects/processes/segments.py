@@ -16,7 +16,7 @@ import time
 from collections.abc import Iterable
 from typing import Any
 
-from upwell._core import attached_segments
+from upwell._core import attached_segments, procfs
 from upwell._core.process import process, thread
 from upwell._core.recording import unrecorded
 from upwell._native import ProtectedMaps, memory_file
@@ -201,11 +201,11 @@ def tracker() -> tuple[int, bytes] | None:
 
 def _beginning_of(pid: int) -> bytes | None:
     try:
-        with unrecorded(), open(f"/proc/{pid}/stat", "rb") as file:
-            state, *fields = file.read().rpartition(b")")[2].split()
+        with unrecorded():
+            stat = procfs.Stat.of(pid)
     except (OSError, ValueError):
         return None
-    return None if state == b"Z" else fields[18]
+    return None if stat.state == b"Z" else b"%d" % stat.started_ticks
 
 
 @functools.cache

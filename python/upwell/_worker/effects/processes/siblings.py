@@ -8,8 +8,6 @@ from __future__ import annotations
 import _socket
 import contextlib
 import functools
-import io
-import os
 import re
 import stat
 import sys
@@ -17,6 +15,7 @@ from collections.abc import Callable
 from os import fstat, readlink
 from typing import Any
 
+from upwell._core import procfs
 from upwell._core.recording import unrecorded
 from upwell._native import Nondeterminism
 from upwell._worker.effects.files import handles, questions, raw_files
@@ -54,12 +53,12 @@ def begin() -> None:
     _regions.clear()
     pipes = set()
     with unrecorded():
-        for descriptor in map(int, os.listdir("/proc/self/fd")):
+        for descriptor in procfs.descriptors():
             with contextlib.suppress(OSError):
                 _descriptors[descriptor] = (status := fstat(descriptor)).st_dev, status.st_ino
                 if stat.S_ISFIFO(status.st_mode) or stat.S_ISSOCK(status.st_mode):
                     pipes.add(status.st_ino)
-        _regions.update(region.groups()[:2] for region in _SHARED_REGION.finditer(_read("maps")))
+        _regions.update(region.groups()[:2] for region in _SHARED_REGION.finditer(procfs.read("maps")))
     Nondeterminism.watch_pipes(list(pipes))
     _has_heard = False
 
@@ -118,7 +117,7 @@ def _note_read(source: Any) -> None:
         status = fstat(descriptor := source if isinstance(source, int) else source.fileno())
         identity, is_pipe = (status.st_dev, status.st_ino), stat.S_ISFIFO(status.st_mode)
         is_copy = (is_pipe or stat.S_ISSOCK(status.st_mode)) and identity in _descriptors.values()
-        is_named = is_pipe and not readlink(f"/proc/self/fd/{descriptor}").startswith("pipe:")
+        is_named = is_pipe and not readlink(procfs.link_to(descriptor)).startswith("pipe:")
         if _descriptors.get(descriptor) == identity or is_copy or is_named:
             _hear()
 
@@ -153,16 +152,11 @@ def _acquire(real: Callable[..., bool], block: bool = True, timeout: float | Non
 
 def _has_used_memory() -> bool:
     """A child begins with none of those pages in place. A file's may be evicted again, so any such map counts."""
-    regions = list(_SHARED_REGION.finditer(_read("maps")))
+    regions = list(_SHARED_REGION.finditer(procfs.read("maps")))
     if {region.groups()[:2] for region in regions} != _regions:
         return True
     if not all(region[3].startswith((b"/dev/shm/", b"/dev/zero", b"/memfd:")) for region in regions):
         return True
-    table = _read("smaps") if regions else b""
+    table = procfs.read("smaps") if regions else b""
     entries = (table[region.end() : table.index(b"VmFlags", region.end())] for region in _SHARED_REGION.finditer(table))
     return any(int(size_kb) for entry in entries for size_kb in _PAGES_IN_USE.findall(entry))
-
-
-def _read(name: str) -> bytes:
-    with io.FileIO(f"/proc/self/{name}") as table:
-        return table.readall()
