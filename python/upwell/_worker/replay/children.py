@@ -7,9 +7,8 @@ import os
 import weakref
 from typing import Any
 
-from upwell._core import procfs
 from upwell._core.recording import unrecorded
-from upwell._native import Recorder, read_without_yielding
+from upwell._native import Recorder
 from upwell._worker.replay.spawning import here
 
 helpers: weakref.WeakSet[Any] = weakref.WeakSet()
@@ -24,15 +23,6 @@ def has_children() -> bool:
     with contextlib.suppress(ChildProcessError):
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         return True
-    return False
-
-
-@unrecorded()
-def has_any_mapped(inode: int) -> bool:
-    for child in procfs.children():
-        with contextlib.suppress(OSError):  # It has ended.
-            if b" %d " % inode in read_without_yielding(f"/proc/{child}/maps"):
-                return True
     return False
 
 
