@@ -111,5 +111,5 @@ froze half way through 40 s. [250 machines were run later](full-size-runs.md).
 The longest stall misses the target of 10 s, and is worse than the 9.7 s above, when every actor took a checkpoint each 2.5 s. Checkpoints have since been made
 [somewhat more frequent](pacing-checkpoints.md), which was not measured here.
 
-[benchmarks/narrow](../benchmarks/narrow/README.md) does the like on one machine. With eight machines of two nodes at 30 Mbit/s, behind 1.5 s of queue, five runs ended right, two of them through a death.
+[`benchmarks.narrow`](../benchmarks/envelope/README.md#narrow-links) does the like on one machine. With eight machines of two nodes at 30 Mbit/s, behind 1.5 s of queue, five runs ended right, two of them through a death.
 None had a false death or an eviction, and in the four where that was counted at most 0.01% of the bytes were sent twice.

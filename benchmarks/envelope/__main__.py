@@ -1,4 +1,4 @@
-"""What a sick machine, a shortage or a backlog costs everybody else. See README.md."""
+"""What a sick machine, a narrow link, a shortage or a backlog costs everybody else. See README.md."""
 
 import argparse
 import contextlib
@@ -15,6 +15,7 @@ from pathlib import Path
 from benchmarks.envelope.rig import Rig
 from benchmarks.envelope.rows import all_rows
 from chaos.testbed import sandbox
+from chaos.testbed.network import Network
 
 
 def parse() -> argparse.Namespace:
@@ -50,7 +51,7 @@ def run_here(word: str, args: argparse.Namespace) -> bool:
     measure, usual_size = all_rows()[name]
     signal.signal(signal.SIGALRM, give_up)
     with contextlib.ExitStack() as cleanup:
-        rig = Rig(args.folder, cleanup, args.found.split())
+        rig = Rig(args.folder, cleanup, Network(), *args.found.split())
         signal.alarm(args.limit_s)
         try:
             measure(rig, int(size or usual_size))
@@ -69,7 +70,7 @@ def main() -> None:
     args = parse()
     if args.list:
         for name, (measure, usual_size) in all_rows().items():
-            print(f"{f'{name}:{usual_size}':24} {measure.__doc__}")
+            print(f"{f'{name}:{usual_size}':30} {measure.__doc__}")
     elif args.folder:
         os._exit(not run_here(args.rows[0], args))  # Leaving in order would wait for a cluster that may be gone.
     else:

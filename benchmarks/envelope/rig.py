@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import psutil
@@ -16,7 +17,7 @@ import psutil
 import upwell
 from chaos.testbed import cgroups
 from chaos.testbed.cluster import PORT, UPWELL, send
-from chaos.testbed.network import SUBNET, Network
+from chaos.testbed.network import SUBNET, Host, Network
 
 MB, GB = 1 << 20, 1 << 30
 
@@ -38,14 +39,21 @@ def milliseconds(seconds: Sequence[float]) -> str:
     return "/".join(f"{1000 * each:.1f}" for each in np.percentile(seconds, [50, 99, 100]))
 
 
-class Machine:
-    """Machine 1 is the row's own, and so shares memory with it. No fault of the network can strike that one."""
+def family(pid: int) -> list[psutil.Process]:
+    """A node, and then its workers."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return [node := psutil.Process(pid), *node.children(recursive=True)]
+    return []
 
-    def __init__(self, rig: "Rig", number: int, cores: list[int]) -> None:
-        self.number, self.id, self.cores, self._rig = number, f"{number:08x}", cores, rig
-        self.host = rig.network.add_host(f"m{number}") if number > 1 else None
-        self.address = f"{self.host.ip if self.host else f'{SUBNET}.254'}:{PORT}"
-        self.folder = rig.folder / f"node{number}"
+
+class Machine:
+    """One with no `host` is the row's own, and so shares memory with it. No fault of the network can strike that."""
+
+    def __init__(self, rig: "Rig", number: int, cores: list[int], host: Host | None) -> None:
+        self.number, self.id, self.cores, self.host, self._rig = number, f"{number:08x}", cores, host, rig
+        self.address = f"{host.ip if host else f'{SUBNET}.254'}:{PORT}"
+        self.folder, self.log = rig.folder / f"node{number}", rig.folder / f"node{number}.log"
+        self.cpus, self.flags = len(cores), list[str]()
         self._cgroups: list[Path] = []
 
     def own_cgroup(self, controller: str) -> Path:
@@ -63,15 +71,14 @@ class Machine:
 
     def start(self, *flags: object) -> None:
         place = ["--id", self.id, "--machine", f"m{self.number}", "--dir", self.folder, "--listen", self.address]
-        size = ["--cpus", len(self.cores), "--resources", json.dumps({f"m{self.number}": 1000})]
-        command = [*UPWELL, "node", "--key-file", os.environ["UPWELL_KEY_FILE"], *place, *size, *flags]
-        with (self._rig.folder / f"node{self.number}.log").open("ab") as log:
+        size = ["--cpus", self.cpus, "--resources", json.dumps({f"m{self.number}": 1000})]
+        command = [*UPWELL, "node", "--key-file", os.environ["UPWELL_KEY_FILE"], *place, *size, *self.flags, *flags]
+        with self.log.open("ab") as log:
             self.process = self.spawn(cgroups.inside(self._cgroups, command), stdout=log, stderr=log)
 
     def signal(self, which: signal.Signals) -> None:
         """To the node and its workers, as the loss or the pause of a machine would."""
-        node = psutil.Process(self.process.pid)
-        send([node, *node.children(recursive=True)], which)
+        send(family(self.process.pid), which)
 
     def kill(self) -> None:
         self.signal(signal.SIGKILL)
@@ -79,33 +86,41 @@ class Machine:
 
 
 class Rig:
-    def __init__(self, folder: Path, cleanup: contextlib.ExitStack, founders_flags: list[str]) -> None:
-        self.folder, self.cleanup, self._founders_flags = folder, cleanup, founders_flags
-        self.network = Network()
+    def __init__(self, folder: Path, cleanup: contextlib.ExitStack, network: Network, *founders_flags: str) -> None:
+        self.folder, self.cleanup, self.network, self._founders_flags = folder, cleanup, network, founders_flags
         self.living: list[Machine] = []
         self.figures: dict[str, object] = {}
         self.misses: list[str] = []
         (key := folder / "cluster.key").touch(0o600)
         key.write_text(os.urandom(32).hex())
-        os.environ.update(UPWELL_HOME=str(folder), UPWELL_KEY_FILE=str(key))
+        cleanup.enter_context(mock.patch.dict(os.environ, UPWELL_HOME=str(folder), UPWELL_KEY_FILE=str(key)))
 
     def machines(self, count: int) -> list[Machine]:
-        """They have up to four cores each, and are not started."""
+        """They have up to four cores each, and are not started. The first is the row's own."""
         cores = sorted(os.sched_getaffinity(0))
         each = min(4, len(cores) // count)
-        return [Machine(self, index + 1, cores[index * each :][:each]) for index in range(count)]
+        hosts = [None, *(self.network.add_host(f"m{number}") for number in range(2, count + 1))]
+        return [Machine(self, index + 1, cores[index * each :][:each], host) for index, host in enumerate(hosts)]
 
     def start(self, machines: list[Machine], store_bytes: int | None = 2 * GB) -> list[Machine]:
-        """Starts their nodes, and connects this process once every shard has its copies."""
+        """Forms their cluster, and connects this process to it."""
+        self.form(machines, store_bytes)
+        upwell.init(address=machines[0].address, namespace="envelope")
+        return machines
+
+    def form(self, machines: list[Machine], store_bytes: int | None) -> None:
+        """Starts their nodes, and waits until every shard is at home and has its copies."""
         store = ["--store-bytes", store_bytes] if store_bytes else []
         machines[0].start(*store, *self._founders_flags)
         for machine in machines[1:]:
             machine.start(*store, "--join", machines[0].address)
         self.living += machines
-        backups = min(2, len(machines) - 1)
-        until(lambda: sum(len(shard["backups"]) >= backups for shard in self.status()["shards"]) == len(machines), 60)
-        upwell.init(address=machines[0].address, namespace="envelope")
-        return machines
+
+        def is_whole(shard: dict[str, Any]) -> bool:
+            has_copies = len(shard["backups"]) >= min(2, len(machines) - 1) and not shard["learners"]
+            return has_copies and shard["primary"] == shard["home"]
+
+        until(lambda: sum(map(is_whole, self.status()["shards"])) == len(machines), 60)
 
     def status(self) -> dict[str, Any]:
         address = ",".join(machine.address for machine in self.living)

@@ -1,1 +1,0 @@
-"""Real nodes on a network that can fill."""
