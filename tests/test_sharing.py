@@ -281,7 +281,7 @@ def test_nor_does_a_short_one_of_a_get_or_a_wait_in_any_thread_though_a_node_die
 
 
 HOLDING = """
-    import os, sys, time, ray
+    import os, subprocess, sys, time, ray
     from ray.util.placement_group import placement_group
 
     name, kind, count = sys.argv[1], sys.argv[2], int(sys.argv[3])
@@ -292,7 +292,7 @@ HOLDING = """
             with open(f"{name}-{index}", "a") as file:
                 print(number, file=file)
             number += 1
-            time.sleep(0.1)
+            subprocess.run(["sleep", "0.2"], check=True)  # A replay would sit through `time.sleep` again.
         return number
 
     @ray.remote(num_cpus=1, recovery="restart")
@@ -335,10 +335,11 @@ def test_endless_tasks_are_parked_for_an_urgent_job_and_lose_nothing_though_a_no
     lab.finish("patient")
 
 
+@pytest.mark.timeout(240)
 @pytest.mark.parametrize("kind", ["tasks", "no retries", "no history"])
 def test_two_jobs_are_parted_though_they_hold_their_cores_by_endless_tasks_or_keep_no_history(lab, kind):
-    for name, count in ("elder", 1), ("younger", 2):  # With no savepoint, a replay would sleep for a minute.
-        submit_holder(lab, name, kind, count, "--env", "UPWELL_SNAPSHOT_INTERVAL_S=2")
+    for name, count in ("elder", 1), ("younger", 2):  # A task lends its core for a moment at each savepoint.
+        submit_holder(lab, name, kind, count, "--env", "UPWELL_SNAPSHOT_INTERVAL_S=1000")
     write_files(lab.folder, {"elder-more": "", "younger-more": ""})
     until(lambda: lab.states()["younger"] == "parked")
     until(lambda: "served" in lab.cluster.command("logs", "elder"))
