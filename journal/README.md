@@ -506,6 +506,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [S23](bugs/S23-lone-node-waits-for-strangers.md): a cluster of one waited for ever for the nodes of another.
 - [S24](bugs/S24-moved-folders-come-back.md): the old folders of most voters, on machines that stayed up, go on without the rest.
 - [S60](bugs/S60-two-voters-to-forget.md): with two voters gone, the commands that `upwell status` gave did not bring the cluster back.
+- [B6102](bugs/B6102-readmitted-node-stays-emptied.md): a node that was admitted again still passed for an empty disk.
 - [S420](bugs/S420-backup-and-empty-disk.md): an old backup and an empty disk outvoted the good machine.
 - [S1202](bugs/S1202-first-to-die-is-forgotten.md): a shard was given up although one of its copies came back whole.
 - [S1609](bugs/S1609-majority-waits-for-a-voter.md): after every node was killed, a majority waits for the last voter. **Still open, in whole or in part.**

@@ -209,14 +209,16 @@ impl ClusterState {
     fn advanced(&mut self, new_raft_group: bool, is_written: bool, outbox: &mut Outbox) {
         self.accepted = None;
         self.next_pull = Time::default();
+        let was_emptied = self.was_emptied;
         if let Some(state) = &self.state {
             outbox.stamp_with(state);
             self.was_emptied &= !topology::is_living(&state.view, self.me);
         }
         self.promised.take_if(|_| new_raft_group);
         // A voter that a majority did without may yet have the only good disk.
-        if new_raft_group || (!is_written && self.state.as_ref().is_some_and(|it| it.raft_group.includes(self.me.node)))
-        {
+        let is_missing = !is_written && self.state.as_ref().is_some_and(|it| it.raft_group.includes(self.me.node));
+        // One that is admitted again may be given a voter slot, and be killed before it hears of that.
+        if new_raft_group || is_missing || was_emptied != self.was_emptied {
             self.write(outbox);
         }
     }

@@ -1,5 +1,6 @@
 //! Backups and empty disks that could bring back a Raft group that has ended.
 
+use upwell_coordinator::DiskRecord;
 use upwell_protocol::{Awaited, Duration, Files, NodeId, coordination::Body};
 
 use crate::harness::{CLUSTER_CONFIG, Cluster, address, ms};
@@ -124,6 +125,18 @@ fn a_newcomer_that_loses_power_before_it_hears_of_its_voter_slot_is_not_taken_fo
     cluster.cuts.clear();
     (0..2).for_each(|index| boot(&mut cluster, index));
     cluster.settle();
+}
+
+#[test]
+fn an_emptied_node_with_no_voter_slot_is_not_taken_for_an_empty_disk_once_it_is_admitted_again() {
+    let mut cluster = Cluster::of(7, 25);
+    let index = (0..7).find(|index| !cluster.view().voters.contains(&NodeId(*index as u32))).unwrap();
+    cluster.power_off(index);
+    cluster.nodes[index].disk.clear();
+    boot(&mut cluster, index);
+    cluster.settle();
+    cluster.run_for(ms(1000));
+    assert!(!DiskRecord::read(&cluster.nodes[index].disk).unwrap().caveats.was_emptied);
 }
 
 /// Two backups have gone on, and a new node has joined them, before the good machine boots.
