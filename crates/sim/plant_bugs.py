@@ -185,7 +185,7 @@ BUGS = {
     ),
     "forget-open-reads-on-reconnecting": ("session/src/requests.rs", "self.questions.insert(number, question);", ""),
     "leave-the-first-error-unrecorded": ("session/src/read.rs", "Ok(Some(all)) if !must_record(&all)", "Ok(Some(all))"),
-    "finish-before-the-turns": ("session/src/session.rs", "if !self.work.turns.is_empty() {", "if false {"),
+    "finish-before-the-turns": ("session/src/session.rs", "if self.has_unsent_turns() {", "if false {"),
     "drop-the-rest-of-a-bundle": ("session/src/worker.rs", "self.queue(Some(current), Op::Decline);", ""),
 }
 # These can show only with `memory` durability, so they are looked for with `--memory`.
@@ -248,7 +248,7 @@ GATE_BUGS = {
     "say-nothing-of-what-is-unsaved": ("node/src/shard/log/shard_log.rs", "cx.reply(worker, Reply::Unsaved);", ""),
     "forget-an-unawaited-submission": ("session/src/submission.rs", "self.note_ahead_to(number);", ""),
     "tell-an-exposed-worker-at-once": ("session/src/lead.rs", "self.lead.withholds_until = self.lead.ahead;", ""),
-    "submit-ahead-of-a-cut": ("session/src/lead.rs", " && !self.is_gated()", ""),
+    "submit-ahead-of-a-cut": ("session/src/lead.rs", "self.may_lead() && !self.is_gated()", "self.may_lead()"),
     "take-an-older-engine-for-this-one": (
         "node/src/shard/sessions/requests/checkpoints.rs",
         "self.executor.workers.set_older_engine(id.session, true);",
