@@ -23,7 +23,8 @@ import numpy
 
 import upwell
 from upwell import _native
-from upwell._worker.checkpoint.image.headers import STORE_MAPPINGS, gauges
+from upwell._core import procfs
+from upwell._worker.checkpoint.image.headers import exclusions
 
 WARM_CUTS, CUTS = 200, 600
 FIGURES = "size", "compared_pages", "changed_pages", "pause_s", "stopping_s", "survey_s", "pages_s"
@@ -122,9 +123,8 @@ class Measured:
         # No cut holds the figures, since their mapping is named as the store's are.
         os.ftruncate(rows := _native.memory_file("upwell-figures"), struct.calcsize(ROW) * cuts)
         self._rows = mmap.mmap(rows, 0)
-        engines = [int(number) for number in os.listdir("/proc/self/fd")]
-        engines = [number for number in engines if os.path.lexists(f"/proc/self/fd/{number}")]
-        self._options: dict[str, Any] = {"leave_fds": engines, "leave_mappings": STORE_MAPPINGS}
+        self._engines = [number for number in procfs.descriptors() if os.path.lexists(procfs.link_to(number))]
+        self._options: dict[str, Any] = {}
         self._step, self._cutter = SUBJECTS[subject](), _native.Cutter(compares_all=compares_all)
 
     def begin(self) -> None:
@@ -135,7 +135,7 @@ class Measured:
         self._cutter.begin([index])
 
     def _find_options(self) -> dict[str, Any]:
-        self._options["leave_fds"] += gauges()
+        self._options = exclusions(self._engines)
         return self._options
 
     def step(self, number: int) -> object:
