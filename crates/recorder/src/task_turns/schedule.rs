@@ -1,6 +1,7 @@
 //! Whose turn it is, and who comes next: by the log in a replay, and otherwise whoever has waited longest and can go on.
 
 use std::collections::VecDeque;
+use std::fs;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,8 @@ const FAIRNESS: Duration = Duration::from_millis(1);
 /// Longer turns than that may keep others waiting for as long as cuts would have, which is about this for each call.
 const CREDIT_FOR_A_CALL: Duration = Duration::from_millis(5);
 const MAX_CREDIT: Duration = Duration::from_millis(200);
+/// On a crowded machine a turn counts for less, but for no smaller a part of its length than this.
+const MAX_SLOWDOWN: f64 = 16.0;
 /// The session may keep the holder of the turn for this long.
 const MAX_EXCUSE: Duration = Duration::from_secs(2);
 /// Nothing tells a replay that is slow from one that has gone another way, and will never come to its next turn.
@@ -172,6 +175,7 @@ impl Schedule {
         }
         let held = self.taken_at.elapsed();
         if held > FAIRNESS && !self.is_replayed && self.is_wanted(py) {
+            let held = without_waits_for_cores(held);
             self.has_failed |= held > self.credit;
             self.credit = self.credit.saturating_sub(held);
         }
@@ -189,7 +193,8 @@ impl Schedule {
         } else if self.next_in_log().is_some() {
             held > MAX_REPLAYED_TURN && self.due.is_some_and(|due| self.holder.is_some() || !self.has_waiter(due))
         } else {
-            self.holder.is_some() && held > self.grace() && self.is_wanted(py)
+            let limit = self.credit.max(self.grace());
+            self.holder.is_some() && held > limit && self.is_wanted(py) && without_waits_for_cores(held) > limit
         }
     }
 
@@ -245,4 +250,12 @@ impl Schedule {
         (self.is_frozen, self.taken_at) = (false, Instant::now());
         self.dispatch(py, None);
     }
+}
+
+/// About how long it would have taken on an idle machine, by how much the calling thread has run and queued in its life.
+fn without_waits_for_cores(time: Duration) -> Duration {
+    let statistics = upwell_interpose::exempt(|| fs::read_to_string("/proc/thread-self/schedstat")).unwrap_or_default();
+    let mut times_ns = statistics.split(' ').filter_map(|it| it.parse::<f64>().ok());
+    let slowdown = times_ns.next().zip(times_ns.next()).map_or(1.0, |(ran, queued)| 1.0 + queued / ran.max(1.0));
+    time.div_f64(slowdown.min(MAX_SLOWDOWN))
 }
