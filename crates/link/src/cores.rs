@@ -4,6 +4,8 @@
 use std::cell::Cell;
 use std::fs::File;
 use std::os::fd::AsFd;
+use std::ptr;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::process::Pid;
@@ -20,9 +22,21 @@ thread_local! {
     static READS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
 }
 
-/// How many bytes the calling thread has read here, and in how many reads. The kernel counts them with all its others.
+/// It leads to the `READS` of a thread that has asked for them. To use that variable itself may allocate, and the write
+/// lease is read by threads that are inside `malloc`.
+static READS_KEY: OnceLock<Option<libc::pthread_key_t>> = OnceLock::new();
+
+/// How many bytes the calling thread has read here since it first asked, and in how many reads. The kernel counts them
+/// with all its others.
 pub fn own_reads() -> (u64, u64) {
-    READS.get()
+    let mut new_key = 0;
+    // SAFETY: the key has no destructor.
+    let create = || (unsafe { libc::pthread_key_create(&mut new_key, None) } == 0).then_some(new_key);
+    READS.with(|reads| {
+        // SAFETY: the key has been created.
+        READS_KEY.get_or_init(create).map(|key| unsafe { libc::pthread_setspecific(key, ptr::from_ref(reads).cast()) });
+        reads.get()
+    })
 }
 
 fn open_for_life(path: &str) -> Option<File> {
@@ -36,8 +50,10 @@ fn read(file: &File, line: &mut [u8]) -> Option<usize> {
 
 /// It counts among the thread's [`own_reads`], or it would pass for a native library's.
 pub(crate) fn read_at(file: impl AsFd, line: &mut [u8], offset: u64) -> Option<usize> {
-    let (length, (bytes, reads)) = (rustix::io::pread(file, line, offset).ok()?, READS.get());
-    READS.set((bytes + length as u64, reads + 1));
+    let (length, key) = (rustix::io::pread(file, line, offset).ok()?, READS_KEY.get().copied().flatten());
+    // SAFETY: the value is null, or else this thread's `READS`, which lasts as long as the thread does.
+    let counts = key.and_then(|key| unsafe { libc::pthread_getspecific(key).cast::<Cell<(u64, u64)>>().as_ref() });
+    counts.inspect(|it| it.update(|(bytes, reads)| (bytes + length as u64, reads + 1)));
     Some(length)
 }
 
