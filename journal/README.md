@@ -194,6 +194,7 @@ Each heading names a folder of `tests/bugs`. A bug with programs in several stan
 - [R2300](bugs/R2300-raced-replay-changed-files.md): a replay with threads silently made other files than its first run.
 - [L2206](bugs/L2206-look-at-frames-deadlocks.md): a threaded actor hangs as the engine looks at its threads.
 - [Early](bugs/early.md#an-async-actor-began-calls-out-of-order-just-after-a-replay): an async actor began calls out of order just after a replay.
+- [B6401](bugs/B6401-lease-allocates-inside-malloc.md): a library's thread hung for good inside `malloc`, as JAX compiled.
 
 ### debugging: `upwell replay` and `upwell drill`
 

@@ -28,6 +28,6 @@ It ran on a machine with a load of 60 to 300, and was never whole.
 | `3a17f7d8` | 3,256 of 4,380 | 20. One was the queue's interface, which is mended. Most others came in minutes when the disk was nearly full or the load over 200, and passed later. The rest are below |
 
 - `power_cut_under_a_shared_trace` once ended with a wrong file of equal lines, and was right in 12 more runs, and in 7 of `2819dc96`. That fits [F2851](bugs/F2851-equal-line-in-the-write.md), but whether a line was missing or doubled was not printed. It is now, and [two other flaws](bugs/B5950-records-are-cut-as-they-are-put-back.md) that fit have been fixed.
-- `jax_evolution` made too little progress in four runs of four on the crowded machine, and in one of one at `2819dc96`. It was not traced.
-- `child_stores_to_a_map_with_no_twin`, an open bug's program, raised as expected but had added twice and not once. So did `2819dc96`.
+- `jax_evolution` made too little progress in four runs of four on the crowded machine, and in one of one at `2819dc96`. A program like it had [a deadlock](bugs/B6401-lease-allocates-inside-malloc.md).
+- `child_stores_to_a_map_with_no_twin`, an open bug's program, raised as expected but had added twice and not once. So did `2819dc96`. That was [B6400](bugs/B6400-parked-child-runs-during-a-cut.md).
 - `every_child_stores_once` timed out in two runs of three.

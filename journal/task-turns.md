@@ -60,3 +60,11 @@ With the log of turns ignored, none of the three ended within 200 s. The simulat
 
 `by_pool` sometimes never saw its cuts end, which was first put down to load. On a quiet machine three of six runs hung, with a thread that spun in `acquire` and held the interpreter.
 By reading, another had won the `RLock` in a real wait just before the turns began, and needed the interpreter to say so. The lock looked free, so the spinner was given turn after turn. A thread whose turn ends in a refusal now lets go of the interpreter once.
+
+## Turns that ended for want of a core
+
+After that mend `by_pool` still took over 75 s beside a heavy load. A trace showed no hang. The turns ended within three calls of each beginning, and the gap before the next doubled to 512 calls with cuts.
+A turn was charged its whole length, though its thread had mostly waited for a core. It is now divided by how much the thread has queued in its life, by 16 at most, so that a turn which spins still ends.
+
+On four cores beside six busy loops and other load, one run each: before, the turns ended four times in 118 s, of which the test asks for one or two. Afterwards they ended where it asks, and once because the threads had not come to rest within 0.3 s.
+That run still met the test's limit of 120 s, since its restores took up to 19 s each. Without those loops it takes 14 s.

@@ -31,7 +31,8 @@ def churn(library):
 
 
 def main():
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library := f"{DIR}/churn.so", "-"], input=SOURCE.encode())
+    library = f"{new_scratch()}/churn.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SOURCE.encode(), check=True)
     start()
     done, _ = ray.wait([churn.remote(library)], timeout=30)
     return differs(get(done), [0])
