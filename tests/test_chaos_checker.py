@@ -58,6 +58,10 @@ class Run:
         self.op({"f": "ordinary", "count": 2}, told=["a", "b"], kept=["b", "a"])
         self.op({"f": "fickle", "count": 1}, told=["a"], kept=["a"])
         self.op({"f": "trial"}, told=["1"], kept=["0", "1"])
+        ticks = [f"tick {author} {step} 0.5" for step in range(2) for author in ("task", "call", "script")]
+        counted = {"task": 2, "call": 2, "script": 2}
+        self.op({"f": "job", "steps": 2}, state="ended", appended=ticks, printed=ticks[::-1], counted=counted)
+        self.job = self.ops[-1][1]
 
     def sight(self, value, by, **more):
         self.shown.append({"is": "saw", "name": "child", "value": value, "by": by, **more})
@@ -180,6 +184,10 @@ DOCTORED = {
     "a call with no retries ran twice, or was answered unrun": lambda run: run.op({"f": "trial"}, told="1", kept="11"),
     "a warning about code that should recover exactly": lambda run: run.warnings.update({"diverged:feed": ""}),
     "a rollout differed in silence": lambda run: run.change_action(1),
+    "a job did not reach its end": lambda run: run.job.update(state="failed"),
+    "a mended job skipped or repeated a step": lambda run: run.job["appended"].append("tick script 1 0.5"),
+    "a job's output is not what it did": lambda run: run.job["printed"].append("tick call 1 0.25"),
+    "a metric did not count each step once": lambda run: run.job["counted"].update(call=3),
     "never answered": lambda run: run.submit("hangs", "put", outcome=None),
     "a driver did not carry on": lambda run: run.submit("doubt", "put", outcome="unknown"),
     "no recovery after the faults had stopped": lambda run: run.faults.append({"is": "stuck"}),

@@ -2,10 +2,10 @@
 
 from pathlib import Path
 
-from chaos.checker import actors, extras, groups, progress, replays, sightings, values
+from chaos.checker import actors, extras, groups, jobs, progress, replays, sightings, values
 from chaos.checker.history import History, Violation
 
 
 def check(history: History, folder: Path) -> list[Violation]:
-    judges = values, actors, extras, groups, replays, sightings, progress
+    judges = values, actors, extras, groups, jobs, replays, sightings, progress
     return [*(found for judge in judges for found in judge.check(history)), *progress.check_logs(folder)]

@@ -7,7 +7,7 @@ from chaos.checker import check
 from chaos.checker.history import History
 
 SHOWN_PER_RULE = 3
-SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name", "outrun", "restart"}
+SCENARIOS = {"stream", "cancel-tasks", "cancel-calls", "end-a-sprint", "reuse-a-name", "outrun", "restart", "job"}
 
 
 def judge(folder: Path) -> bool:

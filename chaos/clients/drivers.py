@@ -35,7 +35,7 @@ def make_load(address: str, folder: Path, name: str, load: Load, patience_s: flo
     deadline = time.monotonic() + load.seconds
 
     def lane(number: int) -> None:
-        workload = Workload(Recorder(writer), f"{name}.{number}", load.seed)
+        workload = Workload(Recorder(writer), address, f"{name}.{number}", load.seed)
         while not stop.is_set():
             workload.step()
 

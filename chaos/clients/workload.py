@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import upwell
-from chaos.clients import extras, imaged, ordinary, programs, races, shortcuts
+from chaos.clients import extras, imaged, jobs, ordinary, programs, races, shortcuts, unwaiting
 from chaos.clients.maker import Maker
 from chaos.clients.programs import Board, Ledger, Relay
 from chaos.clients.recorder import Named, Recorder
@@ -38,6 +38,8 @@ SWARMS = {(400, 0): 4, (7_000, 1.5): 1}
 # A busy actor has this many calls open. It is restarted after each span, of which the first outlasts a checkpoint.
 BUSY_CALLS, BUSY_S = 4, (3.5, 0.5)
 ORDINARY_ITEMS, ORDINARY_PAUSES_S = (8, 40), [0, 0, 0, 0.1, 3]
+UNWAITING_ITEMS = (200, 400, 600)
+JOB_STEPS = (10, 40)
 
 
 def open_shared_ledger(recorder: Recorder, name: str):
@@ -55,8 +57,8 @@ def _actor_id(handle) -> dict:
 
 
 class Workload:
-    def __init__(self, recorder: Recorder, prefix: str, seed: int) -> None:
-        self.recorder = recorder
+    def __init__(self, recorder: Recorder, address: str, prefix: str, seed: int) -> None:
+        self.recorder, self._address = recorder, address
         self.random = random.Random(f"{seed} {prefix}")
         self.make = Maker(recorder, prefix, self.random)
         self._kept: list[tuple[Named, bool]] = []
@@ -93,6 +95,8 @@ class Workload:
             self.moved_files: 0.5,
             self.unreplayable_programs: 0.5,
             self.imaged_program: 0.6,
+            self.unwaiting_program: 1,
+            self.mended_job: 0.3,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
 
@@ -329,6 +333,16 @@ class Workload:
         kind, count = self.random.choice(list(imaged.KINDS)), self.random.randint(*ORDINARY_ITEMS)
         act = functools.partial(imaged.run, kind, count, self._marker())
         self.recorder.do("ordinary", act, dict, program=kind, count=count)
+
+    def unwaiting_program(self) -> None:
+        kind, count = self.random.choice(list(unwaiting.KINDS)), self.random.choice(UNWAITING_ITEMS)
+        act = functools.partial(unwaiting.KINDS[kind], count, self._marker())
+        self.recorder.do("ordinary", act, dict, program=kind, count=count)
+
+    def mended_job(self) -> None:
+        name, steps = self.make.name(), self.random.randint(*JOB_STEPS)
+        job = jobs.Job(self._address, name, self.recorder.writer.folder / f"job-{name}")
+        self.recorder.do("job", lambda: job.run(steps), dict, name=name, steps=steps)
 
     def moved_files(self) -> None:
         count = self.random.randint(*ORDINARY_ITEMS)
