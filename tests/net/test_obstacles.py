@@ -2,7 +2,9 @@
 
 import ctypes
 import functools
+import os
 import re
+import subprocess
 import threading
 import time
 
@@ -140,6 +142,36 @@ def test_one_that_may_diverge_goes_on_with_a_warning(testbed, folder, output, ma
     key = upwell.get(beside_an_obstacle.options(on_divergence="warn").remote(program, folder, ledger))
     assert program.shown(folder, ledger) == [key]
     assert any("without an output snapshot" in it and "more than 1024 threads" in it for it in testbed.warnings())
+
+
+@pytest.fixture
+def gpu():
+    """A path to an empty file that calls itself /dev/nvidia0, from the mount namespace of another process."""
+    script = "mount -t tmpfs none /dev && touch /dev/nvidia0 && echo && read _"
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline()
+        yield f"/proc/{holder.pid}/root/dev/nvidia0"
+
+
+@pytest.mark.parametrize("output", ["call", "folder"])
+def test_beside_a_gpu_it_warns_and_its_replay_fails_before_a_second_version_takes_effect(
+    testbed, folder, gpu, output, matrix_by_value
+):
+    @upwell.remote
+    def beside_a_gpu():
+        with upwell.unrecorded(saves=False):
+            os.open(gpu, os.O_RDONLY)
+        return program.step(folder, ledger, 1)
+
+    (folder / "shown").mkdir()
+    program, ledger = matrix.Program("task", "default", "entropy", output, "after"), matrix.Ledger.remote()
+    result = beside_a_gpu.remote()
+    kill_paused(folder)
+    with pytest.raises(NondeterminismError):
+        upwell.get(result)
+    assert len(program.shown(folder, ledger)) == 1
+    assert any("without an output snapshot" in it and "uses a GPU" in it for it in testbed.warnings())
 
 
 def test_what_was_in_one_tasks_way_does_not_count_against_the_next(idle_testbed, tmp_path, matrix_by_value):

@@ -208,10 +208,12 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
             if not is_twin:
                 sign(tmp_path)
             self.cells = bytearray(random.Random(seed).randbytes(self.size_bytes))
+            ctypes.CDLL(None).srand(5 + seed)
+            self.steps = (step for step in range(10**9))
 
         def step(self):
             self.cells[self.cells[0]] ^= 1
-            return hashlib.sha256(self.cells).digest()
+            return hashlib.sha256(self.cells).digest(), next(self.steps), ctypes.CDLL(None).rand()
 
         def note_base(self, path):
             own = sys.modules["upwell._core.process"].process.actor._stage.snapshots._writing
@@ -234,11 +236,11 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
     assert bases[0] == bases[1] == bases[2] != bases[3] == bases[4]
     upwell.kill(next(iter(replies)))
     testbed.kill_node(node)
-    later = {actor: upwell.get(actor.step.remote()) for actor in list(replies)[1:]}
+    later = {actor: upwell.get([actor.step.remote() for _ in range(5)]) for actor in list(replies)[1:]}
     assert beginnings(tmp_path) == 5
     for actor, reply in later.items():
         twin = replies[actor][0](replies[actor][1], is_twin=True)
-        assert reply == [twin.step(), twin.step()][1]
+        assert reply == [twin.step() for _ in range(6)][1:]
 
 
 def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_their_node(idle_testbed):
