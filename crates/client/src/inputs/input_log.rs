@@ -210,6 +210,11 @@ impl InputLog {
         self.tracks.get(&SAVES).is_some_and(Track::has_past)
     }
 
+    /// The same, and this one has yet to come that far.
+    pub fn has_changes_ahead(&self) -> bool {
+        self.has_save_ahead() && self.has_unread()
+    }
+
     /// The step has read something that is not in the input log.
     fn leave_gap(&mut self) {
         crate::worker::footprint::note_unrecorded();

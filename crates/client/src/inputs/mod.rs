@@ -216,10 +216,11 @@ impl Inputs {
     }
 
     pub(crate) fn has_any_changes_ahead(&mut self) -> bool {
-        self.steps.values_mut().any(|StepInputs { input_log, .. }| {
-            input_log.decode();
-            input_log.has_save_ahead() && input_log.has_unread()
-        })
+        OwnInputLog::has_any_changes_ahead()
+            || self.steps.values_mut().any(|StepInputs { input_log, .. }| {
+                input_log.decode();
+                input_log.has_changes_ahead()
+            })
     }
 
     /// For the step's last words.

@@ -2,8 +2,8 @@
 
 use std::cell::{Cell, RefCell};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -44,13 +44,26 @@ thread_local! {
 #[derive(Clone, Default)]
 pub struct OwnInputLog(Arc<Mutex<StepInputs>>, Bytes);
 
+/// Those among the turns whose earlier attempts went on to change the outside.
+static WITH_CHANGES: Mutex<Vec<Weak<Mutex<StepInputs>>>> = Mutex::new(Vec::new());
+
 impl OwnInputLog {
     /// `past` is all that was taken from earlier attempts' input logs, in order.
     pub fn new(past: &[u8], heading: &[u8]) -> Self {
         let mut inputs = StepInputs::default();
         inputs.input_log.add_past(past);
         inputs.input_log.decode();
-        OwnInputLog(Arc::new(Mutex::new(inputs)), Bytes::copy_from_slice(heading))
+        let has_changes = !heading.is_empty() && inputs.input_log.has_save_ahead();
+        let own = OwnInputLog(Arc::new(Mutex::new(inputs)), Bytes::copy_from_slice(heading));
+        has_changes.then(|| WITH_CHANGES.lock().push(Arc::downgrade(&own.0)));
+        own
+    }
+
+    /// Whether any thread's replay has yet to come to a change that is logged.
+    pub(crate) fn has_any_changes_ahead() -> bool {
+        let mut logs = WITH_CHANGES.lock();
+        logs.retain(|it| it.upgrade().is_some_and(|it| it.lock().input_log.has_changes_ahead()));
+        !logs.is_empty()
     }
 
     pub fn take(&self) -> Vec<u8> {
@@ -274,8 +287,7 @@ impl<'a> Recorder<'a> {
 
     /// Whether an earlier attempt may have gone on from here to change the outside world.
     pub fn has_changes_ahead(self) -> bool {
-        self.with_inputs(|inputs, _| inputs.input_log.has_save_ahead() && inputs.input_log.has_unread())
-            .unwrap_or(false)
+        self.with_inputs(|inputs, _| inputs.input_log.has_changes_ahead()).unwrap_or(false)
     }
 
     /// Whether the thread's step keeps ending its own process, and is to find its marker as that is now.
@@ -459,8 +471,10 @@ impl<'a> Recorder<'a> {
     pub fn save_input_log(self, host: &impl Host, waits: bool, has_marker: bool) -> Result<(), Error> {
         let Some(Session { submitter, .. }) = self.session() else { return Ok(()) };
         let mut state = submitter.exchange.open()?;
-        let (id, number) = if OwnInputLog::is_mounted() {
+        let (id, number) = if let Some(own) = OWN_INPUT_LOG.with_borrow(Clone::clone) {
+            own.0.lock().input_log.note_save();
             // Its input log is among the turns, which go ahead of any request.
+            own.add_to_turns(&mut state);
             (state.session.next_id(), Some(state.speak().send(None, false, Op::Flush, Vec::new())))
         } else {
             let reader = state.session.work().reader(submitter.contexts.get());

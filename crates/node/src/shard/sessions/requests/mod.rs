@@ -214,7 +214,7 @@ impl RequestHandler<'_> {
             Op::HasChanged(when) => self.note_change(asker, when),
             Op::Dying => self.executor.testimony.handle_dying(id.session, reader.task),
             Op::Unsure if reader.task.is_some() => self.doubt_step(cx, asker),
-            Op::Unsure => self.doubt_actor(asker),
+            Op::Unsure => self.doubt_actor(cx, asker),
             Op::ReadAfresh => self.note_read_afresh(asker),
             Op::ExpectFarewell if self.executor.actor_on(id.session).is_none() => {
                 self.interruptions.expect_farewell(id.session)

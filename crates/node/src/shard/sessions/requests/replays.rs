@@ -24,10 +24,11 @@ impl RequestHandler<'_> {
     }
 
     pub(super) fn doubt_step(&mut self, cx: &mut Context, asker: Asker) {
-        let Asker { id, reader, by } = asker;
-        if matches!(by, By::Step { step, .. } if cuts::turn_to_reserve(cx, self.shard_log, step.work_item)) {
-            self.end_process(asker);
-        } else if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
+        let Asker { id, reader, .. } = asker;
+        if self.turns_to_reserve(cx, asker) {
+            return;
+        }
+        if let Some(mut replay) = self.executor.replay(id.session, reader.task) {
             replay.doubt(cx, self.shard_log);
             if replay.must_end() {
                 self.end_process(asker);
@@ -35,8 +36,16 @@ impl RequestHandler<'_> {
         }
     }
 
-    pub(super) fn doubt_actor(&mut self, Asker { id, .. }: Asker) {
-        if let Some(instance) = self.executor.host_on(id.session) {
+    /// For a step, or for an actor's background. If this returns true, the worker is heard no more.
+    fn turns_to_reserve(&mut self, cx: &mut Context, asker: Asker) -> bool {
+        let By::Step { step, .. } = asker.by else { return false };
+        cuts::turn_to_reserve(cx, self.shard_log, step.work_item).then(|| self.end_process(asker)).is_some()
+    }
+
+    pub(super) fn doubt_actor(&mut self, cx: &mut Context, asker: Asker) {
+        if !self.turns_to_reserve(cx, asker)
+            && let Some(instance) = self.executor.host_on(asker.id.session)
+        {
             instance.findings.note_unsure();
         }
     }
@@ -80,6 +89,8 @@ impl RequestHandler<'_> {
             if replay.must_end() {
                 self.end_process(asker);
             }
+        } else {
+            self.turns_to_reserve(cx, asker);
         }
     }
 
