@@ -154,6 +154,7 @@ mod tests {
         let counters = || std::fs::read_to_string("/proc/thread-self/io").unwrap();
         let bytes_in = |counters: &str| counters.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap();
         let mut spinner = Spinner { score: MAX_SCORE, ..Spinner::new(WINDOW) };
+        assert_eq!(crate::cores::own_reads(), (0, 0), "they are counted from the first question");
         let before = counters();
         spinner.until(Instant::now());
         assert_eq!(bytes_in(&counters()) - bytes_in(&before) - before.len() as u64, crate::cores::own_reads().0);
