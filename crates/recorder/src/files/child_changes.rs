@@ -8,6 +8,15 @@ use pyo3::prelude::*;
 
 use super::children::{self, maps};
 
+/// What the listener is told of a change.
+#[derive(Clone, Copy)]
+pub enum News {
+    /// A child waits to make it. For all that is known here, an earlier attempt may have made it or cannot have.
+    Asked { may_be_repeat: bool },
+    /// It has had its cut or can have none, and is about to be made.
+    Admitted,
+}
+
 #[pyclass(frozen, module = "upwell._native")]
 pub struct ChildChanges;
 
@@ -17,8 +26,8 @@ impl ChildChanges {
     fn install(launch: Vec<OsString>, on_asked: Py<PyAny>, on_admitted: Py<PyAny>) {
         children::install(launch, move |news| {
             _ = Python::attach(|py| match news {
-                children::News::Asked { may_be_repeat } => on_asked.call1(py, (may_be_repeat,)).is_ok(),
-                children::News::Admitted => on_admitted.call0(py).is_ok(),
+                News::Asked { may_be_repeat } => on_asked.call1(py, (may_be_repeat,)).is_ok(),
+                News::Admitted => on_admitted.call0(py).is_ok(),
             })
         });
     }

@@ -25,6 +25,7 @@ use std::time::Duration;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use upwell_link::supervisor::{self, Link};
 
+use super::child_changes::News;
 use super::{cutting, displaced, held};
 
 /// As `FIRST_OF_ENGINE` in Python.
@@ -55,15 +56,6 @@ static HAVE_CONNECTED: AtomicBool = AtomicBool::new(false);
 /// There is no cluster, so only commands that are named are followed, and only for their signals.
 static SAVES_NOTHING: AtomicBool = AtomicBool::new(false);
 static MAY_BE_DISPLACED: AtomicBool = AtomicBool::new(false);
-
-/// What the listener is told of a change.
-#[derive(Clone, Copy)]
-pub enum News {
-    /// A child waits to make it. For all that is known here, an earlier attempt may have made it or cannot have.
-    Asked { may_be_repeat: bool },
-    /// It has had its cut or can have none, and is about to be made.
-    Admitted,
-}
 
 thread_local! {
     /// That which this thread is about to start.

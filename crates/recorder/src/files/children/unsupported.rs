@@ -37,7 +37,7 @@ pub mod maps {
     }
 }
 
-pub fn install(_launch: Vec<OsString>, _listener: impl Fn(bool)) {}
+pub fn install(_launch: Vec<OsString>, _listener: impl Fn(super::child_changes::News)) {}
 pub fn come_back(_link: &OwnedFd) {}
 pub fn end_task() {}
 pub fn set_scratch_token(_token: Option<u64>) {}
