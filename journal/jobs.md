@@ -66,3 +66,30 @@ One run each, on a machine with a load of 100 to 180, so only CPU times and coun
 
 Every worker that started together had unpacked the whole folder for itself, and synced each file in turn. Now one unpacks while the others wait for it.
 It also begins the writing of all files before it syncs any: 1,500 small files took 3.9 and 2.2 s one by one, and 0.9 and 0.2 s so. `syncfs` took 5.1 and 0.04 s, since it waits for whatever others have written, and was not chosen.
+
+## Every feature, on a quiet machine
+
+`python -m benchmarks.jobs` has three nodes on 32 cores. These are seconds by the clock, as the median and the range of three runs of an unguided build. Each includes the start of its commands.
+
+| | Usual | Ten times that |
+|---|---|---|
+| `submit --working-dir`, of 200 files and 4 MB | 0.63 (0.47 to 0.65) | 1.0 (0.81 to 1.2) |
+| `explain` of a job of 6 actors | 0.26 (0.17 to 0.27) | 0.24 (0.23 to 0.25) |
+| `stop` of that, until no actor is listed | 2.1 (1.5 to 2.1) | 1.8 (1.6 to 1.9) |
+| `list jobs`, with 10 | 0.08 (0.05 to 0.08) | 0.07 (0.05 to 0.07) |
+| A job whose actor prints 10,000 lines | 1.1 (0.75 to 1.1) | 3.3 (2.9 to 3.7) |
+| `logs` of those | 0.25 (0.15 to 0.26) | 0.23 (0.22 to 0.31) |
+| `logs --actor` | 0.25 (0.15 to 0.27) | 0.24 (0.22 to 0.33) |
+| A job that counts in 500 series | 0.75 (0.50 to 0.81) | 0.68 (0.54 to 0.72) |
+| `list metrics` of those | 0.25 (0.16 to 0.25) | 0.20 (0.19 to 0.25) |
+| `resume --reload` of 6 actors that have raised, to the job's end | 2.8 (2.8 to 3.4) | 3.6 (3.4 to 3.7) |
+| The same where the script has raised | 2.9 (2.8 to 3.0) | 3.5 (3.3 to 3.7) |
+| An urgent job of 6 actors, which has as many parked | 3.3 (2.2 to 4.5) | 3.3 (2.5 to 4.5) |
+| The parked job goes on, and ends | 1.4 (1.4 to 1.5) | 1.7 (1.7 to 1.9) |
+| Two jobs of 3 actors hold each other up, until both have ended | 12 (12 to 13) | 9.1 (8.2 to 11) |
+| A job of 6 actors | 0.71 (0.57 to 0.83) | 0.67 (0.53 to 0.70) |
+| The same by a `py_executable` | 2.4 (2.0 to 2.4) | 2.4 (2.0 to 2.8) |
+| The same by `JobSubmissionClient`, with the project | 1.4 (1.3 to 1.4) | 4.2 (3.7 to 4.9) |
+| `ray.util.state.list_actors`, with 6 | 0.02 (0.02 to 0.03) | 0.03 (0.02 to 0.04) |
+
+Most of these are fixed waits, and not work: two seconds for edits to reach every process, and two looks, five seconds apart, for a deadlock. [Packages](environments.md#what-it-costs), [a new allocation](parking.md) and [the frameworks](frameworks.md#what-they-cost) are timed on their own pages.

@@ -50,6 +50,8 @@ At first only actors and groups counted as holding, and a parked job's tasks ran
 
 Two sweeps of long tasks that begin together are still taken for a deadlock, and then run one after the other. Running tasks get 15 s. One that is blocked and holds only cores keeps its process, since a replay is the greater risk. What a detached actor has submitted, and what is recomputed, may be for another program, and runs.
 
+Its test met two things that are not parking's own. A replay sits through each `time.sleep` again, and a task that makes no calls and mostly sleeps gets no savepoint, so one that was parked after a minute took a minute to come back. And a task lends its core for a moment at each savepoint, which lets waiting work in, so jobs whose tasks have savepoints seldom hold each other up at all.
+
 An actor with no history, and a task with no retries or a GPU, cannot be stopped without loss. But a core is only a number, so they run on and *lend* theirs, as a blocked task does. Afterwards those are owed to the actor, as to one that has lost its machine. What is more than cores cannot be lent: see [S6300](bugs/S6300-jobs-that-cannot-yield.md).
 
 ## Timeouts
