@@ -43,3 +43,20 @@ def test_an_actor_that_many_call_goes_ahead_of_the_simulators_while_they_crowd_i
         assert lead() == 0
         until(lambda: play() or lead() > 0)
         until(lambda: lead() == 0)
+
+
+def test_an_actor_that_has_made_itself_nicer_is_never_favoured():
+    with upwell.init(num_cpus=1):
+        modest, learner = Counter.remote(), Counter.remote()
+        upwell.get(modest.__ray_call__.remote(lambda _: os.setpriority(os.PRIO_PROCESS, 0, 17)))
+        pairs = [(Rollout.remote(), Simulator.remote()) for _ in range(8)]
+        modests, learners = upwell.get([modest.pid.remote(), learner.pid.remote()])
+        usual, favoured = os.getpriority(os.PRIO_PROCESS, learners), []
+
+        def play():
+            upwell.get([it.play.remote(simulator, called) for it, simulator in pairs for called in (modest, learner)])
+            assert os.getpriority(os.PRIO_PROCESS, modests) == 17
+            favoured.append(os.getpriority(os.PRIO_PROCESS, learners) < usual)
+            return sum(favoured) == 3
+
+        until(play)

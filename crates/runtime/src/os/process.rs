@@ -12,13 +12,13 @@ use rustix::process::{
 use upwell_link::cores;
 use upwell_link::leftovers::{self, Spared};
 
-/// It becomes readable when the process ends.
-pub struct Process(OwnedFd, Pid);
+/// It becomes readable when the process ends. The last field is its niceness when this was opened.
+pub struct Process(OwnedFd, Pid, Option<i32>);
 
 impl Process {
     pub fn open(pid: u32) -> io::Result<Self> {
         let pid = i32::try_from(pid).ok().and_then(Pid::from_raw).ok_or(io::ErrorKind::InvalidInput)?;
-        Ok(Process(pidfd_open(pid, PidfdFlags::empty())?, pid))
+        Ok(Process(pidfd_open(pid, PidfdFlags::empty())?, pid, getpriority_process(Some(pid)).ok()))
     }
 
     pub fn pid(&self) -> u32 {
@@ -32,6 +32,11 @@ impl Process {
 
     pub fn niceness(&self) -> Option<i32> {
         getpriority_process(Some(self.1)).ok()
+    }
+
+    /// None if its code has made it nicer.
+    pub fn usual_niceness(&self) -> Option<i32> {
+        self.niceness().filter(|present| Some(*present) <= self.2)
     }
 
     /// The one on which its main thread has last run.

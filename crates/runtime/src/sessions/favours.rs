@@ -60,14 +60,14 @@ impl Favours {
         }
     }
 
-    /// Only a privileged node can.
+    /// Only a privileged node can. One that has chosen to be nicer is left so, or its snapshots would miss that choice.
     fn grant_until(&mut self, until: Time, id: SessionId, worker: &Process, favour: Favour) {
         match self.0.get_mut(&id) {
             Some(grant) if grant.favour == favour => grant.until = until,
             Some(grant) if steps(grant.favour) == steps(favour) => grant.until = grant.until.max(until),
             Some(grant) if steps(grant.favour) > steps(favour) => {}
             earlier => {
-                let Some(usual) = earlier.map(|grant| grant.usual).or_else(|| worker.niceness()) else { return };
+                let Some(usual) = earlier.map(|grant| grant.usual).or_else(|| worker.usual_niceness()) else { return };
                 worker.set_niceness(usual - steps(favour));
                 self.0.insert(id, Grant { favour, until, usual });
             }
