@@ -70,3 +70,13 @@ def test_a_step_that_waits_is_considered_ever_more_often_as_its_first_savepoint_
         clocks.wall_s += gaps_s[-1]
         clocks.ran_s += gaps_s[-1]
     assert gaps_s[0] == 5 and len(gaps_s) < 8 and clocks.ran_s < 10.3
+
+
+def test_a_chosen_interval_begins_when_outputs_stop_waiting_for_the_image(clocks, monkeypatch):
+    monkeypatch.setenv(pace.VARIABLE, "1")
+    (it := pace.Pace()).note_snapshot()
+    clocks.wall_s += 5
+    it.note_release()
+    assert not it.is_due(0, has_history=True)
+    clocks.wall_s += 1
+    assert it.is_due(0, has_history=True)

@@ -717,6 +717,8 @@ class Snapshotter:
             self._decline(header.subject, run, reason)
         finally:
             del holdings, captured
+            if self.cuts.have_begun():
+                self._pace.note_release()
             self.cuts.carry_on()
 
     def _decline(self, subject: str, run: Run | None, reason: Exception) -> None:

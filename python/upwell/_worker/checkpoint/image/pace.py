@@ -76,7 +76,7 @@ class Pace:
         self._interval_s: float | None = None
         self._owed_s = self._asked_s = 0.0
         self._queued_before_s: float | None = None
-        self._early_s, self._follows_whole = 0.0, False
+        self._early_s, self._follows_whole, self._held_until_s = 0.0, False, self._at_s
         self._args_bytes = Checkpoint.args_bytes()
         self.failures = 0
         """In a row."""
@@ -85,17 +85,22 @@ class Pace:
         """A replay would now begin here."""
         self._cpu_s, self._at_s, self._queued_before_s = time.process_time(), time.monotonic(), None
         self._slept_s, self._args_bytes, self._asked_s = clocks.slept_s, Checkpoint.args_bytes(), 0.0
+        self._held_until_s = self._at_s
 
     def note_snapshot(self) -> None:
         """The next question may be long in coming, and the waits for a core until then are no work."""
         self.restart()
         self._queued_before_s = _queued_s()
 
+    def note_release(self) -> None:
+        """Outputs have waited for an image until now. If that counted, a short interval would pass one for each."""
+        self._held_until_s = time.monotonic()
+
     def is_due(self, first_after_s: float, *, has_history: bool, is_pressing: bool = False) -> bool:
         waited_s = time.monotonic() - self._at_s
         asked_s, self._asked_s = self._asked_s, waited_s
         if (chosen_s := chosen_interval_s()) is not None:
-            return waited_s >= chosen_s
+            return time.monotonic() - self._held_until_s >= chosen_s
         if is_pressing and self._do_arguments_cost_more():
             return True
         ran_s, queued_s = time.process_time() - self._cpu_s, _queued_s()
