@@ -49,5 +49,6 @@ Reading found two that lose an equal line, and whose windows are wider than [F28
 
 - A line that was under way as its machine died is repeated on a return to that disk, if its timing differs, if others write the same, or if the worker was making it. Only bytes could tell, and to trust equal ones would lose lines.
 - Each recovered work item leaves an attribute on the file, and ext4 has room for about 60. Beyond that a second recovery with no checkpoint between repeats lines. Not tried.
+- If a file has no room for the node's first mark, and the node is killed in the milliseconds before its first sync, those lines are repeated. Not tried.
 - What a replay puts back is synced only by the next append, so a power cut just then may take it. Not tried.
 - Linux ends a write at a page if its process is killed, as it does without Upwell. If another appends before the recovery, that part stays.

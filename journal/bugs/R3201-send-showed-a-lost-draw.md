@@ -33,6 +33,18 @@ A socket that has been bound gets neither: a second reading saw its recovery sta
 
 **Cost.** Nothing without a draw, and one savepoint for a draw before connecting. A draw between connecting and the first answer begins cuts: 150 sends of the time of day by a task of 160 MB then took 11 ms each, for about 2.5.
 
+## A native draw in a datagram, or in a new file
+
+Both had a cut in reserve that held the draw, and nothing turned the replay to it (`network/datagram_shows_a_lost_native_draw.py`, `randomness/new_file_shows_a_lost_native_draw.py`).
+
+- **A datagram** logs its checksum ahead of the send, with a cut. A replay that has another turns to that. A socket that goes on to listen is compared no more, since a cut would wait for an answer that is lost (`question_with_a_native_nonce_is_asked_again.py`).
+- **A file that is written from its beginning** is compared by the replay with what it holds. Equal bytes are not written again, since that would take a cut in the reserve's place (`later_write_shows_a_lost_native_draw.py`). It costs nothing without a failure.
+  To turn to the cut at any write after a draw would reset each download over TLS, which a replay gets right. To log a checksum would cost a save for each write.
+
+A matrix of ten kinds of runner then found three gaps: an event loop's sockets have their own stand-in, a restored process did not compare, and Python's warning about an unclosed socket had that pass for a listener. All 30 cases were then right, in one run.
+
+Left: a datagram of a socket that listens too, and a file whose disk is lost, which is written anew.
+
 ## Memory shared with a child
 
 A task stored a new UUID in a `RawArray`, and its child sent that to a server. The UUID was in no saved log, so the recovery sent another (`maps/childs_send_shows_a_lost_store.py`).

@@ -23,6 +23,7 @@ use crate::{Error, Host, Outgoing, Session};
 
 /// A look costs a few microseconds, so calls that follow each other more quickly than this share one.
 const LOOK_GAP: Duration = Duration::from_micros(200);
+const OWN_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Small files are only summarised once this much of an input log is unlogged, which leaves room for what must be
 /// recorded.
 const MAX_LOGGED_BYTES: usize = 32 << 20;
@@ -88,7 +89,8 @@ impl OwnInputLog {
     /// The calling thread's, if it has some for the turns. A signal's handler may have interrupted its use.
     pub(crate) fn with_news(with_native_clocks: bool) -> Option<Self> {
         let own = OWN_INPUT_LOG.try_with(|it| it.try_borrow().ok()?.clone()).ok()??;
-        let has_news = !own.1.is_empty() && own.0.try_lock()?.input_log.has_news(with_native_clocks);
+        let has_news =
+            !own.1.is_empty() && own.0.try_lock_for(OWN_LOCK_TIMEOUT)?.input_log.has_news(with_native_clocks);
         has_news.then_some(own)
     }
 

@@ -25,6 +25,7 @@ from upwell._core.process import process
 from upwell._core.recording import recall, record, replayed, site_of, unrecorded
 from upwell._native import Recorder
 from upwell._worker.effects.network import conversations
+from upwell._worker.effects.network.datagrams import cover_draw
 from upwell._worker.patching import sites
 from upwell._worker.replay import outside
 from upwell._worker.replay.spawning import here
@@ -177,6 +178,7 @@ def _sending(real: Any) -> Any:
     def send(sock: Any, data: Any, /, *args: Any) -> Any:
         if not follows(sock):
             return real(sock, data, *args)
+        cover_draw(sock, _SENT, data)
         if not (past := recall(_SENT)):
             count = _carry_out(_SENT, lambda: real(sock, data, *args))
             outside.save(waits=False)

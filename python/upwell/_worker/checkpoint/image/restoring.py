@@ -20,6 +20,7 @@ from upwell._worker.checkpoint.image import first_release, headers, memory, seal
 from upwell._worker.checkpoint.image.pace import sleep_while
 from upwell._worker.checkpoint.image.writing import CHAIN_TAG, TAG, Header, Origin, Writing, images_of
 from upwell._worker.effects import nondeterminism
+from upwell._worker.effects.files import handles
 from upwell._worker.replay import disks, lost_folders, unwinding
 from upwell._worker.startup.fork_server import NODES_VARIABLES
 
@@ -191,6 +192,7 @@ def settle_in(note: _Note, hooks: list[SnapshotHook]) -> None:
         from upwell._worker.steps import edits
 
         edits.apply_to_process()
+    handles.note_restore()
 
 
 def come_back(

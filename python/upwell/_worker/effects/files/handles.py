@@ -33,6 +33,7 @@ from upwell._native import (
     CoveredChanges,
     InputStream,
     Nondeterminism,
+    OwnFiles,
     ProtectedMaps,
     Recorder,
     birth_ns,
@@ -212,6 +213,12 @@ def note_link(source: str, target: str) -> None:
             handle.links.append(os.path.normpath(target))
 
 
+def note_restore() -> None:
+    """The process that was saved may have gone on writing."""
+    for handle in list(by_descriptor.values()):
+        handle._may_show_draw = handle._is_author and not handle.is_lost
+
+
 def note_relocation(source: str, target: str) -> None:
     note_move(source, target)
     for handle in list(by_descriptor.values()):
@@ -256,6 +263,8 @@ class Handle:
         self._may_have_tail = False
         """An earlier attempt may have appended more than the log has."""
         self._marks: set[str] = set()
+        self._may_show_draw = False
+        """An earlier attempt may have written what native code had drawn, which is in no log."""
         self._is_new = False
         """No earlier attempt opened it, though the step may still be replaying, as in its other threads."""
         self.await_file: Callable[[], None] | None = None
@@ -301,6 +310,7 @@ class Handle:
     def begin(self, size_bytes: int, *, is_logged: bool) -> None:
         """It has just been opened, and had this size the first time."""
         self._size_bytes, self._is_new = size_bytes, not is_logged and Recorder.is_replaying()
+        self._may_show_draw = is_logged and self._is_author and not self.is_lost
         if self._is_author:
             fresh_maps.note_creation(self._name, self._token)
         if not self._is_writable and 0 < size_bytes <= _SMALL_FILE_BYTES:
@@ -674,6 +684,10 @@ class Handle:
         outside.touch()
         if not self.is_lost and self._is_over():
             return True
+        if self._may_show_draw and data and Nondeterminism.has_drawn() and self._has_already(position, data):
+            if self._unsure:
+                self._unsure.append((position, bytes(data)))
+            return True
         if not self.is_lost and self._may_be_written():
             if not (self._is_exposed and self._is_readable):  # A map may have been written over it since.
                 self._unsure.append((position, None if data is None else bytes(data)))
@@ -684,6 +698,25 @@ class Handle:
         else:
             outside.save_news(self._name)
         self._go_live(may_create=True)
+        self._may_show_draw = False
+        return False
+
+    def _has_already(self, position: int, data: Any) -> bool:
+        """If the file has other bytes there, a reader may have seen those. The cut in reserve has their draw.
+
+        A write that was made needs no save, whose cut would replace that one."""
+        if thread.run and thread.run.finished:
+            return False
+        there = b""
+        with contextlib.suppress(OSError):
+            if self.path and (self._is_real or self._is_first_at(self.path)) and not disks.is_debugging():
+                there = OwnFiles.read(self.path, [(position, len(data))])[0]
+        if there == data:
+            self._open_real()  # Its closing syncs it.
+            return True
+        self._may_show_draw = False
+        if (there := there.rstrip(b"\0")) != data[: len(there)]:
+            repeats.doubt()
         return False
 
     def _may_be_written(self) -> bool:

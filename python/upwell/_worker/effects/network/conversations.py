@@ -537,6 +537,8 @@ def prepare_send(sock: Any) -> None:
 
 
 def follow(cls: Any) -> None:
+    describe = getattr(cls.__repr__, "__code__", None)
+
     def bare(self: Any, *, is_followed: bool = True) -> _Conversation | None:
         it = _open.get(id(self))
         return it and of(self, is_followed=is_followed and it.wire is _raw)
@@ -579,10 +581,10 @@ def follow(cls: Any) -> None:
 
     def unfollowed(name: str, real: Any) -> Any:
         def use(self: Any, *args: Any, **keywords: Any) -> Any:
-            if name != "sendto":
-                datagrams.note_listening(self)
-            else:
+            if name == "sendto":
                 prepare_send(self)
+            elif sys._getframe(1).f_code is not describe:  # The warning for one that was never closed has its number.
+                datagrams.note_listening(self)
             if id(self) in _open:
                 _note_use(self, name, sys._getframe(1))
             return real(self, *args, **keywords)

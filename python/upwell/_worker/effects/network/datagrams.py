@@ -2,6 +2,9 @@
 
 A socket that listens too holds a conversation. If that was open at the death, a replay says it all again (`repeats`).
 The process is saved as it is closed. A replay holds back what is in the log until it knows which kind it has.
+
+What native code has drawn is in no log. So a datagram that may show that waits for a cut, which is in reserve, and a
+replay that comes to send another turns to that. But a conversation is held again, since a cut may have lost its answer.
 """
 
 from __future__ import annotations
@@ -16,9 +19,9 @@ from typing import Any
 
 from upwell._core.process import process
 from upwell._core.recording import excused, recall, record, site_of
-from upwell._native import Recorder
+from upwell._native import Nondeterminism, Recorder
 from upwell._worker.patching import sites
-from upwell._worker.replay import entropy, outside, repeats
+from upwell._worker.replay import children, entropy, outside, repeats
 
 _MAX_HELD = 1024
 _DNS_PORT = 53
@@ -35,6 +38,16 @@ class _WorkItem:
         self.askers: weakref.WeakSet[Any] = weakref.WeakSet()
         """The listeners that may have been answered what is in the log."""
         self.held: collections.deque[tuple[Any, bytes, Any]] = collections.deque(maxlen=_MAX_HELD)
+        self.compared: dict[int, bool] = {}
+        """By site, whether datagrams are compared after a draw."""
+        self.drawn_sites: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
+
+    def stop_comparing(self) -> None:
+        for sender, site in list(self.drawn_sites.items()):
+            if self.compared[site] and self.hearers_of(sender) and Recorder.is_recording():
+                self.compared[site] = False
+                record(site_of("listened", site), None)
+                outside.save(waits=False)
 
     def hearers_of(self, sender: Any) -> list[Any]:
         """Where its answers may come. A listener that sends is taken to hear only its own."""
@@ -74,12 +87,29 @@ def note_listening(sock: Any) -> None:
     work_item.listeners.add(sock)
     if work_item.senders:
         work_item.askers.add(sock)
+        work_item.stop_comparing()
     for entry in [it for it in work_item.held if work_item.hearers_of(it[0])]:
         work_item.held.remove(entry)
         sender, data, address = entry
         work_item.allow_repeat(sender, address)
         with contextlib.suppress(OSError), contextlib.closing(_raw(sender.family, _socket.SOCK_DGRAM)) as spare:
             _raw.sendto(sender if _raw.fileno(sender) >= 0 else spare, data, address)
+
+
+def cover_draw(sock: Any, site: int, content: Any) -> None:
+    """Ahead of a send."""
+    if not (Nondeterminism.has_drawn() and Recorder.is_durable()) or children.is_child:
+        return
+    if (work_item := _job()).hearers_of(sock):
+        return
+    if site not in work_item.compared:
+        work_item.compared[site] = not recall(site_of("listened", site))
+    if work_item.compared[site]:
+        work_item.drawn_sites[sock], checksum = site, zlib.crc32(content).to_bytes(4, "little")
+        if (past := Recorder.recall_or_record_aside(site_of("drawn", site), checksum)) is None:
+            Nondeterminism.cover_send()
+        elif past != checksum:
+            repeats.doubt()
 
 
 def end_conversation(sock: Any) -> bool:
@@ -115,6 +145,7 @@ def sending(real: Any, may_die_too: Callable[[str], bool]) -> Any:
             past = recall(place := site_of("closing", site))
             work_item.senders[self] = past[0] if past else record(place, site_of(excused(entropy.real_urandom)(8)))
         work_item.askers.update(hearers := work_item.hearers_of(self))
+        cover_draw(self, work_item.senders[self], content)
         if (past := recall(site)) and past[0][0] == zlib.crc32(content):
             if not hearers:
                 work_item.held.append((self, content, address))
