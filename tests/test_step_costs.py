@@ -68,6 +68,14 @@ def test_an_empty_step_makes_few_calls_in_python(start_worker, kind, most):
     assert 0 < statistics.median(steps) <= most
 
 
+def test_a_modules_function_is_loaded_once_however_many_make_it_remote(start_worker):
+    worker = start_worker("task")
+    worker.run(begin_counting)
+    for _ in range(STEPS):
+        worker.run(empty)
+    assert 0 < statistics.median(worker.run(end_counting)) <= 45
+
+
 @pytest.mark.parametrize(("what", "most"), [("task", 3), ("call", 3), ("get", 3)])
 def test_a_task_submits_and_gets_with_one_function_in_python(start_worker, what, most):
     def count():

@@ -38,7 +38,7 @@ class Code:
     _fingerprint: bytes | None = None
     _stored: dict[str, ObjectRef[Any]] | None = None
     _revisions: dict[str, int] | None = None
-    _is_defined_here = False
+    _is_defined_here = _goes_by_name = False
     _number: object = None
     reaches_actors = False
     """It has captured a handle, or looks one up. This is known once it has a ref."""
@@ -69,7 +69,9 @@ class Code:
             self.fingerprint()
             pickler = _ListingPickler()
             # The last two are complete by the time that the pickler comes to them.
-            return pickler.payload((self.target, pickler.definitions, pickler.cells)), pickler.codes
+            payload = pickler.payload((self.target, pickler.definitions, pickler.cells))
+            self._goes_by_name = type(self.target) is types.FunctionType and not pickler.definitions
+            return payload, pickler.codes
         except Exception as error:
             raise unpicklable(f"{name_of(self.target)}, or something that it refers to", error) from error
 
@@ -77,7 +79,8 @@ class Code:
         """Tells apart definitions that pickle alike, so that a worker does not let them share what they captured."""
         module, name = getattr(self.target, "__module__", ""), getattr(self.target, "__qualname__", "")
         is_imported = module not in ("__main__", "__mp_main__")
-        if is_imported and getattr(getattr(sys.modules.get(module), name, None), "_code", None) is self:
+        exported = getattr(sys.modules.get(module), name, None)
+        if self._goes_by_name or (is_imported and getattr(exported, "_code", None) is self):
             return None  # Each process that imports it has the same.
         return self._serial() or self.fingerprint()
 

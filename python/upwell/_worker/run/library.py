@@ -107,7 +107,7 @@ class Library:
             loaded = Loaded(code, attachment, parcel.path, captures, likeness, inheritance)
             _remember(self._by_content, content, loaded)
             self._unlooked = (self._unlooked & self._by_content.keys()) | {content}
-        else:
+        elif isinstance(loaded.target, type):  # `for_run` sees to a function's, if need be.
             self._enter(loaded.attachment, loaded.path)
             loaded.own_classes.enter()
         return loaded
