@@ -27,11 +27,14 @@ print(json.dumps(seconds_per_operation("upwell", sys.argv[1], float(sys.argv[2])
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.interfaces", description=__doc__)
-    parser.add_argument("rows", nargs="*", default=list(ROWS), metavar="ROW", help=f"default: {', '.join(ROWS)}")
+    usual = [name for name in ROWS if not name.startswith("logged_")]
+    choices = f"{', '.join(ROWS)}. By default all but the logged steps, which need their libraries"
+    parser.add_argument("rows", nargs="*", default=usual, metavar="ROW", help=choices)
     parser.add_argument("--engine", choices=["upwell", "ray"], default="upwell")
     parser.add_argument("--versus", metavar="PYTHON", help="an interpreter that has Ray")
     parser.add_argument("--rounds", type=int, default=3, help="of each engine, with --versus")
     parser.add_argument("--seconds", type=float, default=2, help="for each row, after a warm-up")
+    parser.add_argument("--run-ahead", action="store_true", help="Upwell's driver does not wait for its saves")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     for place, _, name in (it.rpartition("/") for it in options.rows):
@@ -60,7 +63,7 @@ def measure(options: argparse.Namespace) -> dict[str, float]:
     folder = Path(cluster.dir) if isinstance(cluster, clusters.UpwellCluster) else None
     try:
         os.environ["RAY_ADDRESS"] = cluster.address
-        engine.connect(run_ahead=False, address=cluster.address)
+        engine.connect(run_ahead=options.run_ahead, address=cluster.address)
         for row in options.rows:
             times_ms[row] = round(1e3 * time_row(engine, folder, row, options.seconds), 3)
             if not options.json:
@@ -73,7 +76,7 @@ def measure(options: argparse.Namespace) -> dict[str, float]:
 
 def compare(options: argparse.Namespace) -> None:
     def run(python: str, engine: str) -> dict[str, float]:
-        flags = [f"--engine={engine}", f"--seconds={options.seconds}", "--json"]
+        flags = [f"--engine={engine}", f"--seconds={options.seconds}", "--json", *["--run-ahead"] * options.run_ahead]
         command = [python, "-m", "benchmarks.interfaces", *flags, *options.rows]
         return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()[-1])
 

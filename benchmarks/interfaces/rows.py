@@ -1,5 +1,6 @@
 """Each row is a generator. It sets itself up, and then yields after each round how many operations that had."""
 
+import contextlib
 import functools
 import importlib
 import itertools
@@ -122,6 +123,27 @@ def caller_with_idle_thread(engine):
         yield from calls(engine, work.Plain, 1)
     finally:
         is_done.set()
+
+
+@contextlib.contextmanager
+def tensorboard(folder: str) -> Iterator[Callable[[int], object]]:
+    with importlib.import_module("torch.utils.tensorboard").SummaryWriter(folder) as writer:
+        yield lambda step: writer.add_scalar("loss", 1 / step, step)
+
+
+@contextlib.contextmanager
+def wandb(folder: str) -> Iterator[Callable[[int], object]]:
+    with importlib.import_module("wandb").init(mode="offline", dir=folder, settings={"silent": True}) as run:
+        yield lambda step: run.log({"loss": 1 / step})
+
+
+@row({"tensorboard": tensorboard, "wandb": wandb})
+def logged_step(logger, engine):
+    """As `actor_singly`, with one point for each call."""
+    with tempfile.TemporaryDirectory(dir=ON_DISK) as folder, logger(folder) as log:
+        for step, count in enumerate(calls(engine, work.Plain, 1), 1):
+            log(step)
+            yield count
 
 
 @row()
