@@ -3,6 +3,62 @@
 **Problem.** The engine's own tests share its assumptions. So the checks in `chaos/` judge it from outside, through the Python API and the `upwell` command, with a checker that imports neither.
 This entry lists their runs and what they found. [Testing](../docs/testing.md) says how to run them.
 
+## The last check of 0.3.0
+
+A reader who wrote none of the engine listed what the documents promise of this release's features, and added that to [the promise check](#the-promise-check).
+Its judge has a falsified record for each new rule, and caught them all.
+
+| | Promise | Load, and what is judged |
+|---|---|---|
+| G1 | A named job ends, and stays listed | A client that has only the `upwell` command submits jobs. In the end each has its ID, state and status, with one machine gone too |
+| G2 | Its kept output has each line once | A script, a task, an actor and an async actor print their draws. `upwell logs` has just those that the script wrote to its file |
+| G3 | A replay counts no metric twice | Each of those four raises a counter at each step |
+| G4 | A paused job goes on with its edits | A bug in a task, one in a call and one in the script are mended in turn by `resume --reload`. No step is skipped or repeated |
+| G5 | An urgent job parks another, which loses nothing | Two claims do not fit together. The parked job takes no step while the urgent one runs |
+| G6 | Deferred appends are made once, and are there when the result is | `logging`, a file of one's own, and files of text and of binary records that all clients share |
+| G7 | A result that is handed over shows nowhere unsaved | A task steps a busy actor 300 times on its node, and traces each action |
+| G8 | An actor's threads and coroutines keep their order | An unlocked counter, and batches that end by a timeout, go into each reply |
+| G9 | So do a task's threads, once they take turns | A pool, or readers behind a queue, make 300 to 600 calls, each of which rests on the order of all before it |
+| G10 | A large `put` keeps the value that it was given | Up to 40 MB, from drivers and tasks, overwritten as soon as the call returns |
+
+Running ahead is the observer's matter. Its *newer* form has async actors, tasks whose threads take turns, and callers of a busy actor.
+`make chaos` now has G1 to G4, G6, G7 and G9, in `chaos/clients/unwaiting.py` and `jobs.py`.
+
+### While the engine still changed
+
+Every run is listed. They had six to eight cores of a machine at a load of 40 to 280, and the builds were not guided.
+
+| Commit | Check | Seed | Requests | Faults | Broken | Forgiven |
+|---|---|---|---|---|---|---|
+| `7c54104a` | The new kinds, with kills of nodes | 9100 | 676 | 16 | **G2**: B6700 | |
+| `9c12b7b1` | All | 9101 | 11,864 | 87 | **G2** twice: B6700. **B3, E6** twice: B5803. **B9** | Three out of retries |
+| `9c12b7b1` | `make chaos`, for 150 s | 9102 | 14,784 | 14 | None | |
+| `c3d43239` | All, with `--run-ahead` | 9105 | 9,298 | 82 | **B9** | Three out of retries, and six lost while running ahead |
+| `c3d43239` | All, with `memory` durability | 9106 | 10,118 | 79 | **B9** | Two out of retries |
+| `f9e6b961` | G6, G7 and G9, with kills, freezes and partitions | 9107 | 4,513 | 37 | None | |
+
+B9 is S1609 each time. In seed 9107 a rollout was seen pinned to its actor's core 129 times, which is when results are handed over. The whole runs saw that at most 11 times.
+
+| Commit | The newer observer | Seed | Subjects | Verdict |
+|---|---|---|---|---|
+| `9c12b7b1` | All nine faults | 9103 | 391 | **Leaked** once: B6701. Four more subjects failed by their own misuse of SQLite, which was mended |
+| `9c12b7b1` | Async actors' own draws, with four faults | 9104 | 108 | Held, though B6701 was there |
+| `f9e6b961` | All nine faults | 9108 | 392 | Held |
+
+Both new bugs were easier to hit by aim than by chance. So a matrix had each kind of work draw from each source and show that by each of 25 channels, and killed its worker as soon as the draw was seen.
+
+| Commit | Sources | Cases | Wrong | Bugs |
+|---|---|---|---|---|
+| `9c12b7b1` | `secrets` | 200 | 6 | [B6701](bugs/B6701-file-shows-an-input-that-was-only-sent.md), [B6702](bugs/B6702-background-shows-a-lost-draw.md) |
+| `9c12b7b1` | The clock, and `random` | 400 | 17 | Those, and [B6700](bugs/B6700-seeded-stream-shows-a-lost-draw.md) |
+| `9c12b7b1` | A new generator of NumPy's, and `getrandom` in C | 400 | 57 | Those, [B6703](bugs/B6703-background-never-turns-to-its-reserve.md) and [R3201](bugs/R3201-send-showed-a-lost-draw.md) |
+| `f9e6b961` | `secrets` and `random` | 250 | 0 | |
+| `f9e6b961` | A child, `wait`, processor time, files, a command and NumPy's global generator | 384 | 0 | |
+| `03dee403` | `getrandom` in C | 250 | **15** | R3201, which is open. Each is a TCP connection that was open before the draw, or that work with threads or coroutines made |
+
+Two more cases raised `OutcomeUnknownError` for a commit to SQLite (F1513). Three short runs on `9c12b7b1` and `c3d43239` tried the native cases again, to see their warnings.
+`tests/recovery/test_shown_draws.py` keeps 96 cases. Six of the 24 that were tried on `9c12b7b1` fail there.
+
 ## After turns, hand-offs and native appends
 
 These were run by a reader who wrote none of those, on 32 cores at a load of 40 to 240. Every run is listed. The builds were not guided, and all had the default mode.

@@ -341,3 +341,20 @@ The warning that work "spends N% of its time on snapshots" is [new](escapes.md),
 `test_only_their_owner_can_read_logs_images_and_backups` had its threaded actor's memory saved by the cuts that all such actors had. That now returns an `id`, which brings them. Its assertions are unchanged, and one still checks that the memory is on the disk.
 
 A second reading finds these last four as strict as they were.
+
+## A sixth reading, from `5b4d25da` to `03dee403`
+
+The reader wrote none of the engine.
+
+| Change | As strict? | Why |
+|---|---|---|
+| `test_siblings_share_an_image…` | **No**, and put right | Its actors had lost their state in C and their generator, and made one call after the kill, not five. Its bound on size is still a fifth, and is now of the first delta, which is what a sibling stores |
+| `test_obstacles.py`, for `test_inexact.py` | **No**, and put right | Outputs beside a GPU still leave without a snapshot, and no test had a replay cross one. The old assertions are back, with a file that calls itself a GPU |
+| `chaos/` | Yes | As the fifth reading found |
+| The guarantees and the specification | Narrower in three places | B1, B4 and B7 hold in a worker from when others could know (N8), as the design allows. So an actor's reply and a generator's item are no longer said to be saved before any read. A job's actors end with its script (D49). B9 is still called broken |
+| The simulator's audit waits for workers that run ahead | Yes | Only while tasks still start, and all must be collected afterwards |
+| `test_code_that_crashes_on_a_draw_gets_past_it` | Yes, for its answer | It now demands one warning, where there was none |
+| `test_binary_appends.py` | Stricter | |
+| `test_full_network.py`, on another rig | Yes | The same links, loads and assertions |
+| `test_workers_ahead.py` has no periodic savepoints | Yes | No assertion has changed. A savepoint that falls due in a stall is now left to the observer |
+| `test_two_jobs_are_parted…`, which is new | Its assertions are | Its load was changed three times, to avoid a replay that sleeps again and a core that is lent at a savepoint |
