@@ -9,6 +9,7 @@
 **Wrong guess.** That threads mattered. Forty threaded tasks came through random kills unharmed. The check's own record then showed that all four of its failures were tasks that had been struck in their first second.
 
 **Fix.** The log is still consulted ahead of the cut, which would replace one in reserve. The entry is written after the cut, and before the child is answered.
+Each of the two is given up on after 2 s without the interpreter. A second reading saw that they could then run in the other order, and log nothing. So the later now waits for the earlier. No test has that case.
 
 **Test.** `tests/bugs/processes/task_dies_ahead_of_its_childs_first_change.py`.
 

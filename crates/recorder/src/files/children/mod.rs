@@ -13,14 +13,14 @@ mod signals;
 
 use std::cell::Cell;
 use std::ffi::OsString;
-use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
-use std::sync::{LazyLock, OnceLock, mpsc};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, PoisonError, Weak, mpsc};
 use std::thread::{self, Thread};
 use std::time::Duration;
+use std::{io, mem};
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use upwell_link::supervisor::{self, Link};
@@ -149,11 +149,17 @@ fn note_lack_of_cut() {
 /// It needs the interpreter, which a thread that is waiting for this very child may hold.
 fn tell_listener(news: News) {
     const TIMEOUT: Duration = Duration::from_secs(2);
-    let (done, is_done) = mpsc::channel::<()>();
+    /// The last thread's. News that has been given up on is still heard ahead of the next.
+    static HEARD: Mutex<Weak<()>> = Mutex::new(Weak::new());
+    let ((done, is_done), unheard) = (mpsc::channel::<()>(), Arc::new(()));
+    let earlier = mem::replace(&mut *HEARD.lock().unwrap_or_else(PoisonError::into_inner), Arc::downgrade(&unheard));
     _ = thread::Builder::new().name("upwell-children".into()).spawn(move || {
         upwell_interpose::adopt_thread();
+        while earlier.strong_count() > 0 {
+            upwell_interpose::exempt(|| thread::sleep(TIMEOUT / 200));
+        }
         LISTENER.get().inspect(|listener| listener(news));
-        drop(done);
+        drop((unheard, done));
     });
     _ = is_done.recv_timeout(TIMEOUT);
 }
