@@ -158,3 +158,11 @@ We ran `ordinary` twice on sixteen nodes, as four hosts. Each had its own namesp
 
 Each host now checks its trace as it grows, since the job removes it before the verdict. A host's failure no longer ends a run.
 `benchmarks.climb` and `benchmarks.machines` were merged into `benchmarks.full_size` then. The climb's steps by hand and its charts' script were dropped, and `ad59c5e5` has them.
+
+## Where a restore's time goes
+
+On twelve nodes of one machine a restore is 0.2 s of processor time, and the rest is a wait for a core. That cannot explain 5.7 s on 128 nodes, where each survivor gets less than one simulator.
+A reference of 23 MB also took 8 s to be kept, and some fetches of one took 14 s, on loopback.
+
+**The questions for real machines.** Which part of a restore is slow there: the fetch, the unpacking or the replay? Why has a quarter of the simulators no image after a minute? And do the windows of flow control collapse, since a crowded machine's round trip is longer than their target of 5 or 10 ms?
+This kernel cannot delay packets, and has no tunnel or hypervisor in their way. Nine machines are the fewest on which blobs spread as in a large cluster.
