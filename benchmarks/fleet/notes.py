@@ -4,7 +4,6 @@ Tasks append to files on their own machine. After the run one task on each node 
 few kilobytes from each, however many calls there were.
 """
 
-import contextlib
 import os
 from pathlib import Path
 from typing import NamedTuple
@@ -16,7 +15,8 @@ from ..training.trace import node_id
 
 class Notes(NamedTuple):
     engine: str
-    folder: str
+    prefix: str
+    """Of the files' paths. A folder could not be removed safely, since the nodes of a machine would share it."""
 
     @property
     def node(self) -> str:
@@ -24,7 +24,6 @@ class Notes(NamedTuple):
         return node_id(self.engine)
 
     def append(self, topic: str, rows: np.ndarray) -> None:
-        Path(self.folder).mkdir(mode=0o700, exist_ok=True)
         file = os.open(self._path(topic), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         os.write(file, rows.tobytes())
         os.close(file)
@@ -37,9 +36,7 @@ class Notes(NamedTuple):
         except FileNotFoundError:  # A task that was meant for a lost node may have come here first.
             return np.empty(0, dtype)
         path.unlink(missing_ok=True)
-        with contextlib.suppress(OSError):  # other nodes of this machine may still have files there
-            path.parent.rmdir()
         return rows
 
     def _path(self, topic: str) -> Path:
-        return Path(self.folder, f"{self.node}.{topic}")
+        return Path(f"{self.prefix}.{self.node}.{topic}")
