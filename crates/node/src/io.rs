@@ -239,6 +239,8 @@ pub enum Favour {
     Replay,
     /// Many wait for it, or it has stopped for a snapshot.
     Awaited,
+    /// It is about to fork the writer of an image for which its siblings wait.
+    Reference,
     /// It is taking long over one thing.
     Straggler,
 }

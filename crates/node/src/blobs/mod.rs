@@ -37,6 +37,8 @@ const CONGESTED_SHARE: f64 = 0.5;
 const QUEUEING_SPREAD: u32 = 8;
 /// Flow control keeps queues shorter than this.
 const LONGEST_QUEUE: Duration = Duration::from_millis(100);
+/// A node that is crowded says so in every turn, so this only bridges its lulls.
+const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Blobs {
     entries: Map<BlobId, Entry>,
@@ -98,6 +100,12 @@ impl Blobs {
     fn new_generation(&mut self) -> Generation {
         self.last_generation = Generation(xxh3_64_with_seed(b"edition", self.last_generation.0));
         self.last_generation
+    }
+
+    /// The node's actors keep its cores crowded, which delays its pieces as a queue on the link would.
+    pub fn note_crowded(&mut self, now: Time) {
+        self.uploads.set_crowded_until(now + CROWD_MEMORY);
+        self.downloads.set_crowded_until(now + CROWD_MEMORY);
     }
 
     pub fn congestion(&self, now: Time) -> Congestion {

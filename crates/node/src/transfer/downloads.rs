@@ -77,6 +77,10 @@ impl Downloads {
         Downloads { flow: FlowControl::new(next_number), downloads, queues, next_number, inquire_at, repeated_bytes }
     }
 
+    pub fn set_crowded_until(&mut self, until: Time) {
+        self.flow.crowded_until = until;
+    }
+
     pub fn remote_window(&self) -> &Window {
         self.flow.remote_window()
     }

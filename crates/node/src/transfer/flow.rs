@@ -82,12 +82,24 @@ pub struct FlowControl<T> {
     histories: Map<Path, History>,
     next_number: u64,
     moved_bytes: [u64; 3],
+    /// Until then the node's cores are taken to be crowded.
+    pub crowded_until: Time,
 }
 
 impl<T> FlowControl<T> {
     pub fn new(first_number: u64) -> Self {
-        let (remote, local, flights, timely, loads, histories, moved_bytes) = Default::default();
-        FlowControl { remote, local, flights, timely, loads, histories, next_number: first_number, moved_bytes }
+        let (remote, local, flights, timely, loads, histories, moved_bytes, crowded_until) = Default::default();
+        FlowControl {
+            remote,
+            local,
+            flights,
+            timely,
+            loads,
+            histories,
+            next_number: first_number,
+            moved_bytes,
+            crowded_until,
+        }
     }
 
     fn link(&self, path: Path) -> &Link {
@@ -180,8 +192,9 @@ impl<T> FlowControl<T> {
         let history = self.histories.entry(path).or_insert(History { quickest, ..History::default() });
         (history.quickest, history.landed_at) = (history.quickest.min(took), now);
         let (base, was_limited) = (history.quickest, flight.was_limited && held <= took);
+        let is_crowded = now < self.crowded_until;
         let link = self.link_mut(path);
-        link.window.adapt(now, Sample { bytes, purpose, took, base, was_limited });
+        link.window.adapt(now, Sample { bytes, purpose, took, base, was_limited, is_crowded });
         link.last_landing = (number, now + MIN_OVERDUE);
         self.moved_bytes[purpose as usize] += bytes;
         Some(flight)

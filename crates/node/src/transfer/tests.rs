@@ -22,12 +22,13 @@ struct Outcome {
 
 /// Senders whose lanes never run dry share one link. Only the second half of the run is looked at.
 fn saturate(mbit: u64, round_trip: Duration, senders: &[&[Lane]]) -> Outcome {
-    saturate_with(mbit, |_| round_trip, senders)
+    saturate_with(mbit, |_| round_trip, senders, false)
 }
 
-fn saturate_with(mbit: u64, round_trip_of: impl Fn(u64) -> Duration, senders: &[&[Lane]]) -> Outcome {
+fn saturate_with(mbit: u64, round_trip_of: impl Fn(u64) -> Duration, senders: &[&[Lane]], is_crowded: bool) -> Outcome {
     const HALF: Time = Time(10_000_000);
     let mut flows: Vec<_> = senders.iter().map(|_| FlowControl::new(0)).collect();
+    flows.iter_mut().filter(|_| is_crowded).for_each(|flow| flow.crowded_until = Time(u64::MAX));
     let mut outcome = Outcome { shares: vec![[0.0; 3]; senders.len()], longest_queue: Duration::ZERO };
     let (mut now, mut free_at, mut wire) = (Time(0), Time(0), BTreeSet::new());
     while now.0 < 2 * HALF.0 {
@@ -101,7 +102,7 @@ fn a_burst_of_awaited_bytes_has_the_whole_link_after_checkpoints_have_had_it() {
 fn jitter_is_not_taken_for_a_queue() {
     let round_trip = |number: u64| Duration::from_micros(8_000 + xxh3_64(&number.to_le_bytes()) % 16_000);
     for purpose in Purpose::ALL {
-        let shares = saturate_with(1_000, round_trip, &[&[lane(1, purpose)]]).shares[0];
+        let shares = saturate_with(1_000, round_trip, &[&[lane(1, purpose)]], false).shares[0];
         assert!(shares[purpose as usize] > 0.8, "{shares:?}");
     }
 }
@@ -111,7 +112,25 @@ fn waits_for_busy_cores_are_not_taken_for_a_queue() {
     let wait_us = |number: u64| -12_000.0 * (xxh3_64(&number.to_le_bytes()) as f64 / u64::MAX as f64).ln();
     let round_trip = |number: u64| Duration::from_micros(2_000 + wait_us(number) as u64);
     for purpose in Purpose::ALL {
-        let shares = saturate_with(1_000, round_trip, &[&[lane(1, purpose)]]).shares[0];
+        let shares = saturate_with(1_000, round_trip, &[&[lane(1, purpose)]], false).shares[0];
         assert!(shares[purpose as usize] > 0.7, "{shares:?}");
     }
+}
+
+#[test]
+fn a_crowded_node_whose_every_piece_is_late_still_fills_its_link() {
+    // The path was quick before the work began.
+    let late_us = |number: u64| if number < 10 { 0 } else { 10_000 + xxh3_64(&number.to_le_bytes()) % 10_000 };
+    let round_trip = |number: u64| Duration::from_micros(2_000 + late_us(number));
+    for purpose in Purpose::ALL {
+        let outcome = saturate_with(1_000, round_trip, &[&[lane(1, purpose)]], true);
+        assert!(outcome.shares[0][purpose as usize] > 0.9, "{:?}", outcome.shares);
+    }
+}
+
+#[test]
+fn crowded_nodes_keep_the_queue_of_a_narrow_link_bounded() {
+    let outcome = saturate_with(100, |_| Duration::from_micros(200), &[&[lane(1, Purpose::Awaited)][..]; 8], true);
+    assert!(outcome.shares.iter().all(|shares| shares[0] > 0.04), "{:?}", outcome.shares);
+    assert!(outcome.longest_queue < Duration::from_millis(100), "{:?}", outcome.longest_queue);
 }

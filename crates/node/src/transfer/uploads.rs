@@ -44,6 +44,10 @@ impl Uploads {
         self.flow.window_bytes(path)
     }
 
+    pub fn set_crowded_until(&mut self, until: Time) {
+        self.flow.crowded_until = until;
+    }
+
     pub fn remote_window(&self) -> &Window {
         self.flow.remote_window()
     }

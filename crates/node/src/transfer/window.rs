@@ -10,6 +10,9 @@ use upwell_protocol::{Duration, Purpose, Time};
 const AWAITED_DELAY: Duration = Duration::from_millis(10);
 /// Less, so that a node with only background bytes yields to a neighbour whose bytes are awaited.
 const BACKGROUND_DELAY: Duration = Duration::from_millis(5);
+/// On a crowded machine every piece waits for cores, at both ends and in the kernel, which no smaller window would cure.
+/// A real queue of this length adds little to what all its other messages wait. See `journal/full-size-runs.md`.
+const CROWDED_DELAY: Duration = Duration::from_millis(40);
 /// On a long path a piece may take this many times the quickest. That is not added to the above, since a node that
 /// begins behind its neighbours' queue takes it for the length of the path, until the link is next idle.
 const DELAY_PER_BASE: f64 = 1.25;
@@ -53,6 +56,7 @@ pub struct Sample {
     pub base: Duration,
     /// Whether a larger window would have been used.
     pub was_limited: bool,
+    pub is_crowded: bool,
 }
 
 pub struct Window {
@@ -115,7 +119,7 @@ impl Window {
         self.in_flight_bytes -= bytes;
     }
 
-    pub fn adapt(&mut self, now: Time, Sample { bytes, purpose, took, base, was_limited }: Sample) {
+    pub fn adapt(&mut self, now: Time, Sample { bytes, purpose, took, base, was_limited, is_crowded }: Sample) {
         self.count_time(now);
         let excess = took.saturating_sub(base);
         self.queueing = smoothed(self.queueing, excess);
@@ -125,7 +129,7 @@ impl Window {
         self.jitter = smoothed(self.jitter, change.saturating_sub(own_time));
         let for_jitter = (self.jitter * DELAY_PER_JITTER).min(base * MOST_JITTER_PER_BASE).min(MOST_JITTER);
         let least = if purpose == Purpose::Awaited { AWAITED_DELAY } else { BACKGROUND_DELAY };
-        let allowed = least.max(base.mul_f64(DELAY_PER_BASE) + for_jitter);
+        let allowed = least.max(base.mul_f64(DELAY_PER_BASE) + for_jitter) + CROWDED_DELAY * is_crowded.into();
         let ratio = allowed.as_secs_f64() / took.as_secs_f64().max(f64::MIN_POSITIVE);
         let has_met_no_queue = ratio >= 1.0 && excess * 3 < self.queueing;
         self.excused_samples = if has_met_no_queue { EXCUSED_SAMPLES } else { self.excused_samples.saturating_sub(1) };

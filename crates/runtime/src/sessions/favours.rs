@@ -28,7 +28,7 @@ struct Grant {
 /// In steps of niceness. A replay outweighs thirty other workers, and any other favourite nine. All give way to the node.
 fn steps(favour: Favour) -> i32 {
     match favour {
-        Favour::Replay => 15,
+        Favour::Replay | Favour::Reference => 15,
         Favour::Awaited | Favour::Straggler => 10,
     }
 }
@@ -56,7 +56,9 @@ impl Favours {
             // Beside replays all are slow, and would take the core back from them.
             Favour::Straggler if self.has_replays() => {}
             Favour::Straggler => self.grant_until(now + STRAGGLERS_AFTERGLOW, id, worker, favour),
-            Favour::Replay | Favour::Awaited => self.grant_until(now + AFTERGLOW, id, worker, favour),
+            Favour::Replay | Favour::Reference | Favour::Awaited => {
+                self.grant_until(now + AFTERGLOW, id, worker, favour)
+            }
         }
     }
 

@@ -503,7 +503,10 @@ class Snapshotter:
     def _interrupt(self, run: Run) -> None:
         if thread.run is run:
             with _unwatched(), signals.deferred():
-                self._take(run)
+                with unrecorded():
+                    is_ready = self._prepare_delta()
+                if is_ready:
+                    self._take(run)
 
     def _is_busy(self) -> bool:
         return self._is_capturing or self._is_being_written()

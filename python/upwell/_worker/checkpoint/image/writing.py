@@ -43,6 +43,8 @@ _MAX_SIBLING_BYTES = 128 << 20
 """A process stands still while it is compared with a base, so a larger one leaves that to a writer."""
 _SIBLING_TIMEOUT_S, _HASTY_TIMEOUT_S = 20.0, 2.0
 """How long an image waits for the reference that a sibling is making, and how long if an output waits for it."""
+_UNFORKED_TIMEOUT_S = 120.0
+"""The same before it has forked, which holds nothing up. On a slow machine, to give up makes every image slower."""
 
 
 class Header(NamedTuple):
@@ -130,7 +132,7 @@ class Writing:
             if not written.needs and written.memory_bytes <= _MAX_SIBLING_BYTES:
                 self.base, self._is_base_foreign = Stored(sibling.ref, written), sibling.is_foreign
                 self._trust_trial_of(self.base)
-        return sibling.ref is None and time.monotonic() - since_s < _SIBLING_TIMEOUT_S
+        return sibling.ref is None and time.monotonic() - since_s < _UNFORKED_TIMEOUT_S
 
     def begin_chain(self, cutter: Cutter) -> None:
         """If the next delta is a chain's first. A long chain begins again at a base from which it has not strayed."""

@@ -34,7 +34,10 @@ impl Executor {
         lateness::report(cx, shard_log, self);
         let count_busy = || self.instances.values().filter(|instance| !instance.in_flight().is_empty()).count();
         self.worker_pool.local.poll_crowd(cx.now, count_busy);
-        self.grant_favours(cx);
+        if let Some(cores) = self.worker_pool.local.crowded_cores() {
+            cx.blobs.note_crowded(cx.now);
+            self.grant_favours(cx, cores);
+        }
         while let Some(actor) = self.checkpoints.poll(cx.now) {
             match self.instances.get_mut(&actor).is_some_and(ActorInstance::grant_checkpoint) {
                 true => self.pump(cx, shard_log, blob_replicator, actor),
@@ -53,8 +56,7 @@ impl Executor {
         }
     }
 
-    fn grant_favours(&mut self, cx: &mut Context) {
-        let Some(cores) = self.worker_pool.local.crowded_cores() else { return };
+    fn grant_favours(&mut self, cx: &mut Context, cores: usize) {
         let actors = self.instances.values().map(|instance| (instance.session, &instance.traffic));
         let tasks = self.workers.running_tasks().filter_map(|task| self.attempts.get(&task));
         let silent_tasks =

@@ -74,7 +74,7 @@ impl RequestHandler<'_> {
         );
         if found == Some(proposed) {
             // Its siblings will wait for its writer, which inherits this.
-            cx.outbox.push(Output::Favour(id.session, Favour::Awaited));
+            cx.outbox.push(Output::Favour(id.session, Favour::Reference));
         }
         let identity = found.map(|id| Reply::Identity { number, id, replaying: false });
         cx.reply(id.session, identity.unwrap_or(Reply::Ready { number, indices: Vec::new() }));
