@@ -51,4 +51,10 @@ def silent_towards(addresses: Collection[str]) -> Iterator[None]:
         subprocess.run(["ip", "-batch", "-"], input="\n".join(setup), text=True, check=True)
         yield
     finally:
+        heal()
+
+
+def heal() -> None:
+    """Also after a run that was killed in its partition."""
+    if _SINK in dict(socket.if_nameindex()).values():
         subprocess.run(["ip", "link", "delete", _SINK])

@@ -38,6 +38,7 @@ class Script:
     def __init__(self, host: Host, settings: argparse.Namespace):
         self._host, self._settings, self._is_first = host, settings, host.index == 0
         self._addresses = [host.ip(index) for index in range(len(host.names))]
+        network.heal()
         self._barrier = Barrier(self._addresses, host.index, Path(os.environ["UPWELL_KEY_FILE"]).read_bytes())
         self._victims = Victims({}, [], [])
         self._runs = 0
