@@ -243,6 +243,35 @@ def test_siblings_share_an_image_which_outlives_its_actor_and_their_node(testbed
         assert reply == [twin.step() for _ in range(6)][1:]
 
 
+def test_a_first_snapshot_in_a_long_call_is_a_delta_from_a_siblings_image(testbed, tmp_path):
+    class World:
+        def __init__(self, seed):
+            self.cells = bytearray(random.Random(seed).randbytes(10**5))
+
+        def play(self, mark, end):
+            own = sys.modules["upwell._core.process"].process.actor._stage.snapshots
+            while not end.exists():
+                self.cells[0] = self.cells[1]
+                time.sleep(0.02)
+                with upwell.unrecorded():
+                    if own._writing._deltas.kept and not mark.exists():
+                        mark.write_text(str(own._writing._deltas._first_bytes / own._writing.base.image.size))
+            return self.cells
+
+    node, end = testbed.cluster.other_node()["id"], tmp_path / "end"
+    placed = upwell.remote(num_cpus=0, checkpoint="snapshot", **on_node(node, soft=True))(World)
+    first = placed.remote(0)
+    upwell.get(first.play.remote(tmp_path / "0", tmp_path))
+    until(lambda: all(row["restores_from"] == "snapshot" for row in testbed.list("actors")))
+    second = placed.remote(1)
+    playing = second.play.remote(mark := tmp_path / "1", end)
+    until(lambda: mark.exists() and mark.read_text())
+    testbed.kill_node(node)
+    end.touch()
+    assert upwell.get(playing)[1:] == random.Random(1).randbytes(10**5)[1:]
+    assert 0 < float(mark.read_text()) < 0.2
+
+
 def test_the_chains_of_siblings_begin_at_one_image_which_outlives_its_actor_and_their_node(idle_testbed):
     @upwell.remote(num_cpus=0, max_concurrency=2)
     class Racer:

@@ -129,7 +129,7 @@ impl Window {
         self.jitter = smoothed(self.jitter, change.saturating_sub(own_time));
         let for_jitter = (self.jitter * DELAY_PER_JITTER).min(base * MOST_JITTER_PER_BASE).min(MOST_JITTER);
         let least = if purpose == Purpose::Awaited { AWAITED_DELAY } else { BACKGROUND_DELAY };
-        let allowed = least.max(base.mul_f64(DELAY_PER_BASE) + for_jitter) + CROWDED_DELAY * is_crowded.into();
+        let allowed = (least + CROWDED_DELAY * is_crowded.into()).max(base.mul_f64(DELAY_PER_BASE) + for_jitter);
         let ratio = allowed.as_secs_f64() / took.as_secs_f64().max(f64::MIN_POSITIVE);
         let has_met_no_queue = ratio >= 1.0 && excess * 3 < self.queueing;
         self.excused_samples = if has_met_no_queue { EXCUSED_SAMPLES } else { self.excused_samples.saturating_sub(1) };
