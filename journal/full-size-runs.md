@@ -166,3 +166,36 @@ A reference of 23 MB also took 8 s to be kept, and some fetches of one took 14 s
 
 **The questions for real machines.** Which part of a restore is slow there: the fetch, the unpacking or the replay? Why has a quarter of the simulators no image after a minute? And do the windows of flow control collapse, since a crowded machine's round trip is longer than their target of 5 or 10 ms?
 This kernel cannot delay packets, and has no tunnel or hypervisor in their way. Nine machines are the fewest on which blobs spread as in a large cluster.
+
+### The answers
+
+Four runs of `ordinary` on the same nine machines, with 72 nodes, probes in the workers and an unguided build of about `6951dce9`. Each was stopped early, so **no answers were checked**. One run each.
+The first had memory that the hypervisor had yet to back, which makes it the worse. Times are medians, and then the longest.
+
+| | As it was | Targets of delay twenty times as long | Siblings wait | Siblings wait, and crowded nodes allow 40 ms more |
+|---|---|---|---|---|
+| A node's sending window, kB | 70 | 11,000 | 160 to 320 | 8,000 |
+| Whole images written, for 72 nodes | 397 | 75 | 76 | 74 |
+| A whole image is written after, s | 22; 45 | 7.4; 24 | 5.6; 22 | 6.9; 19 |
+| It is copied after, s | 15; 48 | 3.3; 9.1 | 8.5; 32 | 2.9; 8.8 |
+| A delta is kept after, s | 8.4; 33 | 1.9; 17 | 3.4; 29 | 1.9; 15 |
+| Simulators with no image as two nodes died, of those restored | 9 of 32 | 0 of 40 | 7 of 40 | 0 of 40 |
+| Useful, 30 to 40 s after the launch, % | 22 | 45 | 31 | 43 |
+| Two nodes die: the fetch takes, s | 1.5; 2.4 | 0.9; 1.9 | 1.4; 2.3 | 0.8; 1.5 |
+| Their simulators are restored, s after the fault | 7.3; over 8.8 | 6.4; 9.2 | 6.5; 13 | 5.8; 8.9 |
+| A machine dies: the same | | | 11; 17 | 8.5; 24 |
+
+1. **The windows had collapsed.** On a crowded machine every piece is 10 to 15 ms late, so they sat near their floor of 48 kB, with the links nearly idle. A crowded node now allows 40 ms more.
+2. **That set off a storm.** A node's reference took over 20 s, which is as long as its siblings waited. Each then wrote a whole image of its own, and slowed all the rest. Most did so in the middle of a step, where a first snapshot did not even try a delta.
+   Now it does, a sibling that has not forked waits two minutes, and the reference's writer is favoured as a replay is. Those three were not measured apart.
+3. **What is left of a restore is mostly the wait for a core.** In the last column a simulator had its worker 2.2 s after the death, its image 1.1 s later, its process after 1.8 more, and had replayed after another 0.7.
+   The 1.8 s are 0.25 of processor time: a favoured worker gets about a seventh of a core. Linux shares cores between sessions first, and each node is one. The node's own threads probably take most of their session's weight.
+   The longest restore was on the machine of which the hypervisor took most.
+
+**A mistake.** The 40 ms were first added to whatever a path allowed, and the last column ran so. In the model of eight nodes on 100 Mbit/s, the last to start then took 83% of the link. They are now added to the least target, which is the same on a short path.
+Four crowded nodes on links of 100 Mbit/s kept 29% useful and stalled for 11 s after a death, against 32% and 15 s before. That is one run of `benchmarks.envelope narrow-links-and-a-death`, side by side on a busy machine.
+
+**Weighed, and not built.** Among spinning processes in six sessions on six cores, a favoured one got 34% of a core, 44% if it was four steps less nice, and 73% if its session was favoured too.
+The first would starve a node that has several replays on one core, and the second the machine's other nodes. To fetch from the backups too would gain under a second.
+
+Two runs also lost their chains to a race in `benchmarks.fleet`, where one node removed the folder that another was about to write in.

@@ -20,7 +20,7 @@ Five siblings after 100 calls each, before images carried the engine. One run, b
 - **A trial is made only when the image needs something new** of a machine, and a sibling counts the reference's trial as its own. That is about 70 ms of each cost above.
 - **The writer is given the reference after the fork,** through a socket. To fetch it first would have put a request into the history of the step that was interrupted, and a view of it into the image.
   To rewrite a whole image afterwards would have compressed everything for nothing.
-- **Siblings come of age together.** Without more, each would have found no reference and made its own. They now wait for the one that is being made: up to 20 s, or 2 s if an output waits for them. We first chose 0.2 s for that, which is less than an image takes, so nobody ever shared.
+- **Siblings come of age together.** Without more, each would have found no reference and made its own. They now wait for the one that is being made: up to 20 s ([two minutes](full-size-runs.md#where-a-restores-time-goes) if they have not forked), or 2 s if an output waits for them. We first chose 0.2 s for that, which is less than an image takes, so nobody ever shared.
 - **A chain's base is no object,** so the first one is put, and the chain refers to it. Its later bases are differences from it too.
 
 **What is left.** A counter's later images are about 1.1 MB, since they have whole pages, where a new base against the reference would be 0.05 and take a quarter longer. For the simulator the two are the

@@ -62,3 +62,7 @@ One whose hypervisor takes a quarter of its time [gives up that share](../spread
 
 It took 76 and 88 s, of the 120 that the driver allows, and we had blamed stragglers. But each chain of rollouts plays about two more episodes before it has heard that it should stop.
 On 64 machines those were 22,400 episodes, at about 430 a second, with a smooth tail.
+
+## A quarter of the simulators had no image
+
+On real crowded machines the windows of flow control collapsed, and siblings gave up waiting for their reference. [Both are mended](../full-size-runs.md#where-a-restores-time-goes). A restore still waits for a core for most of its time.

@@ -237,7 +237,7 @@ pub enum MemoryPressure {
 pub enum Favour {
     /// It is redoing lost work.
     Replay,
-    /// Many wait for it, or it has stopped for a snapshot.
+    /// Many wait for it.
     Awaited,
     /// It is about to fork the writer of an image for which its siblings wait.
     Reference,

@@ -503,10 +503,11 @@ class Snapshotter:
     def _interrupt(self, run: Run) -> None:
         if thread.run is run:
             with _unwatched(), signals.deferred():
-                with unrecorded():
-                    is_ready = self._prepare_delta()
-                if is_ready:
-                    self._take(run)
+                # Whatever goes wrong, the code that was interrupted must not meet it.
+                with unrecorded(), contextlib.suppress(Exception):
+                    if not (self.obstacle() or self.capturer.cursor() is None or self._prepare_delta()):
+                        return
+                self._take(run)
 
     def _is_busy(self) -> bool:
         return self._is_capturing or self._is_being_written()
