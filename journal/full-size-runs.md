@@ -199,3 +199,10 @@ Four crowded nodes on links of 100 Mbit/s kept 29% useful and stalled for 11 s a
 The first would starve a node that has several replays on one core, and the second the machine's other nodes. To fetch from the backups too would gain under a second.
 
 Two runs also lost their chains to a race in `benchmarks.fleet`, where one node removed the folder that another was about to write in.
+
+## The last runs
+
+**The questions for 128 nodes.** Is the main job right through its faults, with every trace whole, now that B5950 is mended? Do the wider windows shorten the stalls, and does any living node die of them? Do the rates hold for a minute?
+It takes the same sixteen machines as before, for the sake of the comparison.
+
+**The question for 2,000 nodes,** if that run is right. Do a node's figures stay as they are on 128, through fifty deaths with the leader, a rack and a partition, and at 1.5 million tasks a second? No smaller cluster has that many deaths at once, four copies of each shard or forty sections.
