@@ -15,6 +15,7 @@ def trace(path, is_awaited):
         os.write(descriptor, b"%d\n" % number)
         if is_awaited:
             ray.put(number)
+    until(Path(SHARED, "killed").exists)  # One may be done before another has begun.
     return Path(path).read_text()
 
 
@@ -29,6 +30,7 @@ def main():
     old = [Path(f"{DIR}/disk2/{place}{is_awaited}") for place, is_awaited in cases]
     until(lambda: all(it.exists() and it.stat().st_size > 200 for it in old))
     kill_machine(2)
+    Path(SHARED, "killed").touch()
     get(done[:2], 90)
     os.symlink("disk2", f"{DIR}/disk5")
     boot(5)
