@@ -133,8 +133,11 @@ def tensorboard(folder: str) -> Iterator[Callable[[int], object]]:
 
 @contextlib.contextmanager
 def wandb(folder: str) -> Iterator[Callable[[int], object]]:
-    with importlib.import_module("wandb").init(mode="offline", dir=folder, settings={"silent": True}) as run:
+    run = importlib.import_module("wandb").init(mode="offline", dir=folder, settings={"silent": True})
+    try:
         yield lambda step: run.log({"loss": 1 / step})
+    finally:
+        run.finish()
 
 
 @row({"tensorboard": tensorboard, "wandb": wandb})
