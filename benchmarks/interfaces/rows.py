@@ -6,6 +6,7 @@ import importlib
 import itertools
 import mmap
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -142,11 +143,15 @@ def wandb(folder: str) -> Iterator[Callable[[int], object]]:
 
 @row({"tensorboard": tensorboard, "wandb": wandb})
 def logged_step(logger, engine):
-    """As `actor_singly`, with one point for each call."""
-    with tempfile.TemporaryDirectory(dir=ON_DISK) as folder, logger(folder) as log:
-        for step, count in enumerate(calls(engine, work.Plain, 1), 1):
-            log(step)
-            yield count
+    """As `actor_singly`, with one point for each call. Its folder is an ordinary one, and no scratch."""
+    os.mkdir(folder := os.path.join(ON_DISK, f"upwell-points-{time.time_ns()}"))
+    try:
+        with logger(folder) as log:
+            for step, count in enumerate(calls(engine, work.Plain, 1), 1):
+                log(step)
+                yield count
+    finally:
+        shutil.rmtree(folder)
 
 
 @row()
