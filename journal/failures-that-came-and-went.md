@@ -39,3 +39,8 @@ Three tests would have passed without a part of their fix, and were made stricte
 - **R22.** The executor's test passed four times of four with the loop's methods left unwrapped. Its replay now needs fewer threads than its first run, and then hangs four times of four.
 - **O9.** The script's thread never woke, so the search could keep its turn. The thread now calls an actor throughout.
 - **S14.** Long lists were only checked to answer as short ones do. Two tests of the client now look at the requests.
+
+## Two copies dropped behind narrow links
+
+`test_the_main_job_goes_on_behind_narrow_links_with_long_queues` counted two dropped copies in two runs of two, on a machine with a load of 50 and of 300. Its answer was right. In the second, a cluster on loopback beside it stopped saving and dropped copies in the same four seconds, so the machine had stalled. The first's logs were not kept.
+On a quiet machine it passed three times of three, and nothing was changed.

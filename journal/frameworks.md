@@ -11,6 +11,17 @@ verl did not import, and slime, OpenRLHF and NeMo RL submit jobs through Ray's c
 
 **Not done.** RLinf and NeMo RL, which need [`py_executable`](environments.md), have not been tried. There is no `ray job submit` command, no `tensor_transport`, and nothing here was run on a GPU.
 
+## What they cost
+
+The programs of `tests/ray_libraries/test_frameworks.py`, with larger tensors and no death, on three nodes of a quiet machine with 32 cores. Each figure is the median of 30 calls in milliseconds, for three runs of an unguided build.
+
+| Two members | 1 MB | 10 MB |
+|---|---|---|
+| A call that makes an `allreduce` | 53, 56, 56 | 63, 64, 75 |
+| A step of verl's worker group, with that much in and out | 78, 78, 106 | 129, 159, 168 |
+
+That is slow, and mostly not for the bytes. It was not profiled, nor run on Ray. The slowest of verl's large steps took 0.4 to 1.8 s.
+
 ## Rare differences
 
 Probes against Ray 2.61 found these. To match them would only make Upwell refuse or warn more.

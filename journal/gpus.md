@@ -17,7 +17,7 @@ room for it, and it waits there. The nodes of one `upwell up` each number their 
 ## On a real device
 
 0.2.0 ran eleven programs on one H200, which three nodes shared. All were right with no death, and nine through a node's. A task that sums in any order had a differing call, which now [raises](raising-on-divergence.md).
-A JAX learner was restored from its pickle, and its first call never left XLA's `backend_compile_and_load`, three times of three. On a CPU it was right, and the cause is unknown (K3900). None of this has been repeated since.
+A JAX learner was restored from its pickle, and its first call never left XLA's `backend_compile_and_load`, three times of three. On a CPU it was right, and the cause is unknown (K3900). None of this has been repeated since, for want of a GPU.
 
 Calls that changed nothing averaged 78 to 117 ms there, whatever the weights. The same programs show that on a CPU, and most of it was [three stalls of a second](backpressure.md#holding-a-caller-to-the-pace-of-its-work) among a new actor's first calls, which are gone.
 The pickle with each reply remains: on a crowded machine's CPU, a median call took 9 to 13 ms with 64 numbers and 30 to 47 ms with 4 MB, against 3 to 9 ms without it.

@@ -21,5 +21,6 @@ Now each node says where it will listen (`upwell node --gather`), and none start
 **What was run.** `tests/test_parking.py` takes a job through allocations of 2, 5, 1 and 4 machines, which end by SIGTERM and SIGKILL. It also takes `examples/ppo` through a dead node, a lost machine, a preemption onto fewer machines, and bugs planted in the learner and in the script, and finds each fragment learnt once and each point logged once. That has passed once from a wheel too, outside the checkout.
 Two runs of eight allocations each, of 1 to 6 machines, were also killed at random as they started or just as a spare node had drained, and both were exact.
 `tests/deployment/test_slurm.py` has Slurm 22.05 preempt a job onto other hosts, which then meets its time limit.
+The PPO run was also made by hand under that Slurm, from a wheel: a host's processes were killed, `sbatch --requeue` moved it from three hosts to the two others, and both bugs were mended. It was exact, and its score rose from 9 to 1,000.
 
 **What it costs.** In one run each on a crowded machine's local disk, three nodes with 10 MB of actors' state were parked in 0.6 s and made progress 7.4 s after the next start, for 5.1 s of CPU time. With 100 MB that was 0.6, 7.1 and 7.1 s. Their folders held 45 and 677 MB.
