@@ -24,6 +24,8 @@ const LONGEST_PRODUCERS_DELAY: Duration = Duration::from_secs(30);
 const STARVED_TURN_GAP: Duration = Duration::from_millis(10);
 /// How far [`Mobility::OversubscribedTask`]s may overcommit a node.
 const OVERSUBSCRIBED_TASK_CPU: i64 = 2 * UNIT;
+/// A longer queue is a backlog, which more slots on the same cores would not shorten.
+const LONGEST_BORROWING_QUEUE: u32 = 16;
 /// A task that asks for no CPU always fits, so it stays queued while this many work items lack a worker. Otherwise a
 /// whole tree of them would start, each in a process, before any was blocked.
 pub(super) const MAX_UNSTAFFED: usize = 16;
@@ -115,9 +117,32 @@ impl Local {
             }
             Class::DisplacedActor => self.load.free.covers_other(&shape.resources),
             Class::Actor => self.load.has_vacancy_for(&shape.resources),
-            Class::Task => self.load.free.covers(&shape.resources),
+            Class::Task => {
+                let free = &self.load.free;
+                free.covers(&shape.resources)
+                    || (self.may_borrow(key, queue)
+                        && shape.resources.cpu <= free.cpu + self.cpu_to_borrow()
+                        && free.covers_other(&shape.resources))
+            }
         };
         is_free && self.gpus.has_room_for(shape.constraints.bundle_slot, shape.gpus())
+    }
+
+    /// A brief task holds its slot mostly while it and its node wake each other. So where actors have left few slots,
+    /// a few such tasks would queue beside idle cores. See `journal/the-slowest-calls.md`.
+    fn may_borrow(&self, (shape, mobility, _): &Key, queue: &Queue) -> bool {
+        (1..=UNIT.min(self.load.capacity.cpu)).contains(&shape.resources.cpu)
+            && shape.constraints.bundle_slot.is_none()
+            && *mobility != Mobility::ForwardedTask
+            && queue.len <= LONGEST_BORROWING_QUEUE
+            && queue.fits_in_a_time_slice()
+    }
+
+    /// One CPU for each three that actors hold, if that is most of them.
+    fn cpu_to_borrow(&self) -> i64 {
+        let all = self.crowd.cores as i64 * UNIT;
+        let held = (all - self.load.capacity.cpu).min(i64::from(self.actors) * UNIT);
+        if 2 * held > all { (held / 3).min(OVERSUBSCRIBED_TASK_CPU) } else { 0 }
     }
 
     fn is_held_back(&self, (shape, _, program): &Key, depth: u16) -> bool {

@@ -59,6 +59,27 @@ fn a_shallow_work_item_is_not_starved_by_deep_ones() {
 }
 
 #[test]
+fn a_few_brief_tasks_have_two_more_slots_where_actors_hold_most_cores() {
+    let started = |actors: u64, tasks: u64, run_time: RunTime| {
+        let mut local = Local::new(Resources::cpus(8));
+        let mut start = |positions: std::ops::Range<u64>, class| {
+            for id in positions.map(work_item) {
+                let arrival = Arrival { run_time, ..arrival(id, one_cpu(class), 0, Duration::ZERO) };
+                local.push(Time(0), arrival, Mobility::Free);
+            }
+            std::iter::from_fn(|| local.start(Time(0))).count()
+        };
+        start(0..actors, Class::Actor);
+        start(actors..actors + tasks, Class::Task)
+    };
+    assert_eq!(started(6, 10, BRIEF_TASK.into()), 4);
+    assert_eq!(started(4, 10, BRIEF_TASK.into()), 4, "half of the cores are left");
+    assert_eq!(started(6, 100, BRIEF_TASK.into()), 2, "it is a backlog");
+    assert_eq!(started(6, 10, Duration::from_millis(50).into()), 2, "they are long");
+    assert_eq!(started(6, 10, crate::RunTimes::default().estimate(None)), 2, "they may be long");
+}
+
+#[test]
 fn displaced_actors_start_on_a_full_node_and_leave_tasks_a_core() {
     let mut local = Local::new(Resources::cpus(2));
     for position in 0..3 {
