@@ -105,7 +105,7 @@ test-python-%:
 	build/pythons/$*/bin/python -m pytest -ra tests/test_bugs.py -k K357
 
 RECOVERY_PACKAGES := aiohttp "gymnasium[mujoco]" httpx matplotlib pandas psutil pytest pytest-timeout pytest-xdist \
-	requests scikit-learn
+	requests scikit-learn tensorboard
 python-tools: .venv/dev-tools $(OTHER_PYTHONS:%=build/pythons/%/bin/python)
 	rm -rf build/pythons/wheels
 	env -u PYO3_PYTHON CARGO_PROFILE_RELEASE_DEBUG=false CARGO_PROFILE_RELEASE_LTO=off $(BIN)/maturin build --release \
